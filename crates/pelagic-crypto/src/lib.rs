@@ -5,3 +5,9 @@
 #![no_std]
 
 extern crate alloc;
+
+pub mod chacha20;
+pub mod hkdf;
+pub mod hmac;
+pub mod random;
+pub mod sha256;

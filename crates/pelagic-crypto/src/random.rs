@@ -1,0 +1,73 @@
+//! A deterministic cryptographic random generator: ChaCha20 with fast key erasure.
+//!
+//! Each refill replaces the key, and each returned byte is erased from the buffer, so the state
+//! does not reveal earlier output. The caller supplies the entropy as the seed.
+
+use zeroize::ZeroizeOnDrop;
+
+use crate::chacha20::{KEY_SIZE, NONCE_SIZE, apply_keystream};
+
+const BUFFER_SIZE: usize = 512;
+
+/// A seeded generator. It is not `Clone`, because a copy would repeat secrets: use [`Self::fork`].
+#[derive(ZeroizeOnDrop)]
+pub struct RandomGenerator {
+    /// The next key, then zeros up to `offset`, then unused output.
+    buffer: [u8; BUFFER_SIZE],
+    offset: usize,
+}
+
+impl RandomGenerator {
+    /// Creates a generator whose output is determined by `seed`.
+    pub fn from_seed(seed: [u8; KEY_SIZE]) -> Self {
+        let mut generator = Self { buffer: [0; BUFFER_SIZE], offset: BUFFER_SIZE };
+        generator.buffer[..KEY_SIZE].copy_from_slice(&seed);
+        generator
+    }
+
+    /// Overwrites `output` with random bytes.
+    pub fn fill_bytes(&mut self, mut output: &mut [u8]) {
+        while !output.is_empty() {
+            if self.offset == BUFFER_SIZE {
+                self.refill_buffer();
+            }
+            let (head, tail) = output.split_at_mut(output.len().min(BUFFER_SIZE - self.offset));
+            let source = &mut self.buffer[self.offset..][..head.len()];
+            head.copy_from_slice(source);
+            source.fill(0);
+            self.offset += head.len();
+            output = tail;
+        }
+    }
+
+    /// Returns `SIZE` random bytes.
+    pub fn generate_array<const SIZE: usize>(&mut self) -> [u8; SIZE] {
+        let mut bytes = [0; SIZE];
+        self.fill_bytes(&mut bytes);
+        bytes
+    }
+
+    /// Returns a uniformly distributed integer.
+    pub fn generate_u64(&mut self) -> u64 {
+        u64::from_le_bytes(self.generate_array())
+    }
+
+    /// Returns an independent generator seeded from this one.
+    #[must_use]
+    pub fn fork(&mut self) -> Self {
+        Self::from_seed(self.generate_array())
+    }
+
+    fn refill_buffer(&mut self) {
+        let mut key = zeroize::Zeroizing::new([0; KEY_SIZE]);
+        key.swap_with_slice(&mut self.buffer[..KEY_SIZE]);
+        apply_keystream(&key, &[0; NONCE_SIZE], 0, &mut self.buffer);
+        self.offset = KEY_SIZE;
+    }
+}
+
+impl core::fmt::Debug for RandomGenerator {
+    fn fmt(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        formatter.write_str("RandomGenerator(<redacted>)")
+    }
+}
