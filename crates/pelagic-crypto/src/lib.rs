@@ -9,5 +9,8 @@ extern crate alloc;
 pub mod chacha20;
 pub mod hkdf;
 pub mod hmac;
+mod limbs;
+pub mod polynomial;
 pub mod random;
+pub mod scalar;
 pub mod sha256;
