@@ -6,11 +6,14 @@
 
 extern crate alloc;
 
+pub mod aead;
 pub mod chacha20;
 pub mod hkdf;
 pub mod hmac;
 mod limbs;
+pub mod poly1305;
 pub mod polynomial;
 pub mod random;
 pub mod scalar;
 pub mod sha256;
+pub mod x25519;
