@@ -1,0 +1,47 @@
+/** Loopback HTTP servers that play correct and dishonest endpoints. */
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { listIntegers, type TestChain } from "./test-chain.ts";
+
+export type Handler = (url: URL, response: ServerResponse) => void;
+
+/** Serves `handleRequest` until the test ends, and returns the base URL. */
+export async function startServer(context: TestContext, handleRequest: Handler): Promise<string> {
+  const server = createServer((request, response) =>
+    handleRequest(new URL(request.url ?? "", "http://127.0.0.1"), response),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+export function sendJson(response: ServerResponse, body: unknown, status = 200): void {
+  response.writeHead(status, { "content-type": "application/json" }).end(JSON.stringify(body));
+}
+
+export function formatEvent(encoded: string): string {
+  return `data: ${JSON.stringify({ encoded })}\n\n`;
+}
+
+/** Serves the heights of `chain` up to `finalHeight`. It ignores `min_height`. */
+export function createChainHandler(chain: TestChain, finalHeight: number): Handler {
+  return (url, response) => {
+    const resource = url.pathname.split("/").at(-1);
+    const from = Number(url.searchParams.get("from"));
+    const count = Math.min(finalHeight - from + 1, Number(url.searchParams.get("limit") ?? 1000));
+    const listEncodings = (): string[] =>
+      listIntegers(from, count).map((height) => chain.getEncoded(height));
+    const height = resource === "latest" ? finalHeight : Number(resource);
+    if (resource === "stream") {
+      response.write(`: open\n\n${listEncodings().map(formatEvent).join("")}`);
+    } else if (resource === "certificates") {
+      sendJson(response, { certificates: listEncodings().map((encoded) => ({ encoded })) });
+    } else if (height <= finalHeight) {
+      sendJson(response, { encoded: chain.getEncoded(height) });
+    } else {
+      sendJson(response, { error: { code: "not_final", message: "not final" } }, 404);
+    }
+  };
+}

@@ -1,0 +1,41 @@
+/** Arguments for the Solidity contracts `PelagicVerifier` and `PelagicLightClient`. */
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import type { TrustAnchor } from "./anchor.ts";
+import { decodeSignature } from "./bls.ts";
+import { splitCertificate } from "./certificate.ts";
+
+const EIP_2537_FIELD_SIZE = 64;
+
+export type PrefixedHex = `0x${string}`;
+
+/** Returns the contracts' constructor arguments, with the key in EIP-2537 encoding. */
+export function encodeConstructorArguments(
+  anchor: TrustAnchor,
+): [chainId: string, groupPublicKey: PrefixedHex, firstHeight: bigint, epochLength: bigint] {
+  const { x, y } = anchor.groupKey.point.toAffine();
+  const key = [x.c0, x.c1, y.c0, y.c1].map((value) => numberToBytesBE(value, EIP_2537_FIELD_SIZE));
+  return [anchor.chainId, encodeHex(key), anchor.firstHeight, anchor.epochLength];
+}
+
+/**
+ * Returns the arguments of `verifyCertificate` and `submitCertificate`: the certificate, and its
+ * points uncompressed. The receipt is omitted unless `includeReceipt` is set, since it costs gas.
+ */
+export function encodeCertificateArguments(
+  encoded: Uint8Array | string,
+  { includeReceipt = false }: { includeReceipt?: boolean } = {},
+): [certificate: PrefixedHex, points: PrefixedHex] {
+  const { body, signature, receipt } = splitCertificate(encoded);
+  const compressed = [signature];
+  const points = [decodeSignature(signature, "signature").toBytes(false)];
+  if (includeReceipt && receipt) {
+    compressed.push(receipt);
+    points.push(decodeSignature(receipt, "receipt").toBytes(false));
+  }
+  return [encodeHex([body, ...compressed]), encodeHex(points)];
+}
+
+function encodeHex(parts: readonly Uint8Array[]): PrefixedHex {
+  return `0x${bytesToHex(concatBytes(...parts))}`;
+}

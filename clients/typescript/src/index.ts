@@ -1,0 +1,18 @@
+export { TrustAnchor, type TrustAnchorJson } from "./anchor.ts";
+export {
+  type Certificate,
+  computeQuorum,
+  type FinalCertificate,
+  verifyCertificate,
+  verifyFinalCertificate,
+  verifyFinalCertificates,
+} from "./certificate.ts";
+export {
+  type ClientOptions,
+  PelagicClient,
+  type RequestOptions,
+  type WatchOptions,
+} from "./client.ts";
+export { type EndpointFailure, EndpointsError, type ErrorCode, PelagicError } from "./errors.ts";
+export { encodeCertificateArguments, encodeConstructorArguments, type PrefixedHex } from "./evm.ts";
+export { type HighWaterMarkStore, WebStorageStore } from "./high-water-mark.ts";

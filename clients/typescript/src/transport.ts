@@ -1,0 +1,161 @@
+/** HTTP requests to an untrusted endpoint, bounded in time and size. */
+import { createParser } from "eventsource-parser";
+import { getProperty } from "./encoding.ts";
+import { PelagicError } from "./errors.ts";
+
+/** The limit on one certificate's JSON, which has under 2,000 characters at 1,000 validators. */
+export const MAX_CERTIFICATE_JSON_LENGTH = 8192;
+const MAX_QUOTED_LENGTH = 200;
+
+export interface RequestContext {
+  readonly fetch: typeof fetch;
+  readonly endpoint: string;
+  readonly timeoutMs: number;
+  readonly signal: AbortSignal | undefined;
+}
+
+/** Returns the parsed body of `GET path`, or undefined if the status is 404. */
+export async function fetchJson(
+  context: RequestContext,
+  path: string,
+  maxLength: number,
+): Promise<unknown> {
+  const exchange = new Exchange(context);
+  try {
+    const response = await exchange.sendRequest(path, "application/json");
+    if (response.status === 404) return undefined;
+    await exchange.requireSuccess(response);
+    return parseJson(await exchange.readText(response, maxLength));
+  } finally {
+    exchange.close();
+  }
+}
+
+/**
+ * Yields the parsed data of the server-sent events at `path`, in the groups in which they arrive.
+ * `timeoutMs` bounds the wait for each group. Keep-alive comments do not extend it, so an endpoint
+ * cannot hold a subscriber without delivering events. Always ends by throwing.
+ */
+export async function* streamJson(
+  context: RequestContext,
+  path: string,
+): AsyncGenerator<unknown[], never> {
+  const exchange = new Exchange(context);
+  const events: string[] = [];
+  const parser = createParser({
+    maxBufferSize: MAX_CERTIFICATE_JSON_LENGTH,
+    onEvent: ({ data }) => events.push(data),
+    onError: ({ type }) => {
+      if (type === "max-buffer-size-exceeded") throw createSizeError(MAX_CERTIFICATE_JSON_LENGTH);
+    },
+  });
+  try {
+    const response = await exchange.sendRequest(path, "text/event-stream");
+    await exchange.requireSuccess(response);
+    for await (const text of exchange.readChunks(response)) {
+      parser.feed(text);
+      if (events.length === 0) continue;
+      // The consumer's processing time is not the endpoint's.
+      exchange.stopTimer();
+      yield events.splice(0).map(parseJson);
+      exchange.startTimer();
+    }
+    throw new PelagicError("request_failed", "the endpoint closed the stream");
+  } finally {
+    exchange.close();
+  }
+}
+
+/** One request with its timer. Network failures become `PelagicError`s. */
+class Exchange {
+  readonly #context: RequestContext;
+  readonly #controller = new AbortController();
+  readonly #abortRequest = (): void => this.#controller.abort();
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(context: RequestContext) {
+    context.signal?.throwIfAborted();
+    this.#context = context;
+    context.signal?.addEventListener("abort", this.#abortRequest);
+    this.startTimer();
+  }
+
+  startTimer(): void {
+    this.#timer = setTimeout(this.#abortRequest, this.#context.timeoutMs);
+  }
+
+  stopTimer(): void {
+    clearTimeout(this.#timer);
+  }
+
+  close(): void {
+    this.stopTimer();
+    this.#context.signal?.removeEventListener("abort", this.#abortRequest);
+    this.#abortRequest();
+  }
+
+  sendRequest(path: string, accept: string): Promise<Response> {
+    const { fetch, endpoint } = this.#context;
+    // An untrusted endpoint must not direct the client's requests to another host.
+    const options = { headers: { accept }, redirect: "error" as const };
+    return this.#translateFailure(
+      fetch(endpoint + path, { ...options, signal: this.#controller.signal }),
+    );
+  }
+
+  async requireSuccess(response: Response): Promise<void> {
+    if (response.ok) return;
+    const body = await this.readText(response, MAX_CERTIFICATE_JSON_LENGTH)
+      .then(parseJson)
+      .catch(() => undefined);
+    const message = getProperty(getProperty(body, "error"), "message");
+    // Quoting escapes the control characters of the endpoint's text.
+    const detail =
+      typeof message === "string" ? ` ${JSON.stringify(message.slice(0, MAX_QUOTED_LENGTH))}` : "";
+    throw new PelagicError("http_status", `HTTP status ${response.status}${detail}`);
+  }
+
+  async readText(response: Response, maxLength: number): Promise<string> {
+    let body = "";
+    for await (const text of this.readChunks(response)) {
+      body += text;
+      if (body.length > maxLength) throw createSizeError(maxLength);
+    }
+    return body;
+  }
+
+  async *readChunks(response: Response): AsyncGenerator<string> {
+    const reader = response.body?.getReader();
+    const decoder = new TextDecoder();
+    while (reader) {
+      const { done, value } = await this.#translateFailure(reader.read());
+      if (done) return;
+      yield decoder.decode(value, { stream: true });
+    }
+  }
+
+  async #translateFailure<Result>(operation: Promise<Result>): Promise<Result> {
+    try {
+      return await operation;
+    } catch (cause) {
+      this.#context.signal?.throwIfAborted();
+      if (this.#controller.signal.aborted) {
+        throw new PelagicError("timeout", `no response within ${this.#context.timeoutMs} ms`);
+      }
+      const reason = getProperty(getProperty(cause, "cause"), "message") || String(cause);
+      throw new PelagicError("request_failed", `request failed: ${reason}`, { cause });
+    }
+  }
+}
+
+function parseJson(text: string): unknown {
+  try {
+    return JSON.parse(text);
+  } catch (cause) {
+    throw new PelagicError("malformed_response", "the response is not complete JSON", { cause });
+  }
+}
+
+function createSizeError(maxLength: number): PelagicError {
+  return new PelagicError("response_too_large", `the response exceeds ${maxLength} characters`);
+}
