@@ -1,0 +1,29 @@
+/** Prints the execution gas of each contract call, without the transaction's intrinsic cost. */
+import {
+  encodeCertificateArguments,
+  encodeConstructorArguments,
+  TrustAnchor,
+} from "pelagic-client";
+import { getVector, vectors } from "../../clients/test-support/vectors.ts";
+import { deployContract } from "./evm.ts";
+
+const CALLS = [
+  ["PelagicVerifier", "verifyCertificate", "committee of 4"],
+  ["PelagicVerifier", "verifyCertificate", "first height"],
+  ["PelagicVerifier", "verifyCertificate", "committee of 1000"],
+  ["PelagicVerifier", "verifyCertificate", "with receipt"],
+  ["PelagicLightClient", "submitCertificate", "first height"],
+  ["PelagicLightClient", "submitCertificate", "first height of epoch 1"],
+] as const;
+
+const constructorArguments = encodeConstructorArguments(new TrustAnchor(vectors.anchor));
+const contracts = {
+  PelagicVerifier: await deployContract("PelagicVerifier", constructorArguments),
+  PelagicLightClient: await deployContract("PelagicLightClient", constructorArguments),
+};
+const rows = [];
+for (const [contract, call, vector] of CALLS) {
+  const values = encodeCertificateArguments(getVector(vector).encoded, { includeReceipt: true });
+  rows.push({ call, vector, gas: (await contracts[contract].callFunction(call, values)).gas });
+}
+console.table(rows);
