@@ -4,14 +4,16 @@ pragma solidity ^0.8.28;
 /// @title BLS signatures in G1 on the EIP-2537 precompiles
 /// @dev Points are in EIP-2537 encoding: 128 bytes in G1 and 256 bytes in G2.
 library Bls12381 {
-    address private constant MODEXP = address(0x05);
-    address private constant G1_ADD = address(0x0b);
-    address private constant G1_MSM = address(0x0c);
-    address private constant PAIRING_CHECK = address(0x0f);
-    address private constant MAP_FP_TO_G1 = address(0x10);
+    uint160 private constant SHA256 = 0x02;
+    uint160 private constant MODEXP = 0x05;
+    uint160 private constant G1_ADD = 0x0b;
+    uint160 private constant G1_MSM = 0x0c;
+    uint160 private constant PAIRING_CHECK = 0x0f;
+    uint160 private constant MAP_FP_TO_G1 = 0x10;
 
-    /// @dev The ciphersuite followed by its length: `DST_prime` in RFC 9380.
-    bytes private constant DST_PRIME = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_\x2b";
+    /// @dev The ciphersuite followed by its length: the 44 bytes of `DST_prime` in RFC 9380.
+    bytes32 private constant DST_PRIME_HEAD = "BLS_SIG_BLS12381G1_XMD:SHA-256_S";
+    bytes32 private constant DST_PRIME_TAIL = "SWU_RO_NUL_\x2b";
 
     /// @dev The field modulus p, and (p - 1) / 2, as their high 128 and low 256 bits.
     uint256 private constant MODULUS_HIGH = 0x1a0111ea397fe69a4b1ba7b6434bacd7;
@@ -38,7 +40,7 @@ library Bls12381 {
     /// its two encodings differ. A precompile that runs out of gas is reported in the same way.
     error InvalidPoint();
     /// @notice The chain does not implement EIP-2537.
-    error PrecompileUnavailable(address precompile);
+    error PrecompileUnavailable(uint160 precompile);
 
     /// @dev Converts a 96-byte `uncompressed` point, which must compress to the 48 bytes
     /// `compressed`. The precompiles check the coordinate range, the curve and the subgroup.
@@ -61,16 +63,61 @@ library Bls12381 {
         return abi.encode(xHigh, xLow, yHigh, yLow);
     }
 
-    /// @dev `hash_to_curve` of RFC 9380, with `expand_message_xmd` unrolled for 128 bytes.
-    function hashToCurve(bytes32 message) internal view returns (bytes memory) {
-        bytes32 b0 = sha256(
-            abi.encodePacked(uint256(0), uint256(0), message, uint16(128), uint8(0), DST_PRIME)
-        );
-        bytes32 b1 = sha256(abi.encodePacked(b0, uint8(1), DST_PRIME));
-        bytes32 b2 = sha256(abi.encodePacked(b0 ^ b1, uint8(2), DST_PRIME));
-        bytes32 b3 = sha256(abi.encodePacked(b0 ^ b2, uint8(3), DST_PRIME));
-        bytes32 b4 = sha256(abi.encodePacked(b0 ^ b3, uint8(4), DST_PRIME));
-        return addPoints(mapToCurve(b1, b2), mapToCurve(b3, b4));
+    /// @dev `hash_to_curve` of RFC 9380. Assembly avoids the allocations and copies of ten
+    /// precompile calls; `journal/solidity-verifier.md` has the figures.
+    function hashToCurve(bytes32 message) internal view returns (bytes memory point) {
+        point = new bytes(128);
+        // solhint-disable-next-line no-inline-assembly
+        assembly ("memory-safe") {
+            // No input makes these precompiles fail, so a failure means that gas ran out.
+            function callChecked(precompile, input, inputSize, output, outputSize) {
+                if iszero(staticcall(gas(), precompile, input, inputSize, output, outputSize)) {
+                    revert(0, 0)
+                }
+            }
+            // Returns SHA-256 of the `size` bytes at `input`, then `index`, then `DST_prime`.
+            function hashBlock(input, size, index) -> digest {
+                let end := add(input, size)
+                mstore8(end, index)
+                mstore(add(end, 1), DST_PRIME_HEAD)
+                mstore(add(end, 33), DST_PRIME_TAIL)
+                callChecked(SHA256, input, add(size, 45), 0, 32)
+                digest := mload(0)
+            }
+            // Writes to `output` the image of the 512-bit integer `high || low` modulo p.
+            function mapToCurve(buffer, high, low, output) {
+                // Lengths of base, exponent and modulus, then their values. The exponent is 1.
+                mstore(buffer, 64)
+                mstore(add(buffer, 32), 32)
+                mstore(add(buffer, 64), 64)
+                mstore(add(buffer, 96), high)
+                mstore(add(buffer, 128), low)
+                mstore(add(buffer, 160), 1)
+                mstore(add(buffer, 192), MODULUS_HIGH)
+                mstore(add(buffer, 224), MODULUS_LOW)
+                callChecked(MODEXP, buffer, 256, output, 64)
+                callChecked(MAP_FP_TO_G1, output, 64, output, 128)
+            }
+
+            // Unallocated memory: a 256-byte input buffer, then the two mapped points.
+            let buffer := mload(0x40)
+            let points := add(buffer, 256)
+            // `expand_message_xmd` for 128 bytes: b0 hashes 64 zero bytes, the message and 128.
+            mstore(buffer, 0)
+            mstore(add(buffer, 32), 0)
+            mstore(add(buffer, 64), message)
+            mstore(add(buffer, 96), shl(240, 128))
+            let b0 := hashBlock(buffer, 98, 0)
+            let low := 0
+            for { let index := 0 } lt(index, 4) { index := add(index, 2) } {
+                mstore(buffer, xor(b0, low))
+                let high := hashBlock(buffer, 32, add(index, 1))
+                mstore(buffer, xor(b0, high))
+                low := hashBlock(buffer, 32, add(index, 2))
+                mapToCurve(buffer, high, low, add(points, mul(index, 64)))
+            }
+            callChecked(G1_ADD, points, 256, add(point, 32), 128)
+        }
     }
 
     /// @dev Does not check the subgroup.
@@ -101,17 +148,11 @@ library Bls12381 {
         callPrecompile(PAIRING_CHECK, bytes.concat(new bytes(128), publicKey));
     }
 
-    /// @dev Reduces the 512-bit integer `high || low` modulo p, and maps it into the subgroup.
-    function mapToCurve(bytes32 high, bytes32 low) private view returns (bytes memory) {
-        bytes memory input = abi.encode(64, 32, 64, high, low, 1, MODULUS_HIGH, MODULUS_LOW);
-        return callPrecompile(MAP_FP_TO_G1, callPrecompile(MODEXP, input));
-    }
-
     function callPrecompile(
-        address precompile,
+        uint160 precompile,
         bytes memory input
     ) private view returns (bytes memory) {
-        (bool hasSucceeded, bytes memory output) = precompile.staticcall(input);
+        (bool hasSucceeded, bytes memory output) = address(precompile).staticcall(input);
         if (!hasSucceeded) revert InvalidPoint();
         // A call to an address without code succeeds and returns nothing.
         if (output.length == 0) revert PrecompileUnavailable(precompile);

@@ -74,6 +74,7 @@ function compileContracts(): Record<string, Record<string, Artifact>> {
     sources: Object.fromEntries(sources),
     settings: {
       evmVersion: "prague",
+      viaIR: true,
       optimizer: { enabled: true, runs: 10_000 },
       outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
     },
