@@ -7,10 +7,18 @@
 extern crate alloc;
 
 pub mod aead;
+pub mod bls;
 pub mod chacha20;
+mod constants;
+pub mod curve;
+pub mod field;
+pub mod g1;
+pub mod g2;
+pub mod hash_to_curve;
 pub mod hkdf;
 pub mod hmac;
 mod limbs;
+pub mod pairing;
 pub mod poly1305;
 pub mod polynomial;
 pub mod random;

@@ -1,0 +1,154 @@
+//! The quadratic extension Fp[i] / (i^2 + 1).
+
+use super::{BaseField, Constant, Field, Fp};
+
+/// The element `c0 + c1 * i`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Fp2<F = Fp> {
+    /// The real part.
+    pub c0: F,
+    /// The imaginary part.
+    pub c1: F,
+}
+
+impl<F: BaseField> Fp2<F> {
+    /// Loads `constants[2 * index]` and its successor.
+    #[inline(always)]
+    pub(crate) fn from_constants(constants: &[Constant], index: usize) -> Self {
+        Self { c0: F::from_constant(&constants[2 * index]), c1: F::from_constant(&constants[2 * index + 1]) }
+    }
+
+    /// Raises to the power p.
+    #[inline(always)]
+    pub fn conjugate(&self) -> Self {
+        Self { c0: self.c0, c1: self.c1.negate() }
+    }
+
+    /// Returns `self * factor`, unreduced.
+    #[inline(always)]
+    pub fn scale_wide(&self, factor: &F) -> [F::Wide; 2] {
+        [self.c0.multiply_wide(factor), self.c1.multiply_wide(factor)]
+    }
+
+    /// Returns `self` times its conjugate.
+    #[inline(always)]
+    fn compute_norm(&self) -> F {
+        F::reduce([F::sum_products([(&self.c0, &self.c0), (&self.c1, &self.c1)])])[0]
+    }
+}
+
+impl Fp2 {
+    /// Returns a square root, if one exists. Execution time depends on `self`.
+    pub fn compute_square_root_vartime(&self) -> Option<Self> {
+        // A root x + y i has x^2 = (c0 +- sqrt(norm)) / 2 and y = c1 / (2 x). With s = c0 + sqrt(norm)
+        // and t = (2 s)^((p - 3) / 4), the root is (s + c1 i) t, times i if 2 s is not a square.
+        let sum = if self.c1 == Fp::ZERO {
+            self.c0.double()
+        } else {
+            self.c0.add(&self.compute_norm().compute_square_root()?)
+        };
+        let factor = sum.double().compute_inverse_square_root();
+        let root = Self { c0: sum.multiply(&factor), c1: self.c1.multiply(&factor) };
+        [root, Self { c0: root.c1.negate(), c1: root.c0 }].into_iter().find(|root| root.square() == *self)
+    }
+}
+
+impl<F: BaseField> Field for Fp2<F> {
+    type Wide = [F::Wide; 2];
+    type Mask = F::Mask;
+
+    const ZERO: Self = Self { c0: F::ZERO, c1: F::ZERO };
+    const ONE: Self = Self { c0: F::ONE, c1: F::ZERO };
+
+    #[inline(always)]
+    fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
+        F::run_outlined(body)
+    }
+
+    #[inline(always)]
+    fn add(&self, other: &Self) -> Self {
+        Self { c0: self.c0.add(&other.c0), c1: self.c1.add(&other.c1) }
+    }
+
+    #[inline(always)]
+    fn subtract(&self, other: &Self) -> Self {
+        Self { c0: self.c0.subtract(&other.c0), c1: self.c1.subtract(&other.c1) }
+    }
+
+    #[inline(always)]
+    fn negate(&self) -> Self {
+        Self { c0: self.c0.negate(), c1: self.c1.negate() }
+    }
+
+    #[inline(always)]
+    fn multiply_small<const K: u32>(&self) -> Self {
+        Self { c0: self.c0.multiply_small::<K>(), c1: self.c1.multiply_small::<K>() }
+    }
+
+    /// Multiplies by 1 + i, which doubles the magnitude.
+    #[inline(always)]
+    fn multiply_by_twist(&self) -> Self {
+        Self { c0: self.c0.subtract(&self.c1), c1: self.c0.add(&self.c1) }
+    }
+
+    #[inline(always)]
+    fn multiply_wide(&self, other: &Self) -> Self::Wide {
+        [
+            F::sum_products([(&self.c0, &other.c0), (&self.c1.negate(), &other.c1)]),
+            F::sum_products([(&self.c0, &other.c1), (&self.c1, &other.c0)]),
+        ]
+    }
+
+    #[inline(always)]
+    fn square_wide(&self) -> Self::Wide {
+        let (sum, difference) = (self.c0.add(&self.c1), self.c0.subtract(&self.c1));
+        [sum.multiply_wide(&difference), self.c0.double().multiply_wide(&self.c1)]
+    }
+
+    #[inline(always)]
+    fn accumulate_product([real, imaginary]: &mut Self::Wide, left: &Self, right: &Self) {
+        F::accumulate_product(real, &left.c0, &right.c0);
+        F::accumulate_product(real, &left.c1.negate(), &right.c1);
+        F::accumulate_product(imaginary, &left.c0, &right.c1);
+        F::accumulate_product(imaginary, &left.c1, &right.c0);
+    }
+
+    #[inline(always)]
+    fn accumulate_element([real, imaginary]: &mut Self::Wide, term: &Self) {
+        F::accumulate_element(real, &term.c0);
+        F::accumulate_element(imaginary, &term.c1);
+    }
+
+    #[inline(always)]
+    fn reduce<const N: usize>(sums: [Self::Wide; N]) -> [Self; N] {
+        let (mut real_sums, mut imaginary_sums) = ([sums[0][0]; N], [sums[0][1]; N]);
+        for index in 1..N {
+            [real_sums[index], imaginary_sums[index]] = sums[index];
+        }
+        let (real_parts, imaginary_parts) = (F::reduce(real_sums), F::reduce(imaginary_sums));
+        let mut elements = [Self::ZERO; N];
+        for index in 0..N {
+            elements[index] = Self { c0: real_parts[index], c1: imaginary_parts[index] };
+        }
+        elements
+    }
+
+    #[inline(always)]
+    fn select(mask: F::Mask, if_true: &Self, if_false: &Self) -> Self {
+        Self {
+            c0: F::select(mask, &if_true.c0, &if_false.c0),
+            c1: F::select(mask, &if_true.c1, &if_false.c1),
+        }
+    }
+
+    #[inline(always)]
+    fn is_zero(&self) -> F::Mask {
+        self.c0.is_zero() & self.c1.is_zero()
+    }
+
+    #[inline(always)]
+    fn invert(&self) -> Self {
+        let factor = self.compute_norm().invert();
+        Self { c0: self.c0.multiply(&factor), c1: self.c1.negate().multiply(&factor) }
+    }
+}

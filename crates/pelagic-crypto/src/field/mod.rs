@@ -1,0 +1,264 @@
+//! The base field of BLS12-381, its quadratic extension, and the traits that their backends implement.
+//!
+//! Curve, hash-to-curve and pairing formulas are written once against [`Field`] and [`BaseField`], as
+//! sums of products with one reduction per sum.
+//!
+//! # Bounds
+//! A backend need not reduce modulo p in linear operations, so generic code keeps these rules:
+//! - F1: a constant or the result of a reduction has magnitude 1. Addition and subtraction add
+//!   magnitudes, negation keeps them, and `multiply_small::<K>` multiplies them by `K`.
+//! - F2: an accumulator holds at most 15 base field products, and the products of their operands'
+//!   magnitudes sum to at most 2^14. An [`Fp2`] product counts twice.
+//! - F3: a value carried around a loop passes through a reduction in each iteration.
+//!
+//! [`Fp`] is always fully reduced, so only the product count of F2 applies to it.
+//!
+//! # Inlining
+//! SIMD instructions compile only inside a function that enables their target features. Generic code is
+//! therefore `#[inline(always)]`, passes no arithmetic in closures to library functions, and marks
+//! function boundaries with [`Field::run_outlined`].
+
+mod fp;
+mod fp2;
+mod limbs;
+
+use core::ops::{BitAnd, BitOr, BitXor, Not};
+
+pub use fp::Fp;
+pub use fp2::Fp2;
+use subtle::Choice;
+
+/// Constant-time arithmetic in the base field or its quadratic extension, on one element or on SIMD lanes.
+pub trait Field: Copy {
+    /// An unreduced sum of products.
+    type Wide: Copy;
+    /// One boolean per lane.
+    type Mask: Copy
+        + BitAnd<Output = Self::Mask>
+        + BitOr<Output = Self::Mask>
+        + BitXor<Output = Self::Mask>
+        + Not<Output = Self::Mask>;
+
+    /// The additive identity.
+    const ZERO: Self;
+    /// The multiplicative identity.
+    const ONE: Self;
+
+    /// Calls `body`, an `#[inline(always)]` closure, in a function of its own that enables the backend's
+    /// target features.
+    fn run_outlined<R>(body: impl FnOnce() -> R) -> R;
+
+    /// Returns `self + other`.
+    fn add(&self, other: &Self) -> Self;
+    /// Returns `self - other`.
+    fn subtract(&self, other: &Self) -> Self;
+    /// Returns `self * other`, unreduced.
+    fn multiply_wide(&self, other: &Self) -> Self::Wide;
+    /// Adds `left * right` to `sum`.
+    fn accumulate_product(sum: &mut Self::Wide, left: &Self, right: &Self);
+    /// Reduces independent `sums`, which a backend may interleave to hide latency.
+    fn reduce<const N: usize>(sums: [Self::Wide; N]) -> [Self; N];
+    /// Returns `if_true` in the lanes where `mask` is set and `if_false` elsewhere.
+    fn select(mask: Self::Mask, if_true: &Self, if_false: &Self) -> Self;
+    /// Tests whether `self` is zero modulo p.
+    fn is_zero(&self) -> Self::Mask;
+    /// Returns the multiplicative inverse, or zero for zero.
+    fn invert(&self) -> Self;
+
+    /// Multiplies by b / 4, where y^2 = x^3 + b is the curve over this field.
+    #[inline(always)]
+    fn multiply_by_twist(&self) -> Self {
+        *self
+    }
+
+    /// Returns `-self`.
+    #[inline(always)]
+    fn negate(&self) -> Self {
+        Self::ZERO.subtract(self)
+    }
+
+    /// Returns `2 * self`.
+    #[inline(always)]
+    fn double(&self) -> Self {
+        self.add(self)
+    }
+
+    /// Returns `K * self` for `K` in `1..=64`.
+    #[inline(always)]
+    fn multiply_small<const K: u32>(&self) -> Self {
+        let mut product = *self;
+        for bit in (0..K.ilog2()).rev() {
+            product = product.double();
+            if K >> bit & 1 == 1 {
+                product = product.add(self);
+            }
+        }
+        product
+    }
+
+    /// Returns `self * self`, unreduced.
+    #[inline(always)]
+    fn square_wide(&self) -> Self::Wide {
+        self.multiply_wide(self)
+    }
+
+    /// Adds `term` to `sum`, at most once per sum. It counts as one product.
+    #[inline(always)]
+    fn accumulate_element(sum: &mut Self::Wide, term: &Self) {
+        Self::accumulate_product(sum, term, &Self::ONE);
+    }
+
+    /// Returns the unreduced sum of the products of `terms`.
+    #[inline(always)]
+    fn sum_products<const N: usize>(terms: [(&Self, &Self); N]) -> Self::Wide {
+        let mut sum = terms[0].0.multiply_wide(terms[0].1);
+        for (left, right) in &terms[1..] {
+            Self::accumulate_product(&mut sum, left, right);
+        }
+        sum
+    }
+
+    /// Returns `self * other`.
+    #[inline(always)]
+    fn multiply(&self, other: &Self) -> Self {
+        Self::run_outlined(
+            #[inline(always)]
+            || Self::reduce([self.multiply_wide(other)])[0],
+        )
+    }
+
+    /// Returns `self * self`.
+    #[inline(always)]
+    fn square(&self) -> Self {
+        self.multiply(self)
+    }
+
+    /// Tests whether `self` and `other` are equal modulo p.
+    #[inline(always)]
+    fn is_equal(&self, other: &Self) -> Self::Mask {
+        self.subtract(other).is_zero()
+    }
+}
+
+/// A representation of the base field.
+pub trait BaseField: Field {
+    /// Converts `value`, into every lane.
+    fn from_fp(value: &Fp) -> Self;
+
+    /// Tests whether the canonical integer is odd: `sgn0` of RFC 9380.
+    fn is_odd(&self) -> Self::Mask;
+
+    /// Loads `constant`, into every lane.
+    #[inline(always)]
+    fn from_constant(constant: &Constant) -> Self {
+        Self::from_fp(&constant.value)
+    }
+}
+
+/// A representation of the base field that holds one element.
+pub trait Backend: BaseField<Mask = Choice> + Send + Sync + 'static {
+    /// Distinguishes the backends in per-backend caches.
+    const INDEX: usize;
+
+    /// Converts to the canonical representation.
+    fn to_fp(&self) -> Fp;
+}
+
+/// A base field element that is converted for the backends at compile time.
+pub struct Constant {
+    pub(crate) value: Fp,
+}
+
+impl Constant {
+    /// Parses 96 lower-case hexadecimal digits.
+    pub(crate) const fn from_hex(digits: &str) -> Self {
+        Self { value: Fp::from_canonical_limbs(&limbs::parse_hex(digits)) }
+    }
+}
+
+/// Evaluates `$body` with the type `$backend` bound to the fastest [`Backend`] of this CPU.
+macro_rules! dispatch_backend {
+    ($backend:ident => $body:expr) => {{
+        type $backend = $crate::field::Fp;
+        <$backend as $crate::field::Field>::run_outlined(
+            #[inline(always)]
+            || $body,
+        )
+    }};
+}
+pub(crate) use dispatch_backend;
+
+/// Raises each of `bases` to (p - 3) / 4. For a square x, the result is a square root of 1 / x.
+#[inline(always)]
+pub fn compute_inverse_square_roots<F: Field, const N: usize>(bases: &[F; N]) -> [F; N] {
+    F::run_outlined(
+        #[inline(always)]
+        || {
+            let squares = multiply_elementwise(bases, bases);
+            let mut odd_powers = [*bases; 16];
+            for index in 1..16 {
+                odd_powers[index] = multiply_elementwise(&odd_powers[index - 1], &squares);
+            }
+            let mut powers = odd_powers[usize::from(ROOT_WINDOWS[0].1)];
+            for &(squaring_count, table_index) in ROOT_WINDOWS[1..].iter().take_while(|window| window.0 > 0) {
+                for _ in 0..squaring_count {
+                    let mut sums = [powers[0].square_wide(); N];
+                    for index in 1..N {
+                        sums[index] = powers[index].square_wide();
+                    }
+                    powers = F::reduce(sums);
+                }
+                if let Some(factors) = odd_powers.get(usize::from(table_index)) {
+                    powers = multiply_elementwise(&powers, factors);
+                }
+            }
+            powers
+        },
+    )
+}
+
+#[inline(always)]
+fn multiply_elementwise<F: Field, const N: usize>(left: &[F; N], right: &[F; N]) -> [F; N] {
+    let mut sums = [left[0].multiply_wide(&right[0]); N];
+    for index in 1..N {
+        sums[index] = left[index].multiply_wide(&right[index]);
+    }
+    F::reduce(sums)
+}
+
+/// Sliding 5-bit windows of (p - 3) / 4 as (squaring count, index of the odd power), padded with zeros.
+/// Trailing zero bits have the index `u8::MAX`.
+static ROOT_WINDOWS: [(u8, u8); 72] = {
+    let mut windows = [(0, 0); 72];
+    let (mut window_count, mut squaring_count) = (0, 0);
+    // (p - 3) / 4 consists of bits 2..381 of p.
+    let mut end = 381;
+    while end > 2 {
+        if limbs::extract_bits(&Fp::MODULUS, end - 1, 1) == 0 {
+            (end, squaring_count) = (end - 1, squaring_count + 1);
+            continue;
+        }
+        let width = if end >= 7 { 5 } else { end - 2 };
+        let bits = limbs::extract_bits(&Fp::MODULUS, end - width, width);
+        let width = width - bits.trailing_zeros() as usize;
+        windows[window_count] = (squaring_count + width as u8, (bits >> bits.trailing_zeros() >> 1) as u8);
+        (end, window_count, squaring_count) = (end - width, window_count + 1, 0);
+    }
+    windows[window_count] = (squaring_count, u8::MAX);
+    windows
+};
+
+/// Replaces each of the nonzero `values` with its inverse, using one inversion.
+#[inline(always)]
+pub fn invert_batch<F: Field>(values: &mut [F]) {
+    let mut prefixes = alloc::vec::Vec::with_capacity(values.len());
+    let mut product = F::ONE;
+    for value in values.iter() {
+        prefixes.push(product);
+        product = product.multiply(value);
+    }
+    let mut inverse = product.invert();
+    for (value, prefix) in values.iter_mut().zip(&prefixes).rev() {
+        [*value, inverse] = F::reduce([inverse.multiply_wide(prefix), inverse.multiply_wide(value)]);
+    }
+}

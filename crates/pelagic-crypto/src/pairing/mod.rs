@@ -1,0 +1,242 @@
+//! The optimal ate pairing, as a test of whether a product of pairings is one.
+//!
+//! All inputs are public: execution time may depend on them.
+
+mod fp12;
+
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+use core::any::Any;
+use core::fmt;
+
+use fp12::Fp12;
+use once_cell::race::OnceBox;
+
+use crate::curve::{CURVE_PARAMETER, Projective, multiply_by_3b};
+use crate::field::{Backend, BaseField, Field, Fp2, dispatch_backend, invert_batch};
+use crate::g1::G1Projective;
+use crate::g2::G2Affine;
+
+/// A point of G2 with the lines of its Miller loop precomputed.
+pub struct PreparedG2 {
+    point: G2Affine,
+    /// A `Vec<PreparedLine<F>>` for each backend `F`, computed on first use.
+    lines: [OnceBox<Box<dyn Any + Send + Sync>>; 2],
+}
+
+impl PreparedG2 {
+    /// Prepares `point`, which must be in G2. The first pairing computes the lines.
+    pub const fn new(point: &G2Affine) -> Self {
+        Self { point: *point, lines: [OnceBox::new(), OnceBox::new()] }
+    }
+
+    /// Returns the prepared generator of G2.
+    pub fn get_generator() -> &'static Self {
+        static GENERATOR: PreparedG2 = PreparedG2::new(&G2Affine::GENERATOR);
+        &GENERATOR
+    }
+
+    /// Returns the point.
+    pub fn get_point(&self) -> &G2Affine {
+        &self.point
+    }
+
+    fn get_lines<F: Backend>(&self) -> &[PreparedLine<F>] {
+        let lines = self.lines[F::INDEX].get_or_init(|| Box::new(Box::new(prepare_lines::<F>(&self.point))));
+        lines.downcast_ref::<Vec<PreparedLine<F>>>().expect("each backend has its own INDEX")
+    }
+}
+
+impl Clone for PreparedG2 {
+    fn clone(&self) -> Self {
+        Self::new(&self.point)
+    }
+}
+
+impl fmt::Debug for PreparedG2 {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("PreparedG2").field(&self.point).finish()
+    }
+}
+
+/// Tests whether the product of the pairings of all pairs is one. The points must be in G1 and G2.
+pub fn is_pairing_product_one(
+    prepared_pairs: &[(G1Projective, &PreparedG2)],
+    unprepared_pairs: &[(G1Projective, G2Affine)],
+) -> bool {
+    dispatch_backend!(F => {
+        run_miller_loop::<F>(prepared_pairs, unprepared_pairs).is_one_after_final_exponentiation().into()
+    })
+}
+
+/// A step of the Miller loop.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Doubling,
+    Addition,
+}
+
+fn iterate_steps() -> impl Iterator<Item = Step> {
+    (0..63).rev().flat_map(|bit| {
+        [Step::Doubling, Step::Addition].into_iter().take(1 + (CURVE_PARAMETER >> bit & 1) as usize)
+    })
+}
+
+/// Returns the Miller function for |z|. The sign of z inverts the result, which a comparison with one ignores.
+#[inline(always)]
+fn run_miller_loop<F: Backend>(
+    prepared_pairs: &[(G1Projective, &PreparedG2)],
+    unprepared_pairs: &[(G1Projective, G2Affine)],
+) -> Fp12<F> {
+    let mut tables = Vec::with_capacity(prepared_pairs.len());
+    for (g1_point, prepared) in prepared_pairs.iter().filter(|pair| !pair.1.point.is_identity()) {
+        tables.push((g1_point.lift_to_backend::<F>(), prepared.get_lines::<F>()));
+    }
+    let mut generators = Vec::with_capacity(unprepared_pairs.len());
+    for (g1_point, g2_point) in unprepared_pairs.iter().filter(|pair| !pair.1.is_identity()) {
+        generators.push((g1_point.lift_to_backend::<F>(), LineGenerator::<F>::new(g2_point)));
+    }
+    let mut product = Fp12::ONE;
+    for (index, step) in iterate_steps().enumerate() {
+        if step == Step::Doubling && index > 0 {
+            product = product.square();
+        }
+        for (g1_point, lines) in &tables {
+            product = lines[index].multiply_value(g1_point, &product);
+        }
+        for (g1_point, generator) in &mut generators {
+            product = generator.compute_line(step).multiply_value(g1_point, &product);
+        }
+    }
+    product
+}
+
+/// The line whose value at the G1 point (x : y : z) is `z_factor z + x_factor x w^2 + y_factor y w^3`,
+/// up to a factor that the final exponentiation removes.
+struct Line<F> {
+    x_factor: Fp2<F>,
+    y_factor: Fp2<F>,
+    z_factor: Fp2<F>,
+}
+
+/// A [`Line`] scaled so that `y_factor` is one.
+struct PreparedLine<F> {
+    x_factor: Fp2<F>,
+    z_factor: Fp2<F>,
+}
+
+impl<F: BaseField> Line<F> {
+    /// Multiplies `product` by the line's value at `point`.
+    #[inline(always)]
+    fn multiply_value(&self, point: &Projective<F>, product: &Fp12<F>) -> Fp12<F> {
+        F::run_outlined(
+            #[inline(always)]
+            || {
+                let [l0, l2, l3] = Fp2::reduce([
+                    self.z_factor.scale_wide(&point.z),
+                    self.x_factor.scale_wide(&point.x),
+                    self.y_factor.scale_wide(&point.y),
+                ]);
+                product.multiply_by_line(
+                    &l0,
+                    &l2,
+                    #[inline(always)]
+                    |coefficient| l3.multiply_wide(coefficient),
+                )
+            },
+        )
+    }
+}
+
+impl<F: BaseField> PreparedLine<F> {
+    /// Multiplies `product` by the line's value at `point`.
+    #[inline(always)]
+    fn multiply_value(&self, point: &Projective<F>, product: &Fp12<F>) -> Fp12<F> {
+        F::run_outlined(
+            #[inline(always)]
+            || {
+                let [l0, l2] =
+                    Fp2::reduce([self.z_factor.scale_wide(&point.z), self.x_factor.scale_wide(&point.x)]);
+                product.multiply_by_line(
+                    &l0,
+                    &l2,
+                    #[inline(always)]
+                    |coefficient| coefficient.scale_wide(&point.y),
+                )
+            },
+        )
+    }
+}
+
+/// Multiplies a point of G2 by |z| step by step and yields the tangents and chords.
+struct LineGenerator<F> {
+    /// The point, with z = 1.
+    base: Projective<Fp2<F>>,
+    multiple: Projective<Fp2<F>>,
+}
+
+impl<F: Backend> LineGenerator<F> {
+    #[inline(always)]
+    fn new(point: &G2Affine) -> Self {
+        let base = point.to_projective().lift_to_backend::<F>();
+        Self { base, multiple: base }
+    }
+
+    #[inline(always)]
+    fn compute_line(&mut self, step: Step) -> Line<F> {
+        F::run_outlined(
+            #[inline(always)]
+            || {
+                let Projective { x, y, z } = &self.multiple;
+                if step == Step::Doubling {
+                    let [zz, yy, xx, xy, yz] = Fp2::reduce([
+                        z.square_wide(),
+                        y.square_wide(),
+                        x.square_wide(),
+                        x.multiply_wide(y),
+                        y.multiply_wide(z),
+                    ]);
+                    let bzz = multiply_by_3b(&zz);
+                    self.multiple = Projective::finish_doubling(&xy, &yy, &yz, &bzz);
+                    Line {
+                        x_factor: xx.multiply_small::<3>(),
+                        y_factor: yz.double().negate(),
+                        z_factor: bzz.subtract(&yy),
+                    }
+                } else {
+                    let x_factor = self.base.y.multiply(z).subtract(y);
+                    let y_factor = x.subtract(&self.base.x.multiply(z));
+                    let z_factor =
+                        x_factor.multiply(&self.base.x).add(&y_factor.multiply(&self.base.y)).negate();
+                    self.multiple = self.multiple.add_point(&self.base);
+                    Line { x_factor, y_factor, z_factor }
+                }
+            },
+        )
+    }
+}
+
+/// No line of a point of order r is vertical, so every `y_factor` is invertible.
+fn prepare_lines<F: Backend>(point: &G2Affine) -> Vec<PreparedLine<F>> {
+    F::run_outlined(
+        #[inline(always)]
+        || {
+            let mut generator = LineGenerator::<F>::new(point);
+            let step_count = iterate_steps().count();
+            let (mut lines, mut y_factors) = (Vec::with_capacity(step_count), Vec::with_capacity(step_count));
+            for step in iterate_steps() {
+                let Line { x_factor, y_factor, z_factor } = generator.compute_line(step);
+                lines.push(PreparedLine { x_factor, z_factor });
+                y_factors.push(y_factor);
+            }
+            invert_batch(&mut y_factors);
+            for (line, inverse) in lines.iter_mut().zip(&y_factors) {
+                *line = PreparedLine {
+                    x_factor: line.x_factor.multiply(inverse),
+                    z_factor: line.z_factor.multiply(inverse),
+                };
+            }
+            lines
+        },
+    )
+}
