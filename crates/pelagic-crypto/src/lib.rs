@@ -10,6 +10,7 @@ pub mod aead;
 pub mod bls;
 pub mod chacha20;
 mod constants;
+pub mod cpu;
 pub mod curve;
 pub mod field;
 pub mod g1;

@@ -3,14 +3,13 @@
 //! Each refill replaces the key, and each returned byte is erased from the buffer, so the state
 //! does not reveal earlier output. The caller supplies the entropy as the seed.
 
-use zeroize::ZeroizeOnDrop;
+use zeroize::{Zeroizing, zeroize_bytes};
 
 use crate::chacha20::{KEY_SIZE, NONCE_SIZE, apply_keystream};
 
 const BUFFER_SIZE: usize = 512;
 
 /// A seeded generator. It is not `Clone`, because a copy would repeat secrets: use [`Self::fork`].
-#[derive(ZeroizeOnDrop)]
 pub struct RandomGenerator {
     /// The next key, then zeros up to `offset`, then unused output.
     buffer: [u8; BUFFER_SIZE],
@@ -59,10 +58,16 @@ impl RandomGenerator {
     }
 
     fn refill_buffer(&mut self) {
-        let mut key = zeroize::Zeroizing::new([0; KEY_SIZE]);
+        let mut key = Zeroizing::new([0; KEY_SIZE]);
         key.swap_with_slice(&mut self.buffer[..KEY_SIZE]);
         apply_keystream(&key, &[0; NONCE_SIZE], 0, &mut self.buffer);
         self.offset = KEY_SIZE;
+    }
+}
+
+impl Drop for RandomGenerator {
+    fn drop(&mut self) {
+        zeroize_bytes(&mut self.buffer);
     }
 }
 

@@ -1,6 +1,6 @@
 //! ChaCha20 for any processor, one block at a time.
 
-use super::{BLOCK_SIZE, COUNTER_INDEX};
+use super::{BLOCK_SIZE, COUNTER_INDEX, xor_bytes};
 
 pub(super) fn apply_keystream(state: &[u32; 16], data: &mut [u8]) {
     let mut input = *state;
@@ -16,9 +16,7 @@ pub(super) fn apply_keystream(state: &[u32; 16], data: &mut [u8]) {
         }
         let keystream: [[u8; 4]; 16] =
             core::array::from_fn(|index| words[index].wrapping_add(input[index]).to_le_bytes());
-        for (byte, keystream_byte) in chunk.iter_mut().zip(keystream.as_flattened()) {
-            *byte ^= keystream_byte;
-        }
+        xor_bytes(chunk, keystream.as_flattened());
         input[COUNTER_INDEX] = input[COUNTER_INDEX].wrapping_add(1);
     }
 }

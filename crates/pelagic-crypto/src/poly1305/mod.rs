@@ -1,5 +1,9 @@
 //! The Poly1305 one-time authenticator (RFC 8439).
 
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod ifma;
+
 use zeroize::ZeroizeOnDrop;
 
 /// Size of a one-time key in bytes.
@@ -83,9 +87,25 @@ impl Poly1305 {
     }
 
     fn absorb_blocks(&mut self, blocks: &[[u8; BLOCK_SIZE]]) {
+        #[cfg(target_arch = "x86_64")]
+        let blocks = self.absorb_in_lanes(blocks);
         for block in blocks {
             self.absorb_block(u128::from_le_bytes(*block), 1);
         }
+    }
+
+    /// Absorbs a prefix of `blocks` with IFMA if that is available and faster, and returns the rest.
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unsafe_code)]
+    fn absorb_in_lanes<'data>(&mut self, blocks: &'data [[u8; BLOCK_SIZE]]) -> &'data [[u8; BLOCK_SIZE]] {
+        let (chunks, remainder) = blocks.as_chunks();
+        // Computing the powers of the multiplier costs about as much as one chunk without IFMA.
+        if chunks.len() < 2 || crate::cpu::get_instruction_set() != crate::cpu::InstructionSet::Ifma {
+            return blocks;
+        }
+        // SAFETY: the processor has AVX-512F and IFMA.
+        self.accumulator = unsafe { ifma::absorb_chunks(self.accumulator, self.multiplier, chunks) };
+        remainder
     }
 
     #[inline(always)]

@@ -1,8 +1,11 @@
 //! SHA-256 (FIPS 180-4).
 
 mod portable;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod sha_ni;
 
-use zeroize::Zeroize;
+use zeroize::{Zeroize, zeroize_bytes};
 
 /// Size of a digest in bytes.
 pub const DIGEST_SIZE: usize = 32;
@@ -100,7 +103,7 @@ impl Default for Sha256 {
 impl Drop for Sha256 {
     fn drop(&mut self) {
         self.state.zeroize();
-        self.buffer.zeroize();
+        zeroize_bytes(&mut self.buffer);
     }
 }
 
@@ -109,6 +112,12 @@ pub fn compute_sha256(data: &[u8]) -> [u8; DIGEST_SIZE] {
     Sha256::new().chain(data).finalize()
 }
 
+#[allow(unsafe_code)]
 fn compress_blocks(state: &mut [u32; 8], blocks: &[[u8; BLOCK_SIZE]]) {
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::has_sha_extensions() {
+        // SAFETY: the processor has the SHA extensions and SSE4.1.
+        return unsafe { sha_ni::compress_blocks(state, blocks) };
+    }
     portable::compress_blocks(state, blocks);
 }

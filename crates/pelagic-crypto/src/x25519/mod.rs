@@ -1,6 +1,9 @@
 //! X25519 Diffie-Hellman (RFC 7748), in constant time.
 
 mod field;
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod ifma;
 mod portable;
 
 use subtle::{Choice, ConstantTimeEq};
@@ -51,7 +54,7 @@ impl X25519SecretKey {
         let mut scalar = self.to_bytes();
         scalar[0] &= 0b1111_1000;
         scalar[31] = scalar[31] & 0b0111_1111 | 0b0100_0000;
-        let [x, z] = portable::run_ladder(&scalar, point);
+        let [x, z] = run_ladder(&scalar, point);
         (x * z.invert()).to_bytes()
     }
 }
@@ -60,6 +63,16 @@ impl core::fmt::Debug for X25519SecretKey {
     fn fmt(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
         formatter.write_str("X25519SecretKey(<redacted>)")
     }
+}
+
+#[allow(unsafe_code)]
+fn run_ladder(scalar: &[u8; KEY_SIZE], point: FieldElement) -> [FieldElement; 2] {
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() == crate::cpu::InstructionSet::Ifma {
+        // SAFETY: the processor has AVX-512F, AVX-512VL and IFMA.
+        return unsafe { ifma::run_ladder(scalar, point) };
+    }
+    portable::run_ladder(scalar, point)
 }
 
 /// Yields, for each ladder step, whether its bit of the clamped `scalar` differs from the previous one.

@@ -1,0 +1,58 @@
+//! Run-time selection of the instruction set, so that one binary runs on every processor.
+
+use core::sync::atomic::{AtomicU8, Ordering};
+
+/// The extensions that backends may use. Each level includes the previous ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum InstructionSet {
+    /// No extension.
+    Portable,
+    /// AVX2, BMI2 and ADX, and the SHA extensions if the processor has them.
+    Avx2,
+    /// AVX-512 F, BW, DQ, VL, VBMI and IFMA.
+    Ifma,
+}
+
+impl InstructionSet {
+    /// Every level, in ascending order.
+    pub const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Ifma];
+}
+
+static LIMIT: AtomicU8 = AtomicU8::new(InstructionSet::Ifma as u8);
+
+#[cfg(target_arch = "x86_64")]
+mod x86 {
+    cpufeatures::new!(avx2, "avx2", "bmi2", "adx");
+    cpufeatures::new!(ifma, "avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "avx512ifma");
+    cpufeatures::new!(sha, "sha", "sse4.1");
+
+    pub(super) use self::{avx2::get as has_avx2, ifma::get as has_ifma, sha::get as has_sha};
+}
+
+/// Returns the highest level that the processor supports, ignoring [`limit_instruction_set`].
+#[inline]
+pub fn detect_instruction_set() -> InstructionSet {
+    #[cfg(target_arch = "x86_64")]
+    if x86::has_avx2() {
+        return if x86::has_ifma() { InstructionSet::Ifma } else { InstructionSet::Avx2 };
+    }
+    InstructionSet::Portable
+}
+
+/// Returns the level that operations use. The processor always supports it.
+#[inline]
+pub fn get_instruction_set() -> InstructionSet {
+    detect_instruction_set().min(InstructionSet::ALL[usize::from(LIMIT.load(Ordering::Relaxed))])
+}
+
+/// Caps the level for the whole process, to test or measure a slower backend. Results do not change.
+pub fn limit_instruction_set(limit: InstructionSet) {
+    LIMIT.store(limit as u8, Ordering::Relaxed);
+}
+
+/// Returns whether operations may use the SHA extensions and SSE4.1.
+#[cfg(target_arch = "x86_64")]
+#[inline]
+pub(crate) fn has_sha_extensions() -> bool {
+    get_instruction_set() != InstructionSet::Portable && x86::has_sha()
+}
