@@ -1,0 +1,100 @@
+//! Signature verification, and the types that prove it took place.
+
+use alloc::vec::Vec;
+use core::ops::Deref;
+
+use pelagic_crypto::bls::{HashedMessage, Signature};
+use pelagic_crypto::random::RandomGenerator;
+
+use crate::{Certificate, CertificateError, TrustAnchor, compute_receipt_digest};
+
+/// A certificate that satisfies every rule under a trust anchor. It may lack a receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedCertificate(Certificate);
+
+/// A verified certificate with a valid receipt: its height is final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalCertificate(Certificate);
+
+impl Certificate {
+    /// Checks every rule, the signature and, if one is present, the receipt.
+    pub fn verify(self, anchor: &TrustAnchor) -> Result<VerifiedCertificate, CertificateError> {
+        self.body.validate(anchor)?;
+        let height = self.body.height;
+        let digest = self.body.compute_digest(anchor.get_chain_id());
+        let key = anchor.get_group_key();
+        let signature = Signature::from_bytes(&self.signature)
+            .map_err(|reason| CertificateError::InvalidSignaturePoint { height, reason })?;
+        if !key.verify_signature(&HashedMessage::hash(&digest), &signature) {
+            return Err(CertificateError::InvalidSignature { height });
+        }
+        if let Some(receipt) = &self.receipt {
+            let receipt = Signature::from_bytes(receipt)
+                .map_err(|reason| CertificateError::InvalidReceiptPoint { height, reason })?;
+            if !key.verify_signature(&HashedMessage::hash(&compute_receipt_digest(&digest)), &receipt) {
+                return Err(CertificateError::InvalidReceipt { height });
+            }
+        }
+        Ok(VerifiedCertificate(self))
+    }
+
+    /// Like [`Self::verify`], but requires the receipt.
+    pub fn verify_final(self, anchor: &TrustAnchor) -> Result<FinalCertificate, CertificateError> {
+        let VerifiedCertificate(certificate) = self.verify(anchor)?;
+        match certificate.receipt {
+            Some(_) => Ok(FinalCertificate(certificate)),
+            None => Err(CertificateError::MissingReceipt { height: certificate.body.height }),
+        }
+    }
+}
+
+/// Verifies final certificates.
+///
+/// `rng` must be unpredictable to the certificates' source. The error is the one that
+/// [`Certificate::verify_final`] gives for the first invalid certificate.
+pub fn verify_final_certificates(
+    certificates: Vec<Certificate>,
+    anchor: &TrustAnchor,
+    _rng: &mut RandomGenerator,
+) -> Result<Vec<FinalCertificate>, CertificateError> {
+    certificates.into_iter().map(|certificate| certificate.verify_final(anchor)).collect()
+}
+
+impl VerifiedCertificate {
+    /// Returns the certificate.
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl FinalCertificate {
+    /// Wraps a certificate whose rules, signature and receipt the caller has already checked.
+    ///
+    /// # Panics
+    /// If `certificate` has no receipt.
+    pub fn from_verified_unchecked(certificate: Certificate) -> Self {
+        assert!(certificate.receipt.is_some(), "height {} has no receipt", certificate.body.height);
+        Self(certificate)
+    }
+
+    /// Returns the certificate.
+    pub fn into_inner(self) -> Certificate {
+        self.0
+    }
+}
+
+impl Deref for VerifiedCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}
+
+impl Deref for FinalCertificate {
+    type Target = Certificate;
+
+    fn deref(&self) -> &Certificate {
+        &self.0
+    }
+}
