@@ -1,0 +1,104 @@
+//! Client errors.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use pelagic_certificate::CertificateError;
+
+use crate::Endpoint;
+
+/// Why a client call failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents its fields")]
+pub enum ClientError {
+    /// The client was given no endpoint.
+    #[error("at least one endpoint is required")]
+    NoEndpoints,
+    /// The requested height precedes the chain.
+    #[error("height {height} is below first_height {first_height}")]
+    HeightBelowFirst { height: u64, first_height: u64 },
+    /// No endpoint gave a valid answer.
+    #[error("{}", format_failures(failures))]
+    AllEndpointsFailed { failures: Vec<(Endpoint, EndpointError)> },
+    /// The high-water mark cannot be read or stored.
+    #[error("high-water mark {path}: {message}")]
+    HighWaterMark { path: PathBuf, message: String },
+}
+
+impl ClientError {
+    /// Returns whether some endpoint sent a forged, stale or malformed answer.
+    pub fn is_invalid_response(&self) -> bool {
+        self.get_failures().iter().any(|(_, error)| error.is_invalid_response())
+    }
+
+    /// Returns each endpoint's error, if that is why the call failed.
+    pub fn get_failures(&self) -> &[(Endpoint, EndpointError)] {
+        match self {
+            Self::AllEndpointsFailed { failures } => failures,
+            _ => &[],
+        }
+    }
+}
+
+fn format_failures(failures: &[(Endpoint, EndpointError)]) -> String {
+    failures.iter().map(|(endpoint, error)| format!("{endpoint}: {error}")).collect::<Vec<_>>().join("; ")
+}
+
+/// Why one endpoint gave no valid answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents its fields")]
+pub enum EndpointError {
+    /// The connection failed or ended early.
+    #[error("{message}")]
+    Connection { message: String },
+    /// The endpoint did not answer in time.
+    #[error("no answer within {timeout:?}")]
+    Timeout { timeout: Duration },
+    /// The endpoint answered with an error. Its text is untrusted, so it is displayed escaped.
+    #[error("status {status}, code {code:?}: {message:?}")]
+    Status { status: u16, code: String, message: String, next_height: Option<u64> },
+    /// The response exceeds the size of any valid one.
+    #[error("response exceeds {limit} bytes")]
+    TooLarge { limit: usize },
+    /// The response is not in the format of the API.
+    #[error("response is malformed: {message}")]
+    Malformed { message: String },
+    /// A certificate is malformed or forged.
+    #[error(transparent)]
+    InvalidCertificate(#[from] CertificateError),
+    /// A certificate is not the one requested.
+    #[error("received height {height}; expected height {expected}")]
+    UnexpectedHeight { height: u64, expected: u64 },
+    /// The certificates contradict the endpoint's answer about a round.
+    #[error("the answer about round {round} is contradicted by a certificate of round {certified_round}")]
+    UnexpectedRound { round: u64, certified_round: u64 },
+    /// The answer implies a latest height below one that the client has verified.
+    #[error("answer is stale: it lacks height {height}, but the high-water mark is {high_water_mark}")]
+    Stale { height: u64, high_water_mark: u64 },
+}
+
+impl EndpointError {
+    /// Returns whether the endpoint sent a forged, stale or malformed answer.
+    pub fn is_invalid_response(&self) -> bool {
+        !matches!(self, Self::Connection { .. } | Self::Timeout { .. } | Self::Status { .. })
+    }
+
+    /// Returns the API error code, if the endpoint answered with one.
+    pub fn get_code(&self) -> Option<&str> {
+        match self {
+            Self::Status { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+
+    /// Describes a transport error by its root cause.
+    pub(crate) fn from_transport(error: &dyn Error) -> Self {
+        let cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        Self::Connection { message: cause.to_string() }
+    }
+
+    pub(crate) fn from_malformed(error: impl ToString) -> Self {
+        Self::Malformed { message: error.to_string() }
+    }
+}

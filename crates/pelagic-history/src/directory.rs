@@ -1,0 +1,51 @@
+//! Creates and locks the history directory, and binds it to one trust anchor.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use pelagic_certificate::TrustAnchor;
+
+use crate::HistoryError;
+use crate::error::IoContext;
+
+const ANCHOR_FILE_NAME: &str = "anchor.json";
+
+/// Returns a handle to `directory` that holds its exclusive lock until dropped.
+pub(crate) fn lock_directory(directory: &Path) -> Result<File, HistoryError> {
+    fs::create_dir_all(directory).add_context("create", directory)?;
+    let handle = File::open(directory).add_context("open", directory)?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => Err(HistoryError::Locked { directory: directory.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(error).add_context("lock", directory),
+    }
+}
+
+/// Records `anchor` in a new directory, or checks it against the one recorded.
+pub(crate) fn bind_anchor(directory: &Path, anchor: &TrustAnchor) -> Result<(), HistoryError> {
+    let path = directory.join(ANCHOR_FILE_NAME);
+    match fs::read(&path) {
+        Ok(contents) if contents == anchor.to_json().as_bytes() => Ok(()),
+        Ok(_) => Err(HistoryError::AnchorMismatch { path }),
+        Err(error) if error.kind() == ErrorKind::NotFound => replace_file(&path, anchor.to_json().as_bytes()),
+        Err(error) => Err(error).add_context("read", &path),
+    }
+}
+
+/// Replaces `path` atomically. Power loss may restore its previous contents.
+pub(crate) fn replace_file(path: &Path, contents: &[u8]) -> Result<(), HistoryError> {
+    let temporary_path = path.with_extension("tmp");
+    let mut file = File::create(&temporary_path).add_context("create", &temporary_path)?;
+    file.write_all(contents).add_context("write", &temporary_path)?;
+    file.sync_data().add_context("fsync", &temporary_path)?;
+    fs::rename(&temporary_path, path).add_context("replace", path)
+}
+
+/// Makes the entries of `directory`, and its own entry in its parent, durable.
+pub(crate) fn sync_directory(directory: &Path) -> Result<(), HistoryError> {
+    for path in [directory, &directory.join("..")] {
+        File::open(path).and_then(|handle| handle.sync_all()).add_context("fsync", path)?;
+    }
+    Ok(())
+}

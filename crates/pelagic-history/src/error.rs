@@ -1,0 +1,42 @@
+//! Storage errors.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a history operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents its fields")]
+pub enum HistoryError {
+    /// A system call failed.
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    /// Another process has the history open.
+    #[error("history directory {directory} is in use by another process")]
+    Locked { directory: PathBuf },
+    /// The stored trust anchor is not the caller's.
+    #[error("{path} differs from the given trust anchor: the history is of another chain, or corrupt")]
+    AnchorMismatch { path: PathBuf },
+    /// The directory holds a record file that this version cannot read.
+    #[error("{path} is not the single record file of history format version 1")]
+    UnsupportedFormat { path: PathBuf },
+    /// A certificate's size differs from that of the stored ones.
+    #[error("certificate at height {height} has {size} bytes, but this history holds {expected}-byte ones")]
+    SizeMismatch { height: u64, size: usize, expected: usize },
+    /// A height has no offset in the record file.
+    #[error("height {height} is outside the range that the record file can address")]
+    HeightOutOfRange { height: u64 },
+    /// An earlier `fsync` failed, so unsynced records may be lost.
+    #[error("an earlier fsync in {directory} failed; the history must be reopened")]
+    SyncFailed { directory: PathBuf },
+}
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, HistoryError>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, HistoryError> {
+        self.map_err(|cause| HistoryError::Io { operation, path: path.to_owned(), cause: cause.into() })
+    }
+}

@@ -1,0 +1,122 @@
+//! Answers requests for stored certificates.
+
+use std::sync::Arc;
+
+use http_body_util::Either;
+use hyper::header::HeaderValue;
+use pelagic_history::RoundLocation;
+
+use crate::ApiError;
+use crate::range_body::RangeBody;
+use crate::request::{Format, mark_negotiated};
+use crate::response::{
+    ApiResponse, IMMUTABLE, NO_STORE, SHARED_ONE_SECOND, build_full_response, build_response,
+    write_certificate_json,
+};
+use crate::state::{Progress, State};
+
+pub(crate) const MAX_RANGE_LIMIT: u64 = 1000;
+pub(crate) const DEFAULT_RANGE_LIMIT: u64 = 100;
+
+pub(crate) async fn serve_height(
+    state: &State,
+    height: u64,
+    format: Format,
+) -> Result<ApiResponse, ApiError> {
+    let first_height = state.get_history()?.get_anchor().get_first_height();
+    if height < first_height {
+        let message = format!("height {height} is below first_height {first_height}");
+        return Err(ApiError::not_found("below_first_height", message));
+    }
+    serve_certificate(state, height, format, IMMUTABLE).await
+}
+
+pub(crate) async fn serve_latest(
+    state: &State,
+    min_height: Option<u64>,
+    format: Format,
+) -> Result<ApiResponse, ApiError> {
+    state.check_ready()?;
+    let has_min_height = |progress: &Progress| progress.final_height >= min_height;
+    if !has_min_height(&state.get_progress()) {
+        let mut receiver = state.progress.subscribe();
+        let _ =
+            tokio::time::timeout(state.config.min_height_timeout, receiver.wait_for(has_min_height)).await;
+    }
+    match (state.get_progress().final_height, min_height) {
+        (None, _) => Err(ApiError::unavailable("no_certificate", "no height is final yet")),
+        (Some(height), Some(min_height)) if height < min_height => Err(ApiError::unavailable(
+            "behind_min_height",
+            format!("final height {height} is below min_height {min_height}"),
+        )),
+        (Some(height), _) => serve_certificate(state, height, format, SHARED_ONE_SECOND).await,
+    }
+}
+
+pub(crate) async fn serve_range(
+    state: &State,
+    from: u64,
+    limit: u64,
+    format: Format,
+) -> Result<ApiResponse, ApiError> {
+    check_from_height(state, from)?;
+    let count = match state.prepare_range(from, limit).await? {
+        Some(heights) => heights.end() - from + 1,
+        None => state.check_ready().map(|()| 0)?,
+    };
+    let body = RangeBody::new(Arc::clone(state.get_history()?), from, count, format)?;
+    // A short range grows later.
+    let cache_control = if count == limit { IMMUTABLE } else { NO_STORE };
+    Ok(mark_negotiated(build_response(format.get_content_type(), cache_control, Either::Right(body))))
+}
+
+pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Result<ApiResponse, ApiError> {
+    let history = state.get_history()?;
+    let location = match state.get_progress().final_height {
+        Some(final_height) => history.find_round(round, final_height)?,
+        None => RoundLocation::Pending,
+    };
+    match location {
+        RoundLocation::Found { height } => serve_certificate(state, height, format, IMMUTABLE).await,
+        RoundLocation::Skipped { next_height } => Err(ApiError::round_skipped(round, next_height)),
+        RoundLocation::Pending => {
+            state.check_ready()?;
+            Err(ApiError::not_found("round_pending", format!("round {round} is pending")))
+        }
+        RoundLocation::Unknown => Err(ApiError::unavailable(
+            "history_unavailable",
+            format!("the heights around round {round} are not yet stored here"),
+        )),
+    }
+}
+
+/// Rejects the start of a range or stream that precedes the chain.
+pub(crate) fn check_from_height(state: &State, from: u64) -> Result<(), ApiError> {
+    let first_height = state.get_history()?.get_anchor().get_first_height();
+    if from < first_height {
+        return Err(ApiError::invalid_parameter(format!("from {from} is below first_height {first_height}")));
+    }
+    Ok(())
+}
+
+async fn serve_certificate(
+    state: &State,
+    height: u64,
+    format: Format,
+    cache_control: HeaderValue,
+) -> Result<ApiResponse, ApiError> {
+    if state.prepare_range(height, 1).await?.is_none() {
+        state.check_ready()?;
+        return Err(ApiError::not_found("not_final", format!("height {height} is not final yet")));
+    }
+    let history = state.get_history()?;
+    let mut body = Vec::new();
+    let count = history.visit_range(height, 1, |encoded| match format {
+        Format::Json => write_certificate_json(encoded, history.get_anchor(), &mut body),
+        Format::Binary => body.extend_from_slice(encoded),
+    })?;
+    if count == 0 {
+        return Err(ApiError::history_unavailable(height));
+    }
+    Ok(mark_negotiated(build_full_response(format.get_content_type(), cache_control, body)))
+}

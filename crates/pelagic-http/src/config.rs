@@ -1,0 +1,61 @@
+//! Server threads, limits and timeouts.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
+
+use ipnet::IpNet;
+
+/// `127.0.0.0/8` and `::1/128`.
+pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 0)), 8),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::LOCALHOST), 128),
+];
+
+/// The settings of a [`Server`](crate::Server).
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// The number of request threads, and the maximum number of broadcast threads.
+    pub thread_count: NonZeroUsize,
+    /// How far the server's threads are below the process's scheduling priority. Linux only.
+    pub niceness_increment: u8,
+    /// Connections beyond this count, subscribers included, get a 503.
+    pub max_connections: usize,
+    /// Connections beyond this count from one IPv4 address or IPv6 /64 get a 429.
+    pub max_connections_per_address: usize,
+    /// The sustained request rate of one address. It may burst to one second's worth.
+    pub requests_per_second_per_address: NonZeroU32,
+    /// Networks without per-address limits, such as that of a reverse proxy with its own limits.
+    pub exempt_networks: Vec<IpNet>,
+    /// How long `latest` waits for `min_height`.
+    pub min_height_timeout: Duration,
+    /// How long a connection may take to send its next request header.
+    pub header_timeout: Duration,
+    /// How long a client may stop reading before it is disconnected.
+    pub write_timeout: Duration,
+    /// How often an idle stream carries a comment.
+    pub heartbeat_interval: Duration,
+}
+
+impl ServerConfig {
+    /// Returns the settings for a validator: one low-priority thread and few connections.
+    pub fn for_node() -> Self {
+        Self { niceness_increment: 5, max_connections: 1024, ..Self::for_relay(NonZeroUsize::MIN) }
+    }
+
+    /// Returns the settings for a relay with `thread_count` threads of each kind.
+    pub fn for_relay(thread_count: NonZeroUsize) -> Self {
+        Self {
+            thread_count,
+            niceness_increment: 0,
+            max_connections: 19_000,
+            max_connections_per_address: 256,
+            requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
+            exempt_networks: LOOPBACK_NETWORKS.to_vec(),
+            min_height_timeout: Duration::from_secs(2),
+            header_timeout: Duration::from_secs(30),
+            write_timeout: Duration::from_secs(15),
+            heartbeat_interval: Duration::from_secs(2),
+        }
+    }
+}

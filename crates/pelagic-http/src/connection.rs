@@ -1,0 +1,113 @@
+//! Accepts connections and serves HTTP/1.1 on them until they close or become streams.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::Either;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_LENGTH;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::ApiError;
+use crate::limits::ConnectionPermit;
+use crate::response::encode_closing_head;
+use crate::routes::{Outcome, route_request};
+use crate::state::State;
+use crate::stream::start_stream;
+
+/// Larger request headers get a 431.
+const MAX_HEADER_SIZE: usize = 32 * 1024;
+/// How many refused connections may stay open at once, and for how long, to read their refusal.
+const MAX_LINGERING_REFUSALS: usize = 64;
+const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Accepts connections and spreads them over the request threads' `runtimes`.
+pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>, runtimes: Vec<Handle>) {
+    let linger_permits = Arc::new(Semaphore::new(MAX_LINGERING_REFUSALS));
+    for runtime in runtimes.iter().cycle() {
+        let (socket, address) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        // The socket moves to another runtime's reactor.
+        let Ok(socket) = socket.into_std() else { continue };
+        match state.limiter.admit_connection(address.ip()) {
+            Ok(permit) => drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit))),
+            Err(error) => refuse_connection(socket, error, &linger_permits),
+        }
+    }
+}
+
+async fn serve_connection(
+    state: Arc<State>,
+    socket: std::net::TcpStream,
+    permit: ConnectionPermit,
+) -> io::Result<()> {
+    let mut socket = TcpStream::from_std(socket)?;
+    if let Some(next_height) = serve_requests(&state, &mut socket, &permit).await {
+        start_stream(state, socket, permit, next_height)?;
+    }
+    Ok(())
+}
+
+/// Serves requests until the connection closes or asks for a stream, whose start height it returns.
+///
+/// Returning drops hyper's connection state, whose buffers alone exceed a subscriber's memory budget.
+async fn serve_requests(state: &State, socket: &mut TcpStream, permit: &ConnectionPermit) -> Option<u64> {
+    let (start_sender, mut start_receiver) = mpsc::channel(1);
+    let start_sender = &start_sender;
+    let service = service_fn(|request: Request<Incoming>| async move {
+        state.counters.requests.add(1);
+        Ok::<_, Infallible>(match route_request(state, permit, &request.into_parts().0).await {
+            Ok(Outcome::Respond(response)) => response,
+            Ok(Outcome::Subscribe { next_height }) => {
+                let _ = start_sender.try_send(next_height);
+                std::future::pending().await
+            }
+            Err(error) => error.into_response().map(Either::Left),
+        })
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(state.config.header_timeout)
+        .max_buf_size(MAX_HEADER_SIZE)
+        .serve_connection(TokioIo::new(socket), service);
+    tokio::select! {
+        biased;
+        _ = connection => None,
+        next_height = start_receiver.recv() => next_height,
+    }
+}
+
+fn refuse_connection(mut socket: std::net::TcpStream, error: ApiError, linger_permits: &Arc<Semaphore>) {
+    let body = error.encode_body();
+    let mut response = error.into_response();
+    response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+    if socket.write_all(&[encode_closing_head(&response), body.into_bytes()].concat()).is_err() {
+        return;
+    }
+    // Closing a socket with an unread request resets it, and the client may then lose the response.
+    if let Ok(linger_permit) = Arc::clone(linger_permits).try_acquire_owned() {
+        tokio::spawn(tokio::time::timeout(LINGER_TIMEOUT, async move {
+            let _linger_permit = linger_permit;
+            let mut socket = TcpStream::from_std(socket)?;
+            socket.shutdown().await?;
+            tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+        }));
+    }
+}

@@ -1,0 +1,37 @@
+//! The client API, shared by nodes and relays.
+//!
+//! A [`Server`] runs on its own threads, so client load never runs on its host's. *Request threads*
+//! answer requests and bring stream subscribers up to date from storage. *Broadcast threads* only
+//! write each new height to the subscribers that are up to date, so requests cannot delay them.
+//!
+//! # Invariants
+//! - A1: a height is durable before it is first served.
+//! - A2: `latest` never decreases, and is never below the request's `min_height`.
+//! - A3: a stream carries consecutive heights.
+//! - A4: a response is `immutable` only if it can never change. Errors are `no-store`.
+//! - A5: publishing a height wakes no thread unless a client is waiting for it.
+
+mod assets;
+mod certificates;
+mod config;
+mod connection;
+mod error;
+mod host;
+mod limits;
+mod metrics;
+mod range_body;
+mod request;
+mod response;
+mod routes;
+mod server;
+mod state;
+mod stream;
+
+pub use async_trait::async_trait;
+pub use config::{LOOPBACK_NETWORKS, ServerConfig};
+pub use error::ApiError;
+pub use host::Host;
+pub use hyper::StatusCode;
+pub use ipnet::IpNet;
+pub use metrics::write_metric;
+pub use server::{Server, bind_listener};

@@ -1,0 +1,154 @@
+//! Connection and request-rate limits.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use hyper::StatusCode;
+use parking_lot::Mutex;
+
+use crate::metrics::Counter;
+use crate::{ApiError, ServerConfig};
+
+/// How far an address's requests may run ahead of its sustained rate.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+
+pub(crate) struct Limiter {
+    config: ServerConfig,
+    connection_count: AtomicUsize,
+    /// Each open connection holds a reference to its address's entry, which counts them.
+    addresses: Mutex<HashMap<IpAddr, Arc<RequestBudget>>>,
+    pub(crate) refusals: Counter,
+}
+
+/// The time at which an address will have paid for its past requests (the generic cell rate algorithm).
+struct RequestBudget(Mutex<Instant>);
+
+/// Counts one connection against the limits until it is dropped.
+pub(crate) struct ConnectionPermit {
+    limiter: Arc<Limiter>,
+    /// `None` for an exempt address.
+    budget: Option<Arc<RequestBudget>>,
+}
+
+impl Limiter {
+    pub(crate) fn new(config: &ServerConfig) -> Self {
+        Self {
+            config: config.clone(),
+            connection_count: AtomicUsize::new(0),
+            addresses: Mutex::default(),
+            refusals: Counter::default(),
+        }
+    }
+
+    pub(crate) fn get_connection_count(&self) -> usize {
+        self.connection_count.load(Ordering::Relaxed)
+    }
+
+    /// Admits a connection from `address`. Only the accepting thread calls this.
+    pub(crate) fn admit_connection(self: &Arc<Self>, address: IpAddr) -> Result<ConnectionPermit, ApiError> {
+        let ServerConfig { max_connections, max_connections_per_address, .. } = self.config;
+        if self.get_connection_count() >= max_connections {
+            let message = format!("the server has reached its limit of {max_connections} connections");
+            return Err(self.count_refusal(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message));
+        }
+        let address = address.to_canonical();
+        let is_exempt = self.config.exempt_networks.iter().any(|network| network.contains(&address));
+        let budget = (!is_exempt).then(|| self.get_budget(address));
+        // The table and `budget` hold one reference each.
+        if budget.as_ref().is_some_and(|budget| Arc::strong_count(budget) - 2 >= max_connections_per_address)
+        {
+            let message =
+                format!("{address} has reached its limit of {max_connections_per_address} connections");
+            return Err(self.count_refusal(StatusCode::TOO_MANY_REQUESTS, "too_many_connections", message));
+        }
+        self.connection_count.fetch_add(1, Ordering::Relaxed);
+        Ok(ConnectionPermit { limiter: Arc::clone(self), budget })
+    }
+
+    fn get_budget(&self, address: IpAddr) -> Arc<RequestBudget> {
+        let key = match address {
+            IpAddr::V4(_) => address,
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        };
+        let now = Instant::now();
+        let mut addresses = self.addresses.lock();
+        if addresses.len() == addresses.capacity() {
+            addresses.retain(|_, budget| Arc::strong_count(budget) > 1 || *budget.0.lock() > now);
+            // Spare capacity spreads the cost of this scan over as many insertions.
+            let entry_count = addresses.len();
+            addresses.reserve(entry_count);
+        }
+        Arc::clone(addresses.entry(key).or_insert_with(|| Arc::new(RequestBudget(Mutex::new(now)))))
+    }
+
+    fn count_refusal(&self, status: StatusCode, code: &'static str, message: String) -> ApiError {
+        self.refusals.add(1);
+        ApiError::new(status, code, message)
+    }
+}
+
+impl ConnectionPermit {
+    /// Charges one request to the connection's address, unless it is over its rate.
+    pub(crate) fn admit_request(&self) -> Result<(), ApiError> {
+        if self.budget.as_ref().is_some_and(|budget| *budget.0.lock() >= Instant::now() + BURST_DURATION) {
+            let rate = self.limiter.config.requests_per_second_per_address;
+            let message = format!("this address has exceeded its limit of {rate} requests per second");
+            return Err(self.limiter.count_refusal(StatusCode::TOO_MANY_REQUESTS, "rate_limited", message));
+        }
+        self.add_request_cost(1);
+        Ok(())
+    }
+
+    /// Charges the equivalent of `request_count` requests to the connection's address.
+    pub(crate) fn add_request_cost(&self, request_count: u32) {
+        if let Some(budget) = &self.budget {
+            let rate = self.limiter.config.requests_per_second_per_address.get();
+            let mut paid_until = budget.0.lock();
+            *paid_until = Instant::now().max(*paid_until) + Duration::from_secs(request_count.into()) / rate;
+        }
+    }
+}
+
+impl Drop for ConnectionPermit {
+    fn drop(&mut self) {
+        self.limiter.connection_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_limiter() -> Arc<Limiter> {
+        Arc::new(Limiter::new(&ServerConfig { max_connections_per_address: 1, ..ServerConfig::for_node() }))
+    }
+
+    fn admit_address(limiter: &Arc<Limiter>, address: &str) -> Option<ConnectionPermit> {
+        limiter.admit_connection(address.parse().unwrap()).ok()
+    }
+
+    #[test]
+    fn groups_ipv6_addresses_by_prefix_and_unmaps_ipv4() {
+        let limiter = create_limiter();
+        let permits =
+            ["2001:db8::1", "2001:db8:0:1::1", "192.0.2.1"].map(|text| admit_address(&limiter, text));
+        assert!(permits.iter().all(Option::is_some));
+        assert!(admit_address(&limiter, "2001:db8::2").is_none());
+        assert!(admit_address(&limiter, "::ffff:192.0.2.1").is_none());
+        assert!(admit_address(&limiter, "::ffff:192.0.2.2").is_some());
+    }
+
+    #[test]
+    fn evicts_idle_addresses_only() {
+        let limiter = create_limiter();
+        let _permit = admit_address(&limiter, "192.0.2.1").unwrap();
+        for index in 0..10_000 {
+            admit_address(&limiter, &format!("2001:db8:{index:x}::1")).unwrap();
+        }
+        assert!(limiter.addresses.lock().len() < 100);
+        assert!(admit_address(&limiter, "192.0.2.1").is_none());
+    }
+}

@@ -1,0 +1,123 @@
+//! Maps requests to handlers.
+
+use hyper::header::{
+    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, HeaderValue,
+};
+use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
+
+use crate::ApiError;
+use crate::assets::serve_asset;
+use crate::certificates::{
+    DEFAULT_RANGE_LIMIT, MAX_RANGE_LIMIT, serve_height, serve_latest, serve_range, serve_round,
+};
+use crate::limits::ConnectionPermit;
+use crate::metrics::render_server_metrics;
+use crate::request::{Format, parse_integer, parse_query_integer, parse_resume_height};
+use crate::response::{ApiResponse, JSON, NO_STORE, SHARED_ONE_SECOND, TEXT, build_full_response};
+use crate::state::State;
+use crate::stream::{build_stream_response, resolve_start_height};
+
+const PROMETHEUS_TEXT: HeaderValue = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
+/// A range counts against the rate limit as one more request per this many certificates.
+const CERTIFICATES_PER_REQUEST: u64 = 50;
+
+pub(crate) enum Outcome {
+    Respond(ApiResponse),
+    /// The connection becomes a stream.
+    Subscribe {
+        next_height: u64,
+    },
+}
+
+pub(crate) async fn route_request(
+    state: &State,
+    permit: &ConnectionPermit,
+    request: &Parts,
+) -> Result<Outcome, ApiError> {
+    permit.admit_request()?;
+    match request.method {
+        Method::GET | Method::HEAD => {}
+        Method::OPTIONS => return Ok(Outcome::Respond(build_preflight_response())),
+        ref method => {
+            let message =
+                format!("method {:.40} is not allowed; the client API is read-only", method.as_str());
+            return Err(ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message));
+        }
+    }
+    let path = request.uri.path();
+    let response = match path.strip_prefix("/v1/").map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
+        Some(("certificates", "stream")) => {
+            let from = parse_resume_height(request)?.or(parse_query_integer(request, "from")?);
+            let next_height = resolve_start_height(state, from)?;
+            if request.method == Method::GET {
+                return Ok(Outcome::Subscribe { next_height });
+            }
+            build_stream_response()
+        }
+        Some((resource, identifier)) => route_resource(state, permit, request, resource, identifier).await?,
+        None => route_operational(state, path).await?,
+    };
+    Ok(Outcome::Respond(response))
+}
+
+async fn route_resource(
+    state: &State,
+    permit: &ConnectionPermit,
+    request: &Parts,
+    resource: &str,
+    identifier: &str,
+) -> Result<ApiResponse, ApiError> {
+    let format = Format::negotiate(request);
+    match (resource, identifier) {
+        ("certificates", "latest") => {
+            serve_latest(state, parse_query_integer(request, "min_height")?, format).await
+        }
+        ("certificates", "") => {
+            let from = parse_query_integer(request, "from")?
+                .ok_or_else(|| ApiError::invalid_parameter("from is required".into()))?;
+            let limit = match parse_query_integer(request, "limit")? {
+                Some(0) => return Err(ApiError::invalid_parameter("limit must be at least 1, not 0".into())),
+                limit => limit.unwrap_or(DEFAULT_RANGE_LIMIT).min(MAX_RANGE_LIMIT),
+            };
+            permit.add_request_cost((limit / CERTIFICATES_PER_REQUEST) as u32);
+            serve_range(state, from, limit, format).await
+        }
+        ("certificates", height) => serve_height(state, parse_integer("height", height)?, format).await,
+        ("rounds", round) => serve_round(state, parse_integer("round", round)?, format).await,
+        ("epochs", epoch) => {
+            let document = state.host.get_epoch(parse_integer("epoch", epoch)?).await?;
+            Ok(build_full_response(JSON, SHARED_ONE_SECOND, document.to_string()))
+        }
+        ("info", "") => {
+            Ok(build_full_response(JSON, SHARED_ONE_SECOND, state.get_history()?.get_anchor().to_json()))
+        }
+        ("status", "") => Ok(build_full_response(JSON, NO_STORE, state.host.get_status().await.to_string())),
+        ("openapi.json", "") => serve_asset("/openapi.json"),
+        _ => serve_asset(request.uri.path()),
+    }
+}
+
+async fn route_operational(state: &State, path: &str) -> Result<ApiResponse, ApiError> {
+    match path {
+        "/healthz" => Ok(build_full_response(TEXT, NO_STORE, "ok\n")),
+        "/readyz" => state.check_ready().map(|()| build_full_response(TEXT, NO_STORE, "ready\n")),
+        "/metrics" => {
+            // The host's text comes last, since it may end with the OpenMetrics `# EOF` marker.
+            let text = render_server_metrics(state) + &state.host.render_metrics().await;
+            Ok(build_full_response(PROMETHEUS_TEXT, NO_STORE, text))
+        }
+        _ => serve_asset(path),
+    }
+}
+
+fn build_preflight_response() -> ApiResponse {
+    let mut response = build_full_response(TEXT, NO_STORE, "");
+    *response.status_mut() = StatusCode::NO_CONTENT;
+    response.headers_mut().extend([
+        (ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, HEAD, OPTIONS")),
+        (ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static("Accept, Cache-Control, Last-Event-ID")),
+        (ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400")),
+    ]);
+    response
+}

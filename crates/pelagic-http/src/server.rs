@@ -1,0 +1,133 @@
+//! Starts and stops the server's threads, and takes the host's progress.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use pelagic_history::History;
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
+
+use crate::connection::accept_connections;
+use crate::state::State;
+use crate::{Host, ServerConfig};
+
+/// Binds `address` with the largest accept queue that the kernel allows, for reconnect storms.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(i32::MAX)?;
+    Ok(socket.into())
+}
+
+/// A running client API server. Dropping it closes every connection and joins its threads.
+///
+/// It starts without a history and not ready. The host then calls [`Self::attach_history`] once,
+/// [`Self::publish_height`] after each insertion, and [`Self::set_ready`] when it has caught up.
+pub struct Server {
+    state: Arc<State>,
+    local_address: SocketAddr,
+    /// Dropping a sender stops its thread.
+    request_threads: Vec<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Server {
+    /// Serves the client API on `listener`.
+    pub fn start(listener: TcpListener, config: ServerConfig, host: Arc<dyn Host>) -> io::Result<Self> {
+        configure_listener(&listener, &config)?;
+        let thread_count = config.thread_count.get();
+        let state = Arc::new(State::new(config, host));
+        let mut server = Self { state, local_address: listener.local_addr()?, request_threads: Vec::new() };
+        let mut runtimes = Vec::new();
+        for _ in 0..thread_count {
+            let runtime = Builder::new_current_thread().enable_all().thread_name("http-sync").build()?;
+            runtimes.push(runtime.handle().clone());
+            server.spawn_request_thread(runtime)?;
+        }
+        let accepting_runtime = runtimes[0].clone();
+        let _runtime_guard = accepting_runtime.enter();
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        tokio::spawn(accept_connections(listener, Arc::clone(&server.state), runtimes));
+        Ok(server)
+    }
+
+    /// Returns the listener's address.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Starts serving `history`, up to its highest height.
+    ///
+    /// # Panics
+    /// If a history is already attached.
+    pub fn attach_history(&self, history: Arc<History>) {
+        let highest_height = history.get_highest_height();
+        assert!(self.state.history.set(history).is_ok(), "a history is already attached");
+        if let Some(height) = highest_height {
+            self.publish_height(height);
+        }
+    }
+
+    /// Makes the stored heights up to `height` servable. A lower height than before has no effect.
+    pub fn publish_height(&self, height: u64) {
+        let has_advanced = self.state.progress.send_if_modified(|progress| {
+            let previous_height = progress.final_height;
+            progress.final_height = previous_height.max(Some(height));
+            progress.final_height != previous_height
+        });
+        if has_advanced {
+            self.state.broadcaster.notify_threads();
+        }
+    }
+
+    /// Sets whether the host has caught up. Until it has, `latest` and `/readyz` answer 503.
+    pub fn set_ready(&self, is_ready: bool) {
+        self.state
+            .progress
+            .send_if_modified(|progress| std::mem::replace(&mut progress.is_ready, is_ready) != is_ready);
+    }
+
+    fn spawn_request_thread(&mut self, runtime: Runtime) -> io::Result<()> {
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let niceness_increment = self.state.config.niceness_increment;
+        let thread = thread::Builder::new().name("http-request".into()).spawn(move || {
+            // The broadcast and sync threads are spawned from this one, and inherit its priority.
+            lower_thread_priority(niceness_increment);
+            let _ = runtime.block_on(stop_receiver);
+        })?;
+        self.request_threads.push((stop_sender, thread));
+        Ok(())
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        for (stop_sender, thread) in self.request_threads.drain(..) {
+            drop(stop_sender);
+            let _ = thread.join();
+        }
+        self.state.broadcaster.stop_threads();
+    }
+}
+
+/// Sets the options that accepted sockets inherit.
+fn configure_listener(listener: &TcpListener, config: &ServerConfig) -> io::Result<()> {
+    let socket = SockRef::from(listener);
+    // The kernel closes a connection whose peer stops reading or acknowledging.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(config.write_timeout))?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_nonblocking(true)
+}
+
+fn lower_thread_priority(niceness_increment: u8) {
+    // Only Linux keeps a niceness per thread; elsewhere this call would slow the host too.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(niceness_increment.into())
+    {
+        tracing::warn!(%error, niceness_increment, "cannot lower the priority of the client API");
+    }
+}

@@ -1,0 +1,22 @@
+//! A relay: it verifies final certificates from its upstreams, stores them, and serves the client API.
+//!
+//! A relay holds no secret and trusts no upstream. It follows all of them at once, so the first
+//! valid copy of a height wins, and one that is down, slow or dishonest costs no time.
+//!
+//! # Invariants
+//! - R1: only certificates that verify under the trust anchor are stored or served.
+//! - R2: after a start, `latest` is served only once every upstream has been asked, and the relay
+//!   holds the highest height reported, which is at least its own highest from before the start.
+//! - R3: every height below the latest is eventually stored, if some upstream has it.
+
+mod backfill;
+mod epochs;
+mod follower;
+mod host;
+mod options;
+mod progress;
+mod relay;
+mod store;
+
+pub use options::RelayOptions;
+pub use relay::{Relay, RelayError, run_relay};

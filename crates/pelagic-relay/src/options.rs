@@ -1,0 +1,92 @@
+//! The relay's settings, which are also its command-line options.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::PathBuf;
+
+use pelagic_client::Endpoint;
+use pelagic_http::{IpNet, LOOPBACK_NETWORKS, ServerConfig};
+
+use crate::RelayError;
+
+const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+/// File descriptors kept for the history, the upstreams, the threads and refused connections.
+const RESERVED_DESCRIPTOR_COUNT: usize = 200;
+const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
+
+/// The settings of a relay.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RelayOptions {
+    /// A node or relay to follow; repeat it for redundancy
+    #[arg(long = "upstream", value_name = "URL", required = true)]
+    pub upstreams: Vec<Endpoint>,
+
+    /// The address of the client API, such as 127.0.0.1:8080
+    #[arg(long, value_name = "ADDRESS")]
+    pub listen: SocketAddr,
+
+    /// The directory that holds the certificate history
+    #[arg(long, value_name = "DIR")]
+    pub data_directory: PathBuf,
+
+    /// Threads for requests, and as many for streams [default: the core count, at most 4]
+    #[arg(long, value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
+
+    /// Connections beyond this count get a 503 [default: the file descriptor limit, less 200]
+    #[arg(long, value_name = "COUNT")]
+    pub max_connections: Option<NonZeroUsize>,
+
+    /// Connections beyond this count from one address get a 429 [default: 256]
+    #[arg(long, value_name = "COUNT")]
+    pub max_connections_per_address: Option<NonZeroUsize>,
+
+    /// Requests beyond this rate from one address get a 429 [default: 500]
+    #[arg(long, value_name = "RATE")]
+    pub requests_per_second_per_address: Option<NonZeroU32>,
+
+    /// A network without per-address limits, such as a reverse proxy's; repeats, and replaces the default
+    #[arg(long = "exempt-network", value_name = "CIDR", default_values_t = LOOPBACK_NETWORKS)]
+    pub exempt_networks: Vec<IpNet>,
+}
+
+impl RelayOptions {
+    /// Returns the default settings, with the required ones as given.
+    pub fn new(upstreams: Vec<Endpoint>, listen: SocketAddr, data_directory: PathBuf) -> Self {
+        Self {
+            upstreams,
+            listen,
+            data_directory,
+            threads: None,
+            max_connections: None,
+            max_connections_per_address: None,
+            requests_per_second_per_address: None,
+            exempt_networks: LOOPBACK_NETWORKS.to_vec(),
+        }
+    }
+
+    /// Raises the process's file descriptor limit, and returns server settings that fit it.
+    pub(crate) fn build_server_config(&self) -> Result<ServerConfig, RelayError> {
+        let descriptor_limit =
+            rlimit::increase_nofile_limit(MAX_DESCRIPTOR_COUNT).map_err(RelayError::Start)?;
+        let capacity = (descriptor_limit as usize).saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let max_connections = self.max_connections.map_or(capacity.max(1), NonZeroUsize::get);
+        if max_connections > capacity {
+            return Err(RelayError::TooFewDescriptors { max_connections, descriptor_limit });
+        }
+        let core_count = std::thread::available_parallelism().map_err(RelayError::Start)?;
+        let defaults =
+            ServerConfig::for_relay(self.threads.unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT)));
+        Ok(ServerConfig {
+            max_connections,
+            max_connections_per_address: self
+                .max_connections_per_address
+                .map_or(defaults.max_connections_per_address, NonZeroUsize::get),
+            requests_per_second_per_address: self
+                .requests_per_second_per_address
+                .unwrap_or(defaults.requests_per_second_per_address),
+            exempt_networks: self.exempt_networks.clone(),
+            ..defaults
+        })
+    }
+}

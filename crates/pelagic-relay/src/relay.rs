@@ -1,0 +1,92 @@
+//! Assembles a relay and runs its tasks.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_client::{Client, ClientError, ClientOptions, Endpoint};
+use pelagic_history::{History, HistoryError};
+use pelagic_http::{Server, bind_listener};
+
+use crate::RelayOptions;
+use crate::backfill::backfill_history;
+use crate::follower::follow_upstream;
+use crate::host::RelayHost;
+use crate::progress::Progress;
+use crate::store::Store;
+
+/// Why a relay did not start, or stopped.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents its fields")]
+pub enum RelayError {
+    /// The history cannot be opened or written.
+    #[error(transparent)]
+    History(#[from] HistoryError),
+    /// The upstreams are invalid.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The listening address is unavailable.
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+    /// The process cannot hold `max_connections`.
+    #[error("max_connections {max_connections} does not fit the file descriptor limit {descriptor_limit}")]
+    TooFewDescriptors { max_connections: usize, descriptor_limit: u64 },
+    /// The operating system refused a resource.
+    #[error("cannot start the relay: {0}")]
+    Start(io::Error),
+}
+
+/// Runs a relay until its storage fails. Dropping the future stops it.
+pub async fn run_relay(anchor: TrustAnchor, options: RelayOptions) -> Result<Infallible, RelayError> {
+    Relay::start(&anchor, &options)?.run().await
+}
+
+/// A relay that is listening. It serves its stored heights, and follows its upstreams once it runs.
+pub struct Relay {
+    store: Store,
+    /// One single-endpoint client per upstream.
+    upstream_clients: Vec<(Endpoint, Client)>,
+    backfill_client: Client,
+}
+
+impl Relay {
+    /// Opens the history and starts the client API.
+    pub fn start(anchor: &TrustAnchor, options: &RelayOptions) -> Result<Self, RelayError> {
+        let create_client = |endpoints| Client::new(anchor.clone(), endpoints, ClientOptions::default());
+        let backfill_client = create_client(options.upstreams.clone())?;
+        let mut upstream_clients = Vec::new();
+        for endpoint in &options.upstreams {
+            upstream_clients.push((endpoint.clone(), create_client(vec![endpoint.clone()])?));
+        }
+        let config = options.build_server_config()?;
+        let history = Arc::new(History::open(options.data_directory.join("history"), anchor)?);
+        let address = options.listen;
+        let listener = bind_listener(address).map_err(|cause| RelayError::Listen { address, cause })?;
+        let progress = Arc::new(Progress::new(options.upstreams.len(), history.get_highest_height()));
+        let host = RelayHost::new(Arc::clone(&history), Arc::clone(&progress), &options.upstreams);
+        let server = Server::start(listener, config, Arc::new(host)).map_err(RelayError::Start)?;
+        server.attach_history(Arc::clone(&history));
+        let final_height = history.get_highest_height();
+        tracing::info!(address = %server.get_local_address(), final_height, "relay is listening");
+        Ok(Self { store: Store { history, server, progress }, upstream_clients, backfill_client })
+    }
+
+    /// Returns the address of the client API.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.store.server.get_local_address()
+    }
+
+    /// Follows the upstreams and backfills the history until storage fails.
+    pub async fn run(self) -> Result<Infallible, RelayError> {
+        let followers = self.upstream_clients.iter().enumerate().map(|(index, (endpoint, client))| {
+            Box::pin(follow_upstream(&self.store, index, endpoint, client))
+        });
+        let Err(error) = tokio::select! {
+            (result, ..) = futures_util::future::select_all(followers) => result,
+            result = backfill_history(&self.store, &self.backfill_client) => result,
+        };
+        Err(error.into())
+    }
+}

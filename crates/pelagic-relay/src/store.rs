@@ -1,0 +1,40 @@
+//! Stores verified certificates and publishes them to clients.
+
+use std::sync::Arc;
+
+use pelagic_certificate::FinalCertificate;
+use pelagic_history::{History, HistoryError};
+use pelagic_http::Server;
+
+use crate::progress::Progress;
+
+pub(crate) struct Store {
+    pub(crate) history: Arc<History>,
+    pub(crate) server: Server,
+    pub(crate) progress: Arc<Progress>,
+}
+
+impl Store {
+    /// Makes `certificates`, which are in ascending order, durable and then servable.
+    pub(crate) async fn add_certificates(
+        &self,
+        certificates: Vec<FinalCertificate>,
+    ) -> Result<(), HistoryError> {
+        let Some(height) = certificates.last().map(|certificate| certificate.body.height) else {
+            return Ok(());
+        };
+        let history = Arc::clone(&self.history);
+        let write = move || history.insert(&certificates).and_then(|()| history.sync());
+        tokio::task::spawn_blocking(write).await.expect("the write does not panic")?;
+        self.server.publish_height(height);
+        self.progress.record_stored_height(height);
+        self.update_readiness();
+        Ok(())
+    }
+
+    pub(crate) fn update_readiness(&self) {
+        if self.progress.is_ready() {
+            self.server.set_ready(true);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! A chain whose group secret is known, so that one process can sign its certificates.
+
+use std::ops::RangeInclusive;
+
+use pelagic_certificate::{
+    Certificate, CertificateBody, FinalCertificate, TrustAnchor, compute_receipt_digest,
+};
+use pelagic_crypto::bls::{HashedMessage, PublicKey, sign_message};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::sha256::compute_sha256;
+
+/// A deterministic chain that starts at height 1 and has epochs of 100 heights.
+#[derive(Clone)]
+pub struct TestChain {
+    /// The chain's trust anchor.
+    pub anchor: TrustAnchor,
+    /// The `committee_root` of every certificate.
+    pub committee_root: [u8; 32],
+    committee_size: u16,
+    secret: SecretScalar,
+}
+
+impl TestChain {
+    /// Creates the chain whose key derives from `seed`.
+    pub fn new(seed: u8, committee_size: u16) -> Self {
+        let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([seed; 32]));
+        let anchor = TrustAnchor::new("test-chain".into(), PublicKey::from_secret(&secret), 1, 100).unwrap();
+        Self { anchor, committee_root: compute_sha256(b"committee"), committee_size, secret }
+    }
+
+    /// Returns the round of `height`. The rounds 10, 21, 32, ... are skipped, and so is round 0.
+    pub fn compute_round(height: u64) -> u64 {
+        height + height / 10
+    }
+
+    /// Returns the body at `height`, which every member has signed.
+    pub fn build_body(&self, height: u64) -> CertificateBody {
+        let member_counts =
+            (0..self.committee_size).step_by(8).map(|first| (self.committee_size - first).min(8));
+        CertificateBody {
+            epoch: self.anchor.compute_epoch(height).unwrap(),
+            height,
+            round: Self::compute_round(height),
+            view: 0,
+            block_hash: compute_sha256(&height.to_be_bytes()),
+            parent_hash: compute_sha256(&(height - 1).to_be_bytes()),
+            committee_root: self.committee_root,
+            transcript_root: compute_sha256(b"transcript"),
+            committee_size: self.committee_size,
+            signer_bitmap: member_counts.map(|member_count| 0xff >> (8 - member_count)).collect(),
+        }
+    }
+
+    /// Signs `body` and its receipt.
+    pub fn sign_body(&self, body: CertificateBody) -> FinalCertificate {
+        let sign_digest =
+            |digest: [u8; 32]| sign_message(&self.secret, &HashedMessage::hash(&digest)).to_bytes();
+        let digest = body.compute_digest(self.anchor.get_chain_id());
+        let receipt = Some(sign_digest(compute_receipt_digest(&digest)));
+        FinalCertificate::from_verified_unchecked(Certificate {
+            body,
+            signature: sign_digest(digest),
+            receipt,
+        })
+    }
+
+    /// Returns the final certificate at `height`.
+    pub fn sign_height(&self, height: u64) -> FinalCertificate {
+        self.sign_body(self.build_body(height))
+    }
+
+    /// Returns the final certificates at `heights`.
+    pub fn sign_range(&self, heights: RangeInclusive<u64>) -> Vec<FinalCertificate> {
+        heights.map(|height| self.sign_height(height)).collect()
+    }
+
+    /// Returns certificates with placeholder signatures, quickly, for code that does not verify them.
+    pub fn build_unsigned_range(&self, heights: RangeInclusive<u64>) -> Vec<FinalCertificate> {
+        let build = |height| Certificate {
+            body: self.build_body(height),
+            signature: [1; 48],
+            receipt: Some([2; 48]),
+        };
+        heights.map(build).map(FinalCertificate::from_verified_unchecked).collect()
+    }
+}

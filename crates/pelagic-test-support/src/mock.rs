@@ -1,0 +1,88 @@
+//! A server that answers with whatever bytes the test chooses.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread;
+
+use pelagic_certificate::Certificate;
+use serde_json::{Value, json};
+
+/// The raw bytes of a response.
+pub struct MockResponse {
+    bytes: Vec<u8>,
+    keeps_open: bool,
+}
+
+impl MockResponse {
+    /// Returns a 200 response with `body`.
+    pub fn from_body(body: impl AsRef<[u8]>) -> Self {
+        Self::from_status(200, body.as_ref())
+    }
+
+    /// Returns an API error with `status` and the fields of `error`.
+    pub fn from_error(status: u16, error: Value) -> Self {
+        Self::from_status(status, json!({"error": error}).to_string().as_bytes())
+    }
+
+    /// Returns a stream that carries `certificates`, and then nothing.
+    pub fn from_events<'a>(certificates: impl IntoIterator<Item = &'a Certificate>) -> Self {
+        let mut text = "HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\n\r\n".to_owned();
+        for certificate in certificates {
+            text +=
+                &format!("id: {}\ndata: {}\n\n", certificate.body.height, certificate.to_json("test-chain"));
+        }
+        Self { bytes: text.into_bytes(), keeps_open: true }
+    }
+
+    /// Returns no bytes at all, on a connection that stays open.
+    pub fn from_silence() -> Self {
+        Self { bytes: Vec::new(), keeps_open: true }
+    }
+
+    /// Closes the connection `byte_count` bytes before the end of the response.
+    pub fn truncate_end(mut self, byte_count: usize) -> Self {
+        self.bytes.truncate(self.bytes.len() - byte_count);
+        Self { keeps_open: false, ..self }
+    }
+
+    fn from_status(status: u16, body: &[u8]) -> Self {
+        let head =
+            format!("HTTP/1.1 {status} Mock\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+        Self { bytes: [head.as_bytes(), body].concat(), keeps_open: false }
+    }
+}
+
+/// A server on a free loopback port. It runs until the process exits.
+pub struct MockServer {
+    /// Its base URL.
+    pub url: String,
+}
+
+impl MockServer {
+    /// Starts a server that passes each request's path and query to `respond`.
+    pub fn start(respond: impl Fn(&str) -> MockResponse + Send + Sync + 'static) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let respond = Arc::new(respond);
+        thread::spawn(move || {
+            for socket in listener.incoming().flatten() {
+                let respond = Arc::clone(&respond);
+                thread::spawn(move || serve_connection(&socket, &*respond));
+            }
+        });
+        Self { url }
+    }
+}
+
+fn serve_connection(mut socket: &TcpStream, respond: &dyn Fn(&str) -> MockResponse) -> io::Result<()> {
+    let head: Vec<_> =
+        BufReader::new(socket).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
+    let Some(target) = head.first().and_then(|line| line.split(' ').nth(1)) else { return Ok(()) };
+    let response = respond(target);
+    socket.write_all(&response.bytes)?;
+    if response.keeps_open {
+        io::copy(&mut socket, &mut io::sink())?;
+    }
+    Ok(())
+}
