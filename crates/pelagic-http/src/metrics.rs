@@ -1,6 +1,6 @@
 //! The server's Prometheus metrics.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::state::State;
@@ -27,7 +27,7 @@ pub(crate) struct Counters {
 }
 
 /// Appends one metric to Prometheus `text`: a counter if `name` ends in `_total`, or else a gauge.
-pub fn write_metric(text: &mut String, name: &str, help: &str, value: u64) {
+pub fn write_metric(text: &mut String, name: &str, help: &str, value: impl Display) {
     let metric_type = if name.ends_with("_total") { "counter" } else { "gauge" };
     writeln!(text, "# HELP {name} {help}\n# TYPE {name} {metric_type}\n{name} {value}")
         .expect("writing to a string succeeds");
