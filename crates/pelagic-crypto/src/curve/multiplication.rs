@@ -94,10 +94,13 @@ fn select_multiple<F: Field<Mask = Choice>>(
 ) -> Projective<F> {
     let sign = digit >> 7;
     let magnitude = ((digit ^ sign) - sign) as u8;
+    // Creating a `Choice` is a function call, which would spill `selected` from the vector registers.
+    let masks: [Choice; TABLE_SIZE] = core::array::from_fn(|index| magnitude.ct_eq(&(index as u8 + 1)));
+    let is_negative = Choice::from(sign as u8 & 1);
     let mut selected = Projective::IDENTITY;
-    for (multiple, factor) in multiples.iter().zip(1u8..) {
-        selected = Projective::select(magnitude.ct_eq(&factor), multiple, &selected);
+    for (multiple, mask) in multiples.iter().zip(masks) {
+        selected = Projective::select(mask, multiple, &selected);
     }
-    selected.y = F::select(Choice::from(sign as u8 & 1), &selected.y.negate(), &selected.y);
+    selected.y = F::select(is_negative, &selected.y.negate(), &selected.y);
     selected
 }

@@ -2,13 +2,18 @@
 
 use core::fmt;
 
-use subtle::{Choice, ConstantTimeEq};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
-use super::limbs::{self, Limbs, MODULUS, WideLimbs};
+use super::inversion::invert_limbs;
+use super::wide::{self, Limbs, MODULUS, WideLimbs};
 use super::{Backend, BaseField, Field, compute_inverse_square_roots, dispatch_backend};
+use crate::limbs::{
+    add_limbs, add_modular, compute_power_of_two, decode_limbs, encode_limbs, subtract_limbs,
+    subtract_modular,
+};
 
-const RADIX_SQUARED: Limbs = limbs::compute_power_of_two(768);
-const DOUBLE_MODULUS: Limbs = limbs::add(&MODULUS, &MODULUS);
+const RADIX_SQUARED: Limbs = compute_power_of_two(768, &MODULUS);
+const RADIX_CUBED: Limbs = wide::multiply_montgomery(&RADIX_SQUARED, &RADIX_SQUARED);
 
 /// An element x of the base field, stored as x * 2^384 modulo p. `==` is not constant-time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -21,7 +26,7 @@ impl Fp {
 
     /// Converts a little-endian integer, reducing it modulo p.
     pub const fn from_canonical_limbs(limbs: &[u64; 6]) -> Self {
-        Self(limbs::multiply_montgomery(limbs, &RADIX_SQUARED))
+        Self(wide::multiply_montgomery(&RADIX_SQUARED, limbs))
     }
 
     /// Converts a small integer.
@@ -47,29 +52,25 @@ impl Fp {
     /// Decodes a big-endian integer, or returns `None` if it is not below p.
     pub fn from_bytes(bytes: &[u8; 48]) -> Option<Self> {
         let limbs = decode_limbs(bytes);
-        limbs::subtract(&limbs, &MODULUS).1.then(|| Self(limbs).multiply(&Self(RADIX_SQUARED)))
+        (subtract_limbs(&limbs, &MODULUS).1 == 1).then(|| Self(limbs).multiply(&Self(RADIX_SQUARED)))
     }
 
     /// Reduces a 512-bit big-endian integer modulo p.
     pub fn from_wide_bytes(bytes: &[u8; 64]) -> Self {
-        const HIGH_FACTOR: Fp = Fp(limbs::compute_power_of_two(768 + 256));
-        let (high, low) = (Self(decode_limbs(&bytes[..32])), Self(decode_limbs(&bytes[32..])));
-        Self::reduce([Self::sum_products([(&high, &HIGH_FACTOR), (&low, &Self(RADIX_SQUARED))])])[0]
+        let [high_0, high_1] = decode_limbs(&bytes[..16]);
+        let (high, low) = (Self([high_0, high_1, 0, 0, 0, 0]), Self(decode_limbs(&bytes[16..])));
+        Self::reduce([Self::sum_products([(&high, &Self(RADIX_CUBED)), (&low, &Self(RADIX_SQUARED))])])[0]
     }
 
     /// Encodes as a big-endian integer.
     pub fn to_bytes(&self) -> [u8; 48] {
-        let mut bytes = [0; 48];
-        for (chunk, limb) in bytes.rchunks_exact_mut(8).zip(self.to_canonical_limbs()) {
-            chunk.copy_from_slice(&limb.to_be_bytes());
-        }
-        bytes
+        encode_limbs(&self.to_canonical_limbs())
     }
 
     /// Tests whether the integer exceeds (p - 1) / 2: the sign bit of the compressed point encoding.
     pub fn is_lexicographically_largest(&self) -> bool {
         let limbs = self.to_canonical_limbs();
-        !limbs::subtract(&limbs::add(&limbs, &limbs), &MODULUS).1
+        subtract_limbs(&add_limbs(&limbs, &limbs).0, &MODULUS).1 == 0
     }
 
     /// Returns a square root, if one exists.
@@ -84,24 +85,27 @@ impl Fp {
     }
 }
 
-fn decode_limbs(bytes: &[u8]) -> Limbs {
-    let mut limbs = [0; 6];
-    for (limb, chunk) in limbs.iter_mut().zip(bytes.as_chunks().0.iter().rev()) {
-        *limb = u64::from_be_bytes(*chunk);
-    }
-    limbs
-}
-
+#[allow(unsafe_code)]
 #[inline(never)]
 fn accumulate_product(sum: &mut WideLimbs, left: &Limbs, right: &Limbs) {
-    limbs::accumulate_product(sum, left, right);
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
+        // SAFETY: the CPU supports ADX and BMI2.
+        return unsafe { super::adx::accumulate_product(sum, left, right) };
+    }
+    wide::accumulate_product(sum, left, right);
 }
 
-/// F2 bounds `sum / 2^384` by 2.6 p, so the Montgomery reduction is below 4 p.
+/// By F2, `sum / 2^384` is at most 15 p^2 / 2^384 + p < 2.6 p.
+#[allow(unsafe_code)]
 #[inline(never)]
 fn reduce_sum(sum: &WideLimbs) -> Limbs {
-    let reduced = limbs::subtract_if_above(&limbs::reduce_montgomery(sum), &DOUBLE_MODULUS);
-    limbs::subtract_if_above(&reduced, &MODULUS)
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
+        // SAFETY: the CPU supports ADX and BMI2.
+        return unsafe { super::adx::reduce_sum(sum) };
+    }
+    wide::reduce_sum(sum)
 }
 
 impl Field for Fp {
@@ -118,13 +122,12 @@ impl Field for Fp {
 
     #[inline]
     fn add(&self, other: &Self) -> Self {
-        Self(limbs::subtract_if_above(&limbs::add(&self.0, &other.0), &MODULUS))
+        Self(add_modular(&self.0, &other.0, &MODULUS))
     }
 
     #[inline]
     fn subtract(&self, other: &Self) -> Self {
-        let (difference, borrow) = limbs::subtract(&self.0, &other.0);
-        Self(limbs::add(&difference, &limbs::select(borrow, &MODULUS, &[0; 6])))
+        Self(subtract_modular(&self.0, &other.0, &MODULUS))
     }
 
     #[inline(always)]
@@ -141,8 +144,7 @@ impl Field for Fp {
 
     #[inline]
     fn accumulate_element(sum: &mut WideLimbs, term: &Self) {
-        let upper_half = limbs::get_upper_half(sum);
-        *upper_half = limbs::add(upper_half, &term.0);
+        wide::add_to_upper_half(sum, &term.0);
     }
 
     #[inline(always)]
@@ -151,12 +153,14 @@ impl Field for Fp {
     }
 
     fn multiply(&self, other: &Self) -> Self {
-        Self(limbs::multiply_montgomery(&self.0, &other.0))
+        Self(reduce_sum(&self.multiply_wide(other)))
     }
 
     #[inline]
     fn select(mask: Choice, if_true: &Self, if_false: &Self) -> Self {
-        Self(limbs::select(mask.into(), &if_true.0, &if_false.0))
+        Self(core::array::from_fn(|index| {
+            u64::conditional_select(&if_false.0[index], &if_true.0[index], mask)
+        }))
     }
 
     #[inline]
@@ -165,7 +169,7 @@ impl Field for Fp {
     }
 
     fn invert(&self) -> Self {
-        self.compute_inverse_square_root().square().square().multiply(self)
+        Self(invert_limbs(&self.0)).multiply(&Self(RADIX_CUBED))
     }
 }
 

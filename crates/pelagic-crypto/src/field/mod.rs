@@ -8,7 +8,7 @@
 //! - F1: a constant or the result of a reduction has magnitude 1. Addition and subtraction add
 //!   magnitudes, negation keeps them, and `multiply_small::<K>` multiplies them by `K`.
 //! - F2: an accumulator holds at most 15 base field products, and the products of their operands'
-//!   magnitudes sum to at most 2^14. An [`Fp2`] product counts twice.
+//!   magnitudes sum to at most 2^13. An [`Fp2`] product counts twice.
 //! - F3: a value carried around a loop passes through a reduction in each iteration.
 //!
 //! [`Fp`] is always fully reduced, so only the product count of F2 applies to it.
@@ -18,9 +18,16 @@
 //! therefore `#[inline(always)]`, passes no arithmetic in closures to library functions, and marks
 //! function boundaries with [`Field::run_outlined`].
 
+#[cfg(target_arch = "x86_64")]
+mod adx;
 mod fp;
 mod fp2;
-mod limbs;
+mod inversion;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod rns;
+#[cfg(test)]
+mod tests;
+mod wide;
 
 use core::ops::{BitAnd, BitOr, BitXor, Not};
 
@@ -167,19 +174,33 @@ pub trait Backend: BaseField<Mask = Choice> + Send + Sync + 'static {
 /// A base field element that is converted for the backends at compile time.
 pub struct Constant {
     pub(crate) value: Fp,
+    #[cfg(target_arch = "x86_64")]
+    residues: rns::Rns,
 }
 
 impl Constant {
     /// Parses 96 lower-case hexadecimal digits.
     pub(crate) const fn from_hex(digits: &str) -> Self {
-        Self { value: Fp::from_canonical_limbs(&limbs::parse_hex(digits)) }
+        let value = Fp::from_canonical_limbs(&wide::parse_hex(digits));
+        Self {
+            value,
+            #[cfg(target_arch = "x86_64")]
+            residues: rns::Rns::convert_constant(&value),
+        }
     }
 }
 
 /// Evaluates `$body` with the type `$backend` bound to the fastest [`Backend`] of this CPU.
 macro_rules! dispatch_backend {
-    ($backend:ident => $body:expr) => {{
-        type $backend = $crate::field::Fp;
+    ($backend:ident => $body:expr) => {
+        match $crate::cpu::get_instruction_set() {
+            #[cfg(target_arch = "x86_64")]
+            $crate::cpu::InstructionSet::Ifma => dispatch_backend!($backend = $crate::field::rns::Rns => $body),
+            _ => dispatch_backend!($backend = $crate::field::Fp => $body),
+        }
+    };
+    ($backend:ident = $selected:ty => $body:expr) => {{
+        type $backend = $selected;
         <$backend as $crate::field::Field>::run_outlined(
             #[inline(always)]
             || $body,
@@ -234,12 +255,12 @@ static ROOT_WINDOWS: [(u8, u8); 72] = {
     // (p - 3) / 4 consists of bits 2..381 of p.
     let mut end = 381;
     while end > 2 {
-        if limbs::extract_bits(&Fp::MODULUS, end - 1, 1) == 0 {
+        if wide::extract_bits(&Fp::MODULUS, end - 1, 1) == 0 {
             (end, squaring_count) = (end - 1, squaring_count + 1);
             continue;
         }
         let width = if end >= 7 { 5 } else { end - 2 };
-        let bits = limbs::extract_bits(&Fp::MODULUS, end - width, width);
+        let bits = wide::extract_bits(&Fp::MODULUS, end - width, width);
         let width = width - bits.trailing_zeros() as usize;
         windows[window_count] = (squaring_count + width as u8, (bits >> bits.trailing_zeros() >> 1) as u8);
         (end, window_count, squaring_count) = (end - width, window_count + 1, 0);

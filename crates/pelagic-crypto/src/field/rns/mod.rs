@@ -1,0 +1,255 @@
+//! The base field in a residue number system, with one element across sixteen AVX-512 IFMA lanes.
+//!
+//! A product costs 4 IFMA instructions and a reduction 45, which suits long sums of products. The approach
+//! follows VROOM (ePrint 2026/393); the square-root scales are from Kawamura et al.'s Q-RNS.
+//!
+//! # Representation
+//! There are two bases of eight coprime moduli just below 2^50: m_i with product M, and n_j with product N.
+//! The element x is a signed integer X congruent to x M modulo p, stored as X s_i modulo m_i and X d_j
+//! modulo n_j, with s_i^2 = -1 / (p M / m_i) and d_j = 1 / (N / n_j). These scales make the residues of a
+//! product, and those of a result, the coefficients of the Chinese remainder theorem.
+//!
+//! # Bounds
+//! - R1: a stored residue is at most its modulus, so the high halves of 15 products sum to less than 2^52.
+//! - R2: magnitude 1 means |X| < 23 p. A reduction of T returns T / M plus less than 16.1 p, and F2 keeps
+//!   |T| / M below 2^13 (23 p)^2 / M < 6.8 p.
+//!
+//! # Safety
+//! The methods of [`Rns`] execute AVX-512 instructions. The type is private to the crate, and only
+//! `dispatch_backend!` names it, when the CPU has IFMA.
+
+#![allow(unsafe_code)]
+
+mod constants;
+mod reduction;
+mod vector;
+
+use constants::{INPUT_ROWS, MODULI, OUTPUT_ROWS, RADIX, SCALES};
+use subtle::Choice;
+use vector::Vector;
+
+use super::wide::{self, MODULUS};
+use super::{Backend, BaseField, Constant, Field, Fp};
+use crate::limbs::subtract_modular;
+
+/// An element's residues in the first and the second base.
+#[derive(Clone, Copy)]
+pub(crate) struct Rns([Vector; 2]);
+
+/// Each lane holds `low + high * 2^52`.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneSum {
+    low: Vector,
+    high: Vector,
+}
+
+impl LaneSum {
+    const ZERO: Self = Self { low: Vector::ZERO, high: Vector::ZERO };
+
+    #[inline(always)]
+    fn add_product(self, left: Vector, right: Vector) -> Self {
+        Self { low: self.low.add_low_product(left, right), high: self.high.add_high_product(left, right) }
+    }
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self { low: self.low.add(other.low), high: self.high.add(other.high) }
+    }
+}
+
+/// The moduli of one base, each 2^50 minus an offset below 2^11.
+#[derive(Clone, Copy)]
+struct Base {
+    moduli: Vector,
+    offsets: Vector,
+}
+
+const BASES: [Base; 2] = [Base::new(MODULI[0]), Base::new(MODULI[1])];
+
+impl Base {
+    const fn new(moduli: [u64; 8]) -> Self {
+        let mut offsets = [0; 8];
+        let mut lane = 0;
+        while lane < 8 {
+            offsets[lane] = (1 << 50) - moduli[lane];
+            lane += 1;
+        }
+        Self { moduli: Vector::from_array(moduli), offsets: Vector::from_array(offsets) }
+    }
+
+    /// Establishes R1 for `residues` of at most twice the modulus.
+    #[inline(always)]
+    fn normalize(&self, residues: Vector) -> Vector {
+        residues.min(residues.subtract(self.moduli))
+    }
+
+    #[inline(always)]
+    fn subtract(&self, left: Vector, right: Vector) -> Vector {
+        let difference = left.subtract(right);
+        difference.min(difference.add(self.moduli))
+    }
+
+    /// Returns residues of `value + carry * 2^50` that are below 2^50 + 2^27, for `carry` below 2^15.
+    #[inline(always)]
+    fn fold(&self, value: Vector, carry: Vector) -> Vector {
+        let low_bits = value.and(Vector::splat((1 << 50) - 1));
+        low_bits.add_low_product(value.shift_right::<50>().add(carry), self.offsets)
+    }
+
+    /// Returns residues of `sum` that are below 2^50 + 2^27, for `sum.high` below 2^52.
+    #[inline(always)]
+    fn fold_sum(&self, sum: LaneSum) -> Vector {
+        let folded = LaneSum { low: sum.low, high: Vector::ZERO }
+            .add_product(sum.high, self.offsets.shift_left::<2>());
+        self.fold(folded.low, folded.high.shift_left::<2>())
+    }
+}
+
+impl Rns {
+    /// Converts `value` at compile time.
+    pub(super) const fn convert_constant(value: &Fp) -> Self {
+        let integer = wide::multiply_montgomery(value.get_montgomery_limbs(), &RADIX);
+        let mut residues = [[0; 8]; 2];
+        let mut index = 0;
+        while index < 16 {
+            let (base, lane) = (index / 8, index % 8);
+            let modulus = MODULI[base][lane] as u128;
+            let (mut residue, mut limb) = (0, 6);
+            while limb > 0 {
+                limb -= 1;
+                residue = (residue << 64 | integer[limb] as u128) % modulus;
+            }
+            residues[base][lane] = (residue * SCALES[base][lane] as u128 % modulus) as u64;
+            index += 1;
+        }
+        Self([Vector::from_array(residues[0]), Vector::from_array(residues[1])])
+    }
+}
+
+#[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512ifma,bmi2")]
+#[inline(never)]
+fn run_with_ifma<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+impl Field for Rns {
+    type Wide = [LaneSum; 2];
+    type Mask = Choice;
+
+    const ZERO: Self = Self([Vector::ZERO; 2]);
+    const ONE: Self = Self::convert_constant(&Fp::ONE);
+
+    #[inline(always)]
+    fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
+        // SAFETY: see the module documentation.
+        unsafe { run_with_ifma(body) }
+    }
+
+    #[inline(always)]
+    fn add(&self, other: &Self) -> Self {
+        Self([BASES[0].normalize(self.0[0].add(other.0[0])), BASES[1].normalize(self.0[1].add(other.0[1]))])
+    }
+
+    #[inline(always)]
+    fn subtract(&self, other: &Self) -> Self {
+        Self([BASES[0].subtract(self.0[0], other.0[0]), BASES[1].subtract(self.0[1], other.0[1])])
+    }
+
+    #[inline(always)]
+    fn negate(&self) -> Self {
+        Self([BASES[0].moduli.subtract(self.0[0]), BASES[1].moduli.subtract(self.0[1])])
+    }
+
+    #[inline(always)]
+    fn multiply_small<const K: u32>(&self) -> Self {
+        let mut product = *self;
+        for (residues, base) in product.0.iter_mut().zip(&BASES) {
+            *residues = base.normalize(base.fold(residues.multiply(Vector::splat(K.into())), Vector::ZERO));
+        }
+        product
+    }
+
+    #[inline(always)]
+    fn multiply_wide(&self, other: &Self) -> Self::Wide {
+        let mut product = [LaneSum::ZERO; 2];
+        Self::accumulate_product(&mut product, self, other);
+        product
+    }
+
+    #[inline(always)]
+    fn accumulate_product(sum: &mut Self::Wide, left: &Self, right: &Self) {
+        *sum = [sum[0].add_product(left.0[0], right.0[0]), sum[1].add_product(left.0[1], right.0[1])];
+    }
+
+    #[inline(always)]
+    fn reduce<const N: usize>(sums: [Self::Wide; N]) -> [Self; N] {
+        reduction::reduce_sums(&sums)
+    }
+
+    #[inline(always)]
+    fn select(mask: Choice, if_true: &Self, if_false: &Self) -> Self {
+        let lane_mask = mask.unwrap_u8().wrapping_neg();
+        Self([
+            Vector::select(lane_mask, if_true.0[0], if_false.0[0]),
+            Vector::select(lane_mask, if_true.0[1], if_false.0[1]),
+        ])
+    }
+
+    #[inline(always)]
+    fn is_zero(&self) -> Choice {
+        self.to_fp().is_zero()
+    }
+
+    #[inline(always)]
+    fn invert(&self) -> Self {
+        Self::from_fp(&self.to_fp().invert())
+    }
+}
+
+impl BaseField for Rns {
+    #[inline(always)]
+    fn from_fp(value: &Fp) -> Self {
+        Self::run_outlined(
+            #[inline(always)]
+            || {
+                let mut sum = [LaneSum::ZERO; 2];
+                for (index, row) in INPUT_ROWS.iter().enumerate() {
+                    let digit =
+                        Vector::splat(wide::extract_bits(value.get_montgomery_limbs(), 48 * index, 48));
+                    let weight = Self([Vector::from_array(row[0]), Vector::from_array(row[1])]);
+                    Self::accumulate_product(&mut sum, &Self([digit; 2]), &weight);
+                }
+                Self::reduce([sum])[0]
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn is_odd(&self) -> Choice {
+        self.to_fp().is_odd()
+    }
+
+    #[inline(always)]
+    fn from_constant(constant: &Constant) -> Self {
+        constant.residues
+    }
+}
+
+impl Backend for Rns {
+    const INDEX: usize = 1;
+
+    /// Applies the Chinese remainder theorem modulo p, then one word of Montgomery reduction.
+    #[inline(never)]
+    fn to_fp(&self) -> Fp {
+        let residues = self.0[1].to_array();
+        let overflow_count = (residues.iter().sum::<u64>() + (1 << 49)) >> 50;
+        let mut sum = [0; 12];
+        for (row, factor) in OUTPUT_ROWS.iter().zip(residues.into_iter().chain([overflow_count])) {
+            sum[6] += wide::accumulate_row(&mut sum, 0, row, factor);
+        }
+        let quotient = sum[0].wrapping_mul(wide::MONTGOMERY_FACTOR);
+        sum[6] += wide::accumulate_row(&mut sum, 0, &MODULUS, quotient);
+        let limbs = core::array::from_fn(|index| sum[index + 1]);
+        Fp::from_montgomery_limbs_unchecked(subtract_modular(&limbs, &MODULUS, &MODULUS))
+    }
+}

@@ -1,0 +1,79 @@
+//! Montgomery reduction by two base extensions.
+
+use super::constants::{QUOTIENT_ROWS, RESULT_ROWS, SUM_ROWS};
+use super::{BASES, LaneSum, Rns, Vector};
+
+const fn extract_diagonals(rows: &[[u64; 8]]) -> [Vector; 8] {
+    let mut diagonals = [Vector::ZERO; 8];
+    let mut rotation = 0;
+    while rotation < 8 {
+        let (mut lanes, mut lane) = ([0; 8], 0);
+        while lane < 8 {
+            lanes[lane] = rows[(lane + rotation) % 8][lane];
+            lane += 1;
+        }
+        diagonals[rotation] = Vector::from_array(lanes);
+        rotation += 1;
+    }
+    diagonals
+}
+
+static QUOTIENT_DIAGONALS: [Vector; 8] = extract_diagonals(&QUOTIENT_ROWS);
+static RESULT_DIAGONALS: [Vector; 8] = extract_diagonals(&RESULT_ROWS);
+
+#[inline(always)]
+fn extend_base<const N: usize>(sums: &mut [LaneSum; N], inputs: &[Vector; N], diagonals: &[Vector; 8]) {
+    let mut second = [LaneSum::ZERO; N];
+    macro_rules! step {
+        ($target:ident, $($count:literal)*) => {$(
+            for index in 0..N {
+                $target[index] = $target[index].add_product(inputs[index].rotate::<$count>(), diagonals[$count]);
+            }
+        )*};
+    }
+    if N <= 2 {
+        step!(sums, 0 2 4 6);
+        step!(second, 1 3 5 7);
+        for index in 0..N {
+            sums[index] = sums[index].add(second[index]);
+        }
+    } else {
+        step!(sums, 0 1 2 3 4 5 6 7);
+    }
+}
+
+#[inline(always)]
+pub(super) fn reduce_sums<const N: usize>(sums: &[[LaneSum; 2]; N]) -> [Rns; N] {
+    let mut quotients = [Vector::ZERO; N];
+    let mut extended = [LaneSum::ZERO; N];
+    for index in 0..N {
+        let LaneSum { low, high } = sums[index][0];
+        let offsets = BASES[0].offsets;
+        let estimate = low.shift_right::<50>().add_high_product(high, offsets.shift_left::<4>());
+        quotients[index] = low
+            .add_low_product(high, offsets.shift_left::<2>())
+            .add_low_product(estimate, Vector::splat(1 << 52).subtract(BASES[0].moduli));
+        let LaneSum { low, high } = sums[index][1];
+        extended[index] = LaneSum::ZERO
+            .add_product(low, Vector::from_array(SUM_ROWS[0]))
+            .add_product(high.add(low.shift_right::<52>()), Vector::from_array(SUM_ROWS[1]));
+    }
+    extend_base(&mut extended, &quotients, &QUOTIENT_DIAGONALS);
+    let mut results = [Vector::ZERO; N];
+    for index in 0..N {
+        results[index] = BASES[1].fold_sum(extended[index]);
+    }
+    let mut extended = [LaneSum::ZERO; N];
+    extend_base(&mut extended, &results, &RESULT_DIAGONALS);
+    let mut elements = [Rns([Vector::ZERO; 2]); N];
+    for index in 0..N {
+        let total = results[index].add(results[index].rotate::<4>());
+        let total = total.add(total.rotate::<2>());
+        let overflow_count = total.add(Vector::splat(1 << 49)).add(total.rotate::<1>()).shift_right::<50>();
+        extended[index].low =
+            extended[index].low.add(overflow_count.multiply(Vector::from_array(RESULT_ROWS[8])));
+        elements[index] =
+            Rns([BASES[0].normalize(BASES[0].fold_sum(extended[index])), BASES[1].normalize(results[index])]);
+    }
+    elements
+}
