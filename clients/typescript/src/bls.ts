@@ -1,5 +1,5 @@
 /** BLS signatures in G1 under one key in G2: `BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_`. */
-import { mulAddUnsafe, pippenger } from "@noble/curves/abstract/curve.js";
+import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { bytesToNumberBE, equalBytes, randomBytes } from "@noble/curves/utils.js";
 import { PelagicError } from "./errors.ts";
@@ -7,8 +7,6 @@ import { PelagicError } from "./errors.ts";
 const { G1, G2, fields, shortSignatures, utils } = bls12_381;
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 const WEIGHT_SIZE = 16;
-/** The number of points from which bucket summation is faster than interleaved multiplication. */
-const MIN_PIPPENGER_POINT_COUNT = 64;
 
 export type G1Point = typeof G1.Point.BASE;
 export type G2Point = typeof G2.Point.BASE;
@@ -40,13 +38,12 @@ export class GroupKey {
     const weights = batch.map((_, index) =>
       index === 0 ? 1n : bytesToNumberBE(randomBytes(WEIGHT_SIZE)),
     );
-    const sumPoints = batch.length < MIN_PIPPENGER_POINT_COUNT ? mulAddUnsafe : pippenger;
     const signatures = batch.map(({ signature }) => signature);
     const hashes = batch.map(({ message }) => shortSignatures.hash(message, CIPHERSUITE));
-    const signatureSum = sumPoints(G1.Point, signatures, weights);
+    const signatureSum = mulAddUnsafe(G1.Point, signatures, weights);
     if (signatureSum.is0()) return false;
     const signature = signatureSum.toAffine();
-    const hash = sumPoints(G1.Point, hashes, weights).toAffine();
+    const hash = mulAddUnsafe(G1.Point, hashes, weights).toAffine();
     negatedGeneratorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE.negate());
     const product = bls12_381.millerLoopBatch([
       [negatedGeneratorLines, signature.x, signature.y],

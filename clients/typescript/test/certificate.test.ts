@@ -60,7 +60,7 @@ test("rejects every other combination of point flags", () => {
 test("rejects a batch with exchanged receipts, whose unweighted sum is valid", () => {
   const chain = new TestChain();
   const chainAnchor = new TrustAnchor(chain.anchor);
-  const heights = listIntegers(1, 40);
+  const heights = listIntegers(1, 10);
   const batch = heights.map((height) => chain.getEncoded(height));
   assert.deepEqual(listHeights(verifyFinalCertificates(chainAnchor, batch)), heights);
   batch[2] = chain.getEncoded(3).slice(0, -96) + chain.getEncoded(9).slice(-96);

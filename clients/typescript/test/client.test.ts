@@ -4,7 +4,7 @@ import { readdirSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
-import { type ClientOptions, type ErrorCode, PelagicClient } from "pelagic-client";
+import { type ClientOptions, type ErrorCode, PelagicClient, WebStorageStore } from "pelagic-client";
 import { DirectoryStore } from "pelagic-client/node";
 import {
   collectItems,
@@ -280,4 +280,22 @@ test("rejects invalid arguments before any request", async (context) => {
   }
   const optionsWithoutAnchor = { endpoints: ["http://127.0.0.1"] } as unknown as ClientOptions;
   assert.throws(() => new PelagicClient(optionsWithoutAnchor), { code: "invalid_anchor" });
+});
+
+test("keeps the high-water mark in Web Storage, beside other items", async () => {
+  const items = new Map([["theme", "dark"]]);
+  const store = new WebStorageStore({
+    get length() {
+      return items.size;
+    },
+    key: (index) => [...items.keys()][index] ?? null,
+    getItem: (name) => items.get(name) ?? null,
+    setItem: (name, value) => items.set(name, value),
+    removeItem: (name) => items.delete(name),
+    clear: () => items.clear(),
+  });
+  assert.equal(await store.loadHeight("key"), undefined);
+  for (const height of [9n, 10n, 2n]) await store.raiseHeight("key", height);
+  assert.equal(await store.loadHeight("key"), 10n);
+  assert.equal(items.get("theme"), "dark");
 });
