@@ -1,0 +1,150 @@
+# Each alert must fire for the instance "faulty", and not for the instance "healthy".
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - interval: 30s
+    input_series:
+      - {series: 'up{instance="healthy",job="pelagic-node"}', values: 1x60}
+      - {series: 'up{instance="faulty",job="pelagic-node"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicDown",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: &faulty [{labels: '{instance="faulty"}', value: 1}]
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_final_height{instance="healthy"}', values: 0+60x60}
+      - {series: 'pelagic_final_height{instance="faulty"}', values: 7x60}
+      - {series: 'pelagic_is_member{instance="healthy"}', values: 1x60}
+      - {series: 'pelagic_is_member{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicFinalityStalled",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_connected_peers{instance="healthy"}', values: 266x60}
+      - {series: 'pelagic_connected_peers{instance="faulty"}', values: 265x60}
+      - {series: 'pelagic_committee_size{instance="healthy"}', values: 400x60}
+      - {series: 'pelagic_committee_size{instance="faulty"}', values: 400x60}
+      - {series: 'pelagic_is_member{instance="healthy"}', values: 1x60}
+      - {series: 'pelagic_is_member{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicQuorumUnreachable",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_share_holder_margin{instance="healthy"}', values: 67x60}
+      - {series: 'pelagic_share_holder_margin{instance="faulty"}', values: 66x60}
+      - {series: 'pelagic_committee_size{instance="healthy"}', values: 400x60}
+      - {series: 'pelagic_committee_size{instance="faulty"}', values: 400x60}
+      - {series: 'pelagic_has_share{instance="healthy"}', values: 1x60}
+      - {series: 'pelagic_has_share{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicShareMarginLow",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_carried_over{instance="healthy"}', values: 0x60}
+      - {series: 'pelagic_carried_over{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicCarriedOver",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_has_share{instance="healthy"}', values: 0x60}
+      - {series: 'pelagic_has_share{instance="faulty"}', values: 0x60}
+      - {series: 'pelagic_is_member{instance="healthy"}', values: 0x60}
+      - {series: 'pelagic_is_member{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicShareMissing",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_is_recovering{instance="healthy"}', values: 0x57 1x3}
+      - {series: 'pelagic_is_recovering{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicRecoveryStalled",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_disqualified_dealers{instance="healthy"}', values: 0x60}
+      - {series: 'pelagic_disqualified_dealers{instance="faulty"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicDealerDisqualified",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_quarantines_total{instance="healthy"}', values: 3x60}
+      - {series: 'pelagic_quarantines_total{instance="faulty"}', values: 3x55 4x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicInvalidSignatures",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_term{instance="healthy"}', values: 0x55 1x5}
+      - {series: 'pelagic_term{instance="faulty"}', values: 0+1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicCollectorUnstable",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="healthy",le="0.064"}', values: 0+100x60}
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="faulty",le="0.064"}', values: 0+90x60}
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="healthy",le="0.128"}', values: 0+100x60}
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="faulty",le="0.128"}', values: 0+100x60}
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="healthy",le="+Inf"}', values: 0+100x60}
+      - {series: 'pelagic_fsync_duration_seconds_bucket{instance="faulty",le="+Inf"}', values: 0+100x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicFsyncSlow",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_http_missing_heights{instance="healthy"}', values: 900-10x60}
+      - {series: 'pelagic_http_missing_heights{instance="faulty"}', values: 900x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicBackfillStalled",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_http_corrupt_records_total{instance="healthy"}', values: 0x60}
+      - {series: 'pelagic_http_corrupt_records_total{instance="faulty"}', values: 0x55 1x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicHistoryCorrupt",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_relay_final_height_age_seconds{instance="healthy"}', values: 1x60}
+      - {series: 'pelagic_relay_final_height_age_seconds{instance="faulty"}', values: 0+30x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicRelayStale",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_relay_invalid_responses_total{instance="healthy"}', values: 3x60}
+      - {series: 'pelagic_relay_invalid_responses_total{instance="faulty"}', values: 3x55 4x5}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicRelayInvalidUpstream",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_http_connections{instance="healthy"}', values: 90x60}
+      - {series: 'pelagic_http_connections{instance="faulty"}', values: 91x60}
+      - {series: 'pelagic_http_max_connections{instance="healthy"}', values: 100x60}
+      - {series: 'pelagic_http_max_connections{instance="faulty"}', values: 100x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicConnectionsNearLimit",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty

@@ -1,0 +1,118 @@
+# Scrape /metrics on each client API every 15 s or less, as the jobs pelagic-node and pelagic-relay.
+# docs/operations.md gives the response to each alert.
+groups:
+  - name: pelagic-node
+    rules:
+      - alert: PelagicDown
+        expr: up{job=~"pelagic-(node|relay)"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+
+      - alert: PelagicFinalityStalled
+        expr: changes(pelagic_final_height[1m]) == 0 and pelagic_is_member == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has seen no new final height for a minute"
+
+      - alert: PelagicQuorumUnreachable
+        expr: >-
+          pelagic_connected_peers + 1 < pelagic_committee_size - floor((pelagic_committee_size - 1) / 3)
+          and pelagic_is_member == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is connected to less than a quorum"
+
+      - alert: PelagicShareMarginLow
+        expr: >-
+          pelagic_share_holder_margin < floor((pelagic_committee_size - 1) / 3) / 2
+          and pelagic_has_share == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The share holders exceed the quorum by only {{ $value }}"
+
+      - alert: PelagicCarriedOver
+        expr: pelagic_carried_over == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A handoff did not finish, so the committee and its shares carried over"
+
+      - alert: PelagicShareMissing
+        expr: pelagic_has_share == 0 and pelagic_is_member == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is a member without a share"
+
+      - alert: PelagicRecoveryStalled
+        expr: pelagic_is_recovering == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been recovering for 5 minutes"
+
+      - alert: PelagicDealerDisqualified
+        expr: pelagic_disqualified_dealers > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Dealers disqualified in the last ceremony: {{ $value }}"
+
+      - alert: PelagicInvalidSignatures
+        expr: increase(pelagic_quarantines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} received invalid signatures from members"
+
+      - alert: PelagicCollectorUnstable
+        expr: changes(pelagic_term[10m]) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "The collector changed {{ $value }} times in 10 minutes"
+
+      - alert: PelagicFsyncSlow
+        expr: histogram_quantile(0.99, rate(pelagic_fsync_duration_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 journal commit of {{ $labels.instance }} exceeds 100 ms"
+
+  - name: pelagic-history
+    rules:
+      - alert: PelagicBackfillStalled
+        expr: pelagic_http_missing_heights > 0 and delta(pelagic_http_missing_heights[10m]) >= 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} makes no progress on its missing heights"
+
+      - alert: PelagicHistoryCorrupt
+        expr: increase(pelagic_http_corrupt_records_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt certificates on its disk"
+
+  - name: pelagic-relay
+    rules:
+      - alert: PelagicRelayStale
+        expr: pelagic_relay_final_height_age_seconds > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stored no new height for {{ $value }} s"
+
+      - alert: PelagicRelayInvalidUpstream
+        expr: increase(pelagic_relay_invalid_responses_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} received forged, stale or malformed responses"
+
+      - alert: PelagicConnectionsNearLimit
+        expr: pelagic_http_connections / pelagic_http_max_connections > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 90% of its connection limit"
