@@ -1,0 +1,98 @@
+/** Runs the `pelagic` binary that `PELAGIC_BINARY` names. */
+import { type ChildProcess, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { waitUntil } from "./helpers.ts";
+import { listIntegers } from "./test-chain.ts";
+
+const PORT_COUNT = 100;
+
+if (!process.env.PELAGIC_BINARY) throw new Error("set PELAGIC_BINARY to the path of `pelagic`");
+export const PELAGIC_BINARY = resolve(process.env.PELAGIC_BINARY);
+
+export interface DevnetNode {
+  readonly pid: number;
+  readonly client_url: string;
+}
+
+export class Devnet {
+  readonly directory = mkdtempSync(join(tmpdir(), "pelagic-devnet-"));
+  readonly anchorFile = join(this.directory, "anchor.json");
+  readonly #processes: ChildProcess[] = [];
+  #basePort = 0;
+  #output = "";
+
+  /** Starts the validators, and resolves once the genesis ceremony has produced the anchor. */
+  async start(options: readonly string[]): Promise<void> {
+    this.#basePort = await findFreePorts();
+    const location = ["--directory", this.directory, "--base-port", String(this.#basePort)];
+    const supervisor = this.#spawnProcess(["devnet", ...location, ...options]);
+    await waitUntil("anchor.json", () => {
+      if (supervisor.exitCode !== null) throw new Error(`devnet exited:\n${this.#output}`);
+      return existsSync(this.anchorFile);
+    });
+  }
+
+  /** Starts a relay of the current validators, and returns its URL once it is ready. */
+  async startRelay(): Promise<string> {
+    const address = `127.0.0.1:${this.#basePort + PORT_COUNT - 1}`;
+    const upstreams = this.listNodes().flatMap((node) => ["--upstream", node.client_url]);
+    const storage = ["--data-directory", join(this.directory, "relay")];
+    this.#spawnProcess([
+      "relay",
+      "--anchor",
+      this.anchorFile,
+      "--listen",
+      address,
+      ...storage,
+      ...upstreams,
+    ]);
+    await waitUntil("the relay", () =>
+      fetch(`http://${address}/readyz`).then(
+        ({ ok }) => ok,
+        () => false,
+      ),
+    );
+    return `http://${address}`;
+  }
+
+  listNodes(): DevnetNode[] {
+    return JSON.parse(readFileSync(join(this.directory, "devnet.json"), "utf8")).nodes;
+  }
+
+  async stop(): Promise<void> {
+    for (const child of this.#processes) {
+      if (child.kill("SIGINT")) await once(child, "exit");
+    }
+    rmSync(this.directory, { recursive: true, force: true });
+  }
+
+  #spawnProcess(commandArguments: readonly string[]): ChildProcess {
+    const child = spawn(PELAGIC_BINARY, commandArguments, { stdio: ["ignore", "pipe", "pipe"] });
+    for (const stream of [child.stdout, child.stderr]) {
+      stream.on("data", (chunk) => {
+        this.#output = (this.#output + chunk).slice(-4000);
+      });
+    }
+    this.#processes.push(child);
+    return child;
+  }
+}
+
+/** Returns the first of `PORT_COUNT` consecutive free ports, below the ephemeral range. */
+function findFreePorts(): Promise<number> {
+  const isFree = (port: number): Promise<boolean> =>
+    new Promise((resolve) => {
+      const server = createServer().once("error", () => resolve(false));
+      server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    });
+  return waitUntil("free ports", async () => {
+    const basePort = randomInt(30, 60) * PORT_COUNT;
+    const results = await Promise.all(listIntegers(basePort, PORT_COUNT).map(isFree));
+    return results.every(Boolean) ? basePort : undefined;
+  });
+}
