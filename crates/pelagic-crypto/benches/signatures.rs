@@ -1,6 +1,7 @@
 //! Times single-signature operations on each instruction set, interleaved with blst.
 //!
-//! `cargo bench -p pelagic-crypto --bench signatures -- [FILTER]` prints microseconds per operation.
+//! `cargo bench -p pelagic-crypto --bench signatures -- [--cold] [FILTER]` prints microseconds per operation.
+//! `--cold` evicts the core's own caches before each operation.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -125,28 +126,31 @@ fn main() {
         ),
     ];
 
+    let mut eviction_buffer = vec![1; if std::env::args().any(|argument| argument == "--cold") { 8 << 20 } else { 0 }];
     println!("{:32}{:>18}{:>18}{:>18}{:>18}", "median (minimum) in us", "IFMA", "ADX", "portable", "blst");
     for (name, operation, peer) in operations.into_iter().filter(|entry| entry.0.contains(&filter)) {
         let mut timings: [Vec<Duration>; 4] = Default::default();
         for _ in 0..ROUND_COUNT {
-            for (column, instruction_set) in
-                [InstructionSet::Ifma, InstructionSet::Avx2, InstructionSet::Portable].into_iter().enumerate()
-            {
-                limit_instruction_set(instruction_set);
-                if get_instruction_set() == instruction_set {
-                    timings[column].push(time_operation(operation, &samples));
+            for (column, level) in InstructionSet::ALL.into_iter().rev().enumerate() {
+                limit_instruction_set(level);
+                if get_instruction_set() == level {
+                    timings[column].extend(time_operation(operation, &samples, &mut eviction_buffer));
                 }
             }
-            timings[3].extend(peer.map(|peer| time_operation(peer, &samples)));
+            timings[3].extend(peer.iter().flat_map(|peer| time_operation(peer, &samples, &mut eviction_buffer)));
         }
         println!("{name:32}{}", timings.map(format_timings).concat());
     }
 }
 
-fn time_operation(operation: Operation, samples: &[Sample]) -> Duration {
-    let start = Instant::now();
-    samples.iter().for_each(|sample| operation(black_box(sample)));
-    start.elapsed() / samples.len() as u32
+fn time_operation(operation: Operation, samples: &[Sample], eviction_buffer: &mut [u8]) -> Vec<Duration> {
+    let time_sample = |sample| {
+        black_box(&mut *eviction_buffer).iter_mut().step_by(64).for_each(|byte| *byte ^= 1);
+        let start = Instant::now();
+        operation(black_box(sample));
+        start.elapsed()
+    };
+    samples.iter().map(time_sample).collect()
 }
 
 fn format_timings(mut timings: Vec<Duration>) -> String {
