@@ -126,7 +126,8 @@ fn main() {
         ),
     ];
 
-    let mut eviction_buffer = vec![1; if std::env::args().any(|argument| argument == "--cold") { 8 << 20 } else { 0 }];
+    let mut eviction_buffer =
+        vec![1; if std::env::args().any(|argument| argument == "--cold") { 8 << 20 } else { 0 }];
     println!("{:32}{:>18}{:>18}{:>18}{:>18}", "median (minimum) in us", "IFMA", "ADX", "portable", "blst");
     for (name, operation, peer) in operations.into_iter().filter(|entry| entry.0.contains(&filter)) {
         let mut timings: [Vec<Duration>; 4] = Default::default();
@@ -137,7 +138,8 @@ fn main() {
                     timings[column].extend(time_operation(operation, &samples, &mut eviction_buffer));
                 }
             }
-            timings[3].extend(peer.iter().flat_map(|peer| time_operation(peer, &samples, &mut eviction_buffer)));
+            timings[3]
+                .extend(peer.iter().flat_map(|peer| time_operation(peer, &samples, &mut eviction_buffer)));
         }
         println!("{name:32}{}", timings.map(format_timings).concat());
     }

@@ -121,15 +121,8 @@ impl<F: BaseField> Field for Fp2<F> {
 
     #[inline(always)]
     fn reduce<const N: usize>(sums: [Self::Wide; N]) -> [Self; N] {
-        let (mut real_sums, mut imaginary_sums) = ([sums[0][0]; N], [sums[0][1]; N]);
-        for index in 1..N {
-            [real_sums[index], imaginary_sums[index]] = sums[index];
-        }
-        let (real_parts, imaginary_parts) = (F::reduce(real_sums), F::reduce(imaginary_sums));
         let mut elements = [Self::ZERO; N];
-        for index in 0..N {
-            elements[index] = Self { c0: real_parts[index], c1: imaginary_parts[index] };
-        }
+        F::reduce_pairs(&sums, &mut elements);
         elements
     }
 

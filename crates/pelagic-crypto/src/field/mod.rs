@@ -155,6 +155,14 @@ pub trait BaseField: Field {
     /// Tests whether the canonical integer is odd: `sgn0` of RFC 9380.
     fn is_odd(&self) -> Self::Mask;
 
+    /// Reduces the many independent `sums` of an extension field operation into `elements`.
+    #[inline(always)]
+    fn reduce_pairs(sums: &[[Self::Wide; 2]], elements: &mut [Fp2<Self>]) {
+        for (pair, element) in sums.iter().zip(elements) {
+            [element.c0, element.c1] = Self::reduce(*pair);
+        }
+    }
+
     /// Loads `constant`, into every lane.
     #[inline(always)]
     fn from_constant(constant: &Constant) -> Self {

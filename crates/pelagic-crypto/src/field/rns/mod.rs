@@ -29,7 +29,7 @@ use subtle::Choice;
 use vector::Vector;
 
 use super::wide::{self, MODULUS};
-use super::{Backend, BaseField, Constant, Field, Fp};
+use super::{Backend, BaseField, Constant, Field, Fp, Fp2};
 use crate::limbs::subtract_modular;
 
 /// An element's residues in the first and the second base.
@@ -227,6 +227,12 @@ impl BaseField for Rns {
     #[inline(always)]
     fn is_odd(&self) -> Choice {
         self.to_fp().is_odd()
+    }
+
+    #[inline(always)]
+    fn reduce_pairs(sums: &[[Self::Wide; 2]], elements: &mut [Fp2<Self>]) {
+        // SAFETY: see the module documentation.
+        unsafe { reduction::reduce_pairs(sums, elements) }
     }
 
     #[inline(always)]

@@ -2,6 +2,7 @@
 
 use super::constants::{QUOTIENT_ROWS, RESULT_ROWS, SUM_ROWS};
 use super::{BASES, LaneSum, Rns, Vector};
+use crate::field::Fp2;
 
 const fn extract_diagonals(rows: &[[u64; 8]]) -> [Vector; 8] {
     let mut diagonals = [Vector::ZERO; 8];
@@ -76,4 +77,60 @@ pub(super) fn reduce_sums<const N: usize>(sums: &[[LaneSum; 2]; N]) -> [Rns; N] 
             Rns([BASES[0].normalize(BASES[0].fold_sum(extended[index])), BASES[1].normalize(results[index])]);
     }
     elements
+}
+
+#[inline(always)]
+fn compute_quotient(LaneSum { low, high }: LaneSum) -> Vector {
+    let offsets = BASES[0].offsets;
+    let estimate = low.shift_right::<50>().add_high_product(high, offsets.shift_left::<4>());
+    low.add_low_product(high, offsets.shift_left::<2>())
+        .add_low_product(estimate, Vector::splat(1 << 52).subtract(BASES[0].moduli))
+}
+
+#[inline(always)]
+fn divide_sum(LaneSum { low, high }: LaneSum) -> LaneSum {
+    LaneSum::ZERO
+        .add_product(low, Vector::from_array(SUM_ROWS[0]))
+        .add_product(high.add(low.shift_right::<52>()), Vector::from_array(SUM_ROWS[1]))
+}
+
+#[inline(always)]
+fn add_rows(sums: &mut [LaneSum; 2], inputs: [&Vector; 2], rows: &[[u64; 8]]) {
+    for lane in 0..8 {
+        for part in 0..2 {
+            sums[part] = sums[part]
+                .add_product(Vector::splat(inputs[part].as_array()[lane]), Vector::from_array(rows[lane]));
+        }
+    }
+}
+
+#[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512ifma,bmi2")]
+#[inline(never)]
+pub(super) fn reduce_pairs(sums: &[[[LaneSum; 2]; 2]], elements: &mut [Fp2<Rns>]) {
+    for (pair, element) in sums.iter().zip(elements.iter_mut()) {
+        element.c0.0[0] = compute_quotient(pair[0][0]);
+        element.c1.0[0] = compute_quotient(pair[1][0]);
+    }
+    for (pair, element) in sums.iter().zip(elements.iter_mut()) {
+        let mut extended = [divide_sum(pair[0][1]), divide_sum(pair[1][1])];
+        add_rows(&mut extended, [&element.c0.0[0], &element.c1.0[0]], &QUOTIENT_ROWS);
+        element.c0.0[1] = BASES[1].normalize(BASES[1].fold_sum(extended[0]));
+        element.c1.0[1] = BASES[1].normalize(BASES[1].fold_sum(extended[1]));
+    }
+    for element in elements.iter_mut() {
+        let mut extended = [LaneSum::ZERO; 2];
+        let inputs = [&element.c0.0[1], &element.c1.0[1]];
+        add_rows(&mut extended, inputs, &RESULT_ROWS);
+        for part in 0..2 {
+            let mut total = 1u64 << 49;
+            for residue in inputs[part].as_array() {
+                total += unsafe { core::ptr::read_volatile(residue) };
+            }
+            extended[part].low = extended[part]
+                .low
+                .add(Vector::splat(total >> 50).multiply(Vector::from_array(RESULT_ROWS[8])));
+        }
+        element.c0.0[0] = BASES[0].normalize(BASES[0].fold_sum(extended[0]));
+        element.c1.0[0] = BASES[0].normalize(BASES[0].fold_sum(extended[1]));
+    }
 }

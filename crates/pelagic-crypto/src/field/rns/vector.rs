@@ -34,6 +34,12 @@ impl Vector {
     }
 
     #[inline(always)]
+    pub const fn as_array(&self) -> &[u64; 8] {
+        // SAFETY: both types are 64 bytes without invalid bit patterns, and the vector has the larger alignment.
+        unsafe { &*core::ptr::from_ref(self).cast() }
+    }
+
+    #[inline(always)]
     pub const fn splat(value: u64) -> Self {
         Self::from_array([value; 8])
     }
