@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use rangemap::RangeInclusiveSet;
@@ -12,8 +13,23 @@ use crate::error::IoContext;
 
 const FILE_NAME: &str = "ranges-v1.bin";
 
+/// Returns the checkpointed ranges, given the `extent` of the record file.
+pub(crate) fn load_checkpoint(
+    directory: &Path,
+    extent: Option<&RangeInclusive<u64>>,
+) -> Result<RangeInclusiveSet<u64>, HistoryError> {
+    let mut ranges = read_checkpoint(directory)?;
+    // The record file was truncated or deleted. Once it grew again, these ranges would cover its holes.
+    if ranges.last().map(RangeInclusive::end) > extent.map(RangeInclusive::end) {
+        tracing::warn!(directory = %directory.display(), "history has lost checkpointed heights");
+        ranges.clear();
+        write_checkpoint(directory, &ranges)?;
+    }
+    Ok(ranges)
+}
+
 /// Returns the checkpointed ranges. An absent or corrupt checkpoint has none.
-pub(crate) fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>, HistoryError> {
+fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>, HistoryError> {
     let path = directory.join(FILE_NAME);
     match fs::read(&path) {
         Ok(contents) => Ok(decode_ranges(&contents).unwrap_or_else(|| {

@@ -10,7 +10,7 @@ use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::checkpoint::{read_checkpoint, write_checkpoint};
+use crate::checkpoint::{load_checkpoint, write_checkpoint};
 use crate::directory::{bind_anchor, lock_directory, sync_directory};
 use crate::records::RecordFile;
 
@@ -58,10 +58,9 @@ impl History {
         bind_anchor(directory, anchor)?;
         let records = RecordFile::find(directory, anchor)?;
         let mut index = Index::default();
-        if let Some(records) = &records
-            && let Some(extent) = records.get_extent()?
-        {
-            let checkpoint = read_checkpoint(directory)?;
+        let extent = records.as_ref().map(RecordFile::get_extent).transpose()?.flatten();
+        let checkpoint = load_checkpoint(directory, extent.as_ref())?;
+        if let (Some(records), Some(extent)) = (&records, extent) {
             index.stored.insert(extent.clone());
             for gap in checkpoint.gaps(&extent) {
                 index.stored.remove(gap.clone());
@@ -221,10 +220,6 @@ impl History {
     fn open_records(&self, certificate: &FinalCertificate) -> Result<&RecordFile, HistoryError> {
         if let Some(records) = self.records.get() {
             return Ok(records);
-        }
-        // A checkpoint that outlived its record file would list heights that the new file lacks.
-        if !read_checkpoint(&self.directory)?.is_empty() {
-            write_checkpoint(&self.directory, &RangeInclusiveSet::new())?;
         }
         let records = RecordFile::open(&self.directory, &self.anchor, certificate.encode().len())?;
         Ok(self.records.get_or_init(|| records))

@@ -10,7 +10,7 @@ use crate::ApiError;
 use crate::range_body::RangeBody;
 use crate::request::{Format, mark_negotiated};
 use crate::response::{
-    ApiResponse, IMMUTABLE, NO_STORE, SHARED_ONE_SECOND, build_full_response, build_response,
+    ApiResponse, IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND, build_full_response, build_response,
     write_certificate_json,
 };
 use crate::state::{Progress, State};
@@ -88,6 +88,15 @@ pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Re
             format!("the heights around round {round} are not yet stored here"),
         )),
     }
+}
+
+/// Lists the newest ranges of servable heights, so that a relay asks only for those.
+pub(crate) fn serve_stored_ranges(state: &State) -> Result<ApiResponse, ApiError> {
+    let (ranges, final_height) = (state.get_history()?.get_ranges(), state.get_progress().final_height);
+    let newest = &ranges[ranges.len().saturating_sub(MAX_RANGE_LIMIT as usize)..];
+    let bounds = newest.iter().filter_map(|range| Some([*range.start(), final_height?.min(*range.end())]));
+    let bounds: Vec<_> = bounds.filter(|[first, last]| first <= last).collect();
+    Ok(build_full_response(JSON, NO_STORE, serde_json::json!({"ranges": bounds}).to_string()))
 }
 
 /// Rejects the start of a range or stream that precedes the chain.

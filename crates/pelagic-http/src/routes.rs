@@ -10,6 +10,7 @@ use crate::ApiError;
 use crate::assets::serve_asset;
 use crate::certificates::{
     DEFAULT_RANGE_LIMIT, MAX_RANGE_LIMIT, serve_height, serve_latest, serve_range, serve_round,
+    serve_stored_ranges,
 };
 use crate::limits::ConnectionPermit;
 use crate::metrics::render_server_metrics;
@@ -92,6 +93,7 @@ async fn route_resource(
         ("info", "") => {
             Ok(build_full_response(JSON, SHARED_ONE_SECOND, state.get_history()?.get_anchor().to_json()))
         }
+        ("history", "") => serve_stored_ranges(state),
         ("status", "") => Ok(build_full_response(JSON, NO_STORE, state.host.get_status().await.to_string())),
         ("openapi.json", "") => serve_asset("/openapi.json"),
         _ => serve_asset(request.uri.path()),

@@ -5,61 +5,100 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use pelagic_client::{Client, ClientError};
+use pelagic_client::{Client, Endpoint, EndpointError};
 use pelagic_history::HistoryError;
+use tokio::time::{sleep, timeout};
 
 use crate::store::Store;
 
 const PAGE_SIZE: u64 = 1000;
 /// Pages in flight, so that verification overlaps the network and the disk.
 const CONCURRENT_PAGE_COUNT: usize = 2;
-/// Pages of one gap per pass, so that a new gap does not wait for a long one.
-const PAGES_PER_GAP: usize = 16;
+/// Pages from one upstream per turn, so that a new gap does not wait for a long one.
+const PAGES_PER_TURN: usize = 32;
+const RANGES_TIMEOUT: Duration = Duration::from_secs(2);
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Fills the history's gaps until storage fails.
-pub(crate) async fn backfill_history(store: &Store, client: &Client) -> Result<Infallible, HistoryError> {
-    let mut is_failing = false;
+/// Fills the history's gaps from each upstream in turn, until storage fails.
+pub(crate) async fn backfill_history(
+    store: &Store,
+    upstreams: &[(Endpoint, Client)],
+) -> Result<Infallible, HistoryError> {
     loop {
         store.history.check_sync_state()?;
-        let find_gaps = || store.history.get_highest_height().map(|height| store.history.get_gaps(height));
-        let gaps = find_gaps();
-        let mut failure = None;
-        for gap in gaps.iter().flatten().rev() {
-            failure = fill_gap(store, client, gap.clone()).await?.err().or(failure);
+        let mut has_progressed = false;
+        for (index, (endpoint, client)) in upstreams.iter().enumerate() {
+            let snapshot = store.progress.get_snapshot();
+            let gaps = snapshot.final_height.map(|height| store.history.get_gaps(height)).unwrap_or_default();
+            if !gaps.is_empty() && snapshot.is_connected(index) {
+                let pages = plan_pages(&gaps, &fetch_stored_ranges(endpoint).await);
+                has_progressed |= store_pages(store, client, pages).await?;
+            }
         }
-        if let (Some(error), false) = (&failure, is_failing) {
-            tracing::warn!(%error, "cannot backfill; retrying");
-        }
-        is_failing = failure.is_some();
-        if find_gaps() == gaps {
-            tokio::time::sleep(IDLE_INTERVAL).await;
+        if !has_progressed {
+            sleep(IDLE_INTERVAL).await;
         }
     }
 }
 
-/// Fetches the newest pages of `gap`, and stops at the first that no upstream serves.
-async fn fill_gap(
+/// Returns the heights that `endpoint` claims to store, in ascending order.
+async fn fetch_stored_ranges(endpoint: &Endpoint) -> Vec<(u64, u64)> {
+    match endpoint.fetch_json("/v1/history", RANGES_TIMEOUT).await {
+        Ok(mut document) => document
+            .get_mut("ranges")
+            .and_then(|ranges| serde_json::from_value(ranges.take()).ok())
+            .unwrap_or_default(),
+        // The route is optional for other implementations of the API.
+        Err(EndpointError::Status { status: 404, .. }) => vec![(0, u64::MAX)],
+        Err(_) => Vec::new(),
+    }
+}
+
+/// Returns the newest pages that lie in both `gaps` and `available`. They are aligned, so that a
+/// cache can share them between relays.
+fn plan_pages(gaps: &[RangeInclusive<u64>], available: &[(u64, u64)]) -> Vec<RangeInclusive<u64>> {
+    let overlaps = gaps.iter().rev().flat_map(|gap| {
+        available.iter().rev().map(|&(first, last)| (first.max(*gap.start()), last.min(*gap.end())))
+    });
+    let pages = overlaps.filter(|(first, last)| first <= last).flat_map(|(first, last)| {
+        let starts = (first / PAGE_SIZE..=last / PAGE_SIZE).rev().map(|index| index * PAGE_SIZE);
+        starts.map(move |start| first.max(start)..=last.min(start.saturating_add(PAGE_SIZE - 1)))
+    });
+    pages.take(PAGES_PER_TURN).collect()
+}
+
+/// Fetches and stores `pages`, up to the first that fails. It returns whether it stored any.
+async fn store_pages(
     store: &Store,
     client: &Client,
-    gap: RangeInclusive<u64>,
-) -> Result<Result<(), ClientError>, HistoryError> {
-    let mut pages = stream::iter(split_gap(gap).take(PAGES_PER_GAP))
-        .map(|page| client.get_range(*page.start(), page.count()))
+    pages: Vec<RangeInclusive<u64>>,
+) -> Result<bool, HistoryError> {
+    let mut results = stream::iter(pages)
+        .map(|page| timeout(PAGE_TIMEOUT, client.get_range(*page.start(), page.count())))
         .buffered(CONCURRENT_PAGE_COUNT);
-    while let Some(page) = pages.next().await {
-        match page {
-            Ok(certificates) => store.add_certificates(certificates).await?,
-            Err(error) => return Ok(Err(error)),
+    let mut has_stored = false;
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(Ok(certificates)) if !certificates.is_empty() => store.add_certificates(certificates).await?,
+            failure => {
+                store.progress.count_error(matches!(failure, Ok(Err(error)) if error.is_invalid_response()));
+                break;
+            }
         }
+        has_stored = true;
     }
-    Ok(Ok(()))
+    Ok(has_stored)
 }
 
-/// Splits `gap` into pages, newest first. They are aligned, so that a cache can share them between relays.
-fn split_gap(gap: RangeInclusive<u64>) -> impl Iterator<Item = RangeInclusive<u64>> {
-    let (first, last) = gap.into_inner();
-    (first / PAGE_SIZE..=last / PAGE_SIZE).rev().map(move |index| {
-        first.max(index * PAGE_SIZE)..=last.min((index * PAGE_SIZE).saturating_add(PAGE_SIZE - 1))
-    })
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plans_aligned_pages_that_the_upstream_has() {
+        let pages = plan_pages(&[1..=2500, 4000..=4000], &[(900, 2100), (2400, 3000), (9, 3)]);
+        assert_eq!(pages, [2400..=2500, 2000..=2100, 1000..=1999, 900..=999]);
+        assert_eq!(plan_pages(&[1..=u64::MAX], &[(0, u64::MAX)]).len(), PAGES_PER_TURN);
+    }
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use crate::epochs::EpochProxy;
-use crate::progress::{Progress, Snapshot, UpstreamState};
+use crate::progress::{Progress, Snapshot};
 
 /// Status fields that only a node knows. They are copied from an upstream, unverified.
 const UPSTREAM_STATUS_FIELDS: [&str; 9] = [
@@ -45,11 +45,8 @@ impl RelayHost {
     }
 
     fn get_connected_upstreams(&self, snapshot: &Snapshot) -> Vec<&Endpoint> {
-        let upstreams = self.upstreams.iter().zip(&snapshot.upstreams);
-        upstreams
-            .filter(|(_, state)| **state == UpstreamState::Connected)
-            .map(|(endpoint, _)| endpoint)
-            .collect()
+        let upstreams = self.upstreams.iter().enumerate();
+        upstreams.filter(|(index, _)| snapshot.is_connected(*index)).map(|(_, endpoint)| endpoint).collect()
     }
 
     async fn copy_upstream_status(&self, status: &mut Value) {
@@ -116,11 +113,7 @@ impl Host for RelayHost {
             ),
             ("upstreams", "Configured upstreams.", snapshot.upstreams.len() as u64),
             ("connected_upstreams", "Upstreams being followed.", snapshot.count_connected_upstreams() as u64),
-            (
-                "upstream_errors_total",
-                "Failed attempts to follow an upstream.",
-                snapshot.upstream_error_count,
-            ),
+            ("upstream_errors_total", "Failed upstream requests and streams.", snapshot.upstream_error_count),
             (
                 "invalid_responses_total",
                 "Forged, stale or malformed answers.",

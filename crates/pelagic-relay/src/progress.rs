@@ -64,11 +64,16 @@ impl Progress {
 
     /// Records a failure of upstream `index`, and returns whether it was working until now.
     pub(crate) fn record_failure(&self, index: usize, is_invalid_response: bool) -> bool {
+        self.count_error(is_invalid_response);
         self.update_snapshot(|snapshot| {
-            snapshot.upstream_error_count += 1;
-            snapshot.invalid_response_count += u64::from(is_invalid_response);
             std::mem::replace(&mut snapshot.upstreams[index], UpstreamState::Failed) != UpstreamState::Failed
         })
+    }
+
+    pub(crate) fn count_error(&self, is_invalid_response: bool) {
+        let mut snapshot = self.0.lock();
+        snapshot.upstream_error_count += 1;
+        snapshot.invalid_response_count += u64::from(is_invalid_response);
     }
 
     pub(crate) fn record_stored_height(&self, height: u64) {
@@ -96,8 +101,12 @@ impl Progress {
 }
 
 impl Snapshot {
+    pub(crate) fn is_connected(&self, index: usize) -> bool {
+        self.upstreams[index] == UpstreamState::Connected
+    }
+
     pub(crate) fn count_connected_upstreams(&self) -> usize {
-        self.upstreams.iter().filter(|&&state| state == UpstreamState::Connected).count()
+        (0..self.upstreams.len()).filter(|&index| self.is_connected(index)).count()
     }
 
     /// Returns the time since the final height advanced, or since the start.

@@ -48,17 +48,18 @@ pub struct Relay {
     store: Store,
     /// One single-endpoint client per upstream.
     upstream_clients: Vec<(Endpoint, Client)>,
-    backfill_client: Client,
 }
 
 impl Relay {
     /// Opens the history and starts the client API.
     pub fn start(anchor: &TrustAnchor, options: &RelayOptions) -> Result<Self, RelayError> {
-        let create_client = |endpoints| Client::new(anchor.clone(), endpoints, ClientOptions::default());
-        let backfill_client = create_client(options.upstreams.clone())?;
+        if options.upstreams.is_empty() {
+            return Err(ClientError::NoEndpoints.into());
+        }
         let mut upstream_clients = Vec::new();
         for endpoint in &options.upstreams {
-            upstream_clients.push((endpoint.clone(), create_client(vec![endpoint.clone()])?));
+            let client = Client::new(anchor.clone(), vec![endpoint.clone()], ClientOptions::default())?;
+            upstream_clients.push((endpoint.clone(), client));
         }
         let config = options.build_server_config()?;
         let history = Arc::new(History::open(options.data_directory.join("history"), anchor)?);
@@ -70,7 +71,7 @@ impl Relay {
         server.attach_history(Arc::clone(&history));
         let final_height = history.get_highest_height();
         tracing::info!(address = %server.get_local_address(), final_height, "relay is listening");
-        Ok(Self { store: Store { history, server, progress }, upstream_clients, backfill_client })
+        Ok(Self { store: Store { history, server, progress }, upstream_clients })
     }
 
     /// Returns the address of the client API.
@@ -85,7 +86,7 @@ impl Relay {
         });
         let Err(error) = tokio::select! {
             (result, ..) = futures_util::future::select_all(followers) => result,
-            result = backfill_history(&self.store, &self.backfill_client) => result,
+            result = backfill_history(&self.store, &self.upstream_clients) => result,
         };
         Err(error.into())
     }

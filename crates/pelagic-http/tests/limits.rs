@@ -1,0 +1,107 @@
+//! Checks the connection, rate, size and time limits.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use pelagic_http::ServerConfig;
+use pelagic_test_support::*;
+
+fn start_origin(configure: impl FnOnce(&mut ServerConfig)) -> Origin {
+    Origin::start_with(&TestChain::new(1, 4).anchor, configure)
+}
+
+/// Sends `request`, and returns all that the server sends before it closes the connection.
+fn exchange_bytes(origin: &Origin, request: &[u8]) -> String {
+    let mut socket = TcpStream::connect(origin.server.get_local_address()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.write_all(request).unwrap();
+    let mut response = Vec::new();
+    if let Err(error) = socket.read_to_end(&mut response) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    String::from_utf8(response).unwrap()
+}
+
+fn check_connection_limit(origin: &Origin, status: u16) {
+    let streams = [(); 2].map(|()| EventReader::open(format!("{}/v1/certificates/stream", origin.url), &[]));
+    let refusal = fetch_url(format!("{}/healthz", origin.url));
+    refusal.assert_error(status, "too_many_connections");
+    assert_eq!(refusal.get_header("retry-after"), "1");
+    drop(streams);
+    wait_until(|| fetch_url(format!("{}/healthz", origin.url)).status == 200);
+}
+
+#[test]
+fn refuses_connections_over_the_total_limit() {
+    check_connection_limit(&start_origin(|config| config.max_connections = 2), 503);
+}
+
+#[test]
+fn refuses_connections_over_the_address_limit() {
+    let origin = start_origin(|config| {
+        config.max_connections_per_address = 2;
+        config.exempt_networks.clear();
+    });
+    check_connection_limit(&origin, 429);
+}
+
+#[test]
+fn limits_request_rate_across_connections() {
+    let origin = start_origin(|config| {
+        config.requests_per_second_per_address = NonZeroU32::new(5).unwrap();
+        config.exempt_networks.clear();
+    });
+    let url = format!("{}/healthz", origin.url);
+    assert!((0..5).all(|_| fetch_url(&url).status == 200));
+    let refusal = (0..1000).map(|_| fetch_url(&url)).find(|response| response.status != 200);
+    refusal.unwrap().assert_error(429, "rate_limited");
+    wait_until(|| fetch_url(&url).status == 200);
+}
+
+#[test]
+fn charges_ranges_by_size() {
+    let origin = start_origin(|config| {
+        config.requests_per_second_per_address = NonZeroU32::MIN;
+        config.exempt_networks.clear();
+    });
+    assert_eq!(fetch_url(format!("{}/v1/certificates?from=1&limit=1000", origin.url)).status, 200);
+    fetch_url(format!("{}/healthz", origin.url)).assert_error(429, "rate_limited");
+}
+
+#[test]
+fn exempts_loopback_by_default() {
+    let origin = start_origin(|config| config.requests_per_second_per_address = NonZeroU32::MIN);
+    assert!((0..20).all(|_| fetch_url(format!("{}/healthz", origin.url)).status == 200));
+}
+
+#[test]
+fn refuses_malformed_and_oversized_requests() {
+    let origin = start_origin(|_| {});
+    assert!(exchange_bytes(&origin, b"\x16\x03\x01 not http\r\n\r\n").starts_with("HTTP/1.1 400"));
+    let oversized = format!("GET /healthz HTTP/1.1\r\nx-padding: {}", "a".repeat(40_000));
+    assert!(exchange_bytes(&origin, oversized.as_bytes()).starts_with("HTTP/1.1 431"));
+    let with_huge_body = b"POST /v1/blocks HTTP/1.1\r\ncontent-length: 99999999999\r\n\r\n{";
+    assert!(exchange_bytes(&origin, with_huge_body).starts_with("HTTP/1.1 405"));
+}
+
+#[test]
+fn closes_idle_and_unfinished_requests() {
+    let origin = start_origin(|config| config.header_timeout = Duration::from_millis(500));
+    assert_eq!(exchange_bytes(&origin, b""), "");
+    assert_eq!(exchange_bytes(&origin, b"GET /healthz HTTP/1.1\r\n"), "");
+    assert!(exchange_bytes(&origin, b"GET /healthz HTTP/1.1\r\n\r\n").ends_with("ok\n"));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn closes_connection_that_stops_reading_a_range() {
+    let chain = TestChain::new(1, 400);
+    let origin = Origin::start_with(&chain.anchor, |config| config.write_timeout = Duration::from_secs(1));
+    origin.publish_certificates(&chain.build_unsigned_range(1..=1000));
+    let mut socket = TcpStream::connect(origin.server.get_local_address()).unwrap();
+    socket.write_all(&b"GET /v1/certificates?from=1&limit=1000 HTTP/1.1\r\n\r\n".repeat(50)).unwrap();
+    socket.read_exact(&mut [0]).unwrap();
+    wait_until(|| fetch_metric(&origin.url, "pelagic_http_connections") == 1);
+}

@@ -1,0 +1,170 @@
+//! Runs the client API behind real nginx with `deploy/nginx/pelagic.conf`, and reads it over TLS.
+//!
+//! It needs `nginx`, `openssl` and `curl` on `PATH`: `cargo test -p pelagic-http --test nginx -- --ignored`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use pelagic_test_support::*;
+use tempfile::TempDir;
+
+/// A child process that is killed when dropped.
+struct ChildGuard(Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+struct Nginx {
+    _process: ChildGuard,
+    directory: TempDir,
+    port: u16,
+}
+
+#[derive(Debug)]
+struct CurlResponse {
+    status: u16,
+    cache_status: String,
+    body: Vec<u8>,
+}
+
+impl Nginx {
+    fn start(origin: &Origin) -> Self {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().to_str().unwrap();
+        let openssl_arguments = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost \
+                                 -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
+        let output =
+            Command::new("openssl").args(openssl_arguments.split_whitespace()).current_dir(path).output();
+        assert!(output.expect("openssl is installed").status.success());
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let site =
+            fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx/pelagic.conf"))
+                .unwrap()
+                .replace("127.0.0.1:8080", &origin.server.get_local_address().to_string())
+                .replace("listen 443", &format!("listen 127.0.0.1:{port}"))
+                .replace("/var/lib/nginx", path)
+                .replace("/etc/ssl/pelagic", path);
+        let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+            .map(|name| format!("{name}_temp_path {name};"));
+        let config = format!(
+            "daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {} {site} }}",
+            temporary_paths.concat()
+        );
+        fs::write(directory.path().join("nginx.conf"), config).unwrap();
+        let process = Command::new("nginx").args(["-p", path, "-c", "nginx.conf", "-e", "stderr"]).spawn();
+        let nginx = Self { _process: ChildGuard(process.expect("nginx is installed")), directory, port };
+        wait_until(|| TcpStream::connect(("127.0.0.1", port)).is_ok());
+        nginx
+    }
+
+    fn build_curl_command(&self, path: &str) -> Command {
+        let mut command = Command::new("curl");
+        command.args([
+            "--silent",
+            "--no-buffer",
+            "--noproxy",
+            "*",
+            "--max-time",
+            "60",
+            "--cacert",
+            "certificate.pem",
+        ]);
+        command.arg(format!("https://127.0.0.1:{}{path}", self.port)).current_dir(&self.directory);
+        command
+    }
+
+    fn fetch_as(&self, path: &str, media_type: &str) -> CurlResponse {
+        let mut command = self.build_curl_command(path);
+        command.args(["--header", &format!("Accept: {media_type}")]);
+        let output =
+            command.args(["--write-out", "%{stderr}%{http_code} %header{x-cache-status}"]).output().unwrap();
+        let (status, cache_status) = str::from_utf8(&output.stderr).unwrap().split_once(' ').unwrap();
+        CurlResponse {
+            status: status.parse().unwrap(),
+            cache_status: cache_status.into(),
+            body: output.stdout,
+        }
+    }
+
+    fn fetch_path(&self, path: &str) -> CurlResponse {
+        self.fetch_as(path, "application/json")
+    }
+}
+
+fn start_servers() -> (TestChain, Origin, Nginx) {
+    let chain = TestChain::new(1, 400);
+    let origin =
+        Origin::start_with(&chain.anchor, |config| config.min_height_timeout = Duration::from_millis(10));
+    origin.publish_certificates(&chain.sign_range(1..=9));
+    let nginx = Nginx::start(&origin);
+    (chain, origin, nginx)
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn caches_final_certificates_per_format_and_never_serves_stale_latest() {
+    let (chain, origin, nginx) = start_servers();
+    let certificate = chain.sign_height(3);
+    let formats = [
+        ("application/json", certificate.to_json("test-chain").into_bytes()),
+        ("application/octet-stream", certificate.encode()),
+    ];
+    for expected_cache_status in ["MISS", "HIT"] {
+        for (media_type, body) in &formats {
+            let response = nginx.fetch_as("/v1/certificates/3", media_type);
+            assert_eq!((&response.body, &*response.cache_status), (body, expected_cache_status));
+        }
+        assert_eq!(nginx.fetch_path("/v1/certificates?from=1&limit=9").cache_status, expected_cache_status);
+    }
+    wait_until(|| nginx.fetch_path("/v1/certificates/latest").cache_status == "HIT");
+    assert_eq!(nginx.fetch_path("/metrics").status, 404);
+    drop(origin);
+    wait_until(|| nginx.fetch_path("/v1/certificates/latest").status == 503);
+    assert_eq!(nginx.fetch_path("/v1/certificates/3").status, 200);
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn caches_no_answer_that_the_end_of_a_stall_changes() {
+    let (chain, origin, nginx) = start_servers();
+    let paths = [
+        ("/v1/certificates/10", 404),
+        ("/v1/rounds/11", 404),
+        ("/v1/certificates/latest?min_height=10", 503),
+        ("/v1/certificates?from=9&limit=2", 200),
+        ("/v1/certificates?from=10", 200),
+    ];
+    let has_height_10 =
+        |path| String::from_utf8(nginx.fetch_path(path).body).unwrap().contains("\"height\":10,");
+    for (path, status) in paths {
+        assert_eq!((nginx.fetch_path(path).status, has_height_10(path)), (status, false), "{path}");
+    }
+    assert!(!has_height_10("/v1/certificates/latest"));
+    origin.publish_certificates(&chain.sign_range(10..=10));
+    for (path, _) in paths {
+        assert!(has_height_10(path), "{path}");
+    }
+    wait_until(|| has_height_10("/v1/certificates/latest"));
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn forwards_each_event_without_buffering() {
+    let (chain, origin, nginx) = start_servers();
+    let mut command = nginx.build_curl_command("/v1/certificates/stream");
+    let mut curl =
+        ChildGuard(command.args(["--header", "Last-Event-ID: 9"]).stdout(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(curl.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let mut event_ids = lines.filter(|line| line.starts_with("id: "));
+    for height in 10..=12 {
+        origin.publish_certificates(&chain.sign_range(height..=height));
+        assert_eq!(event_ids.next(), Some(format!("id: {height}")));
+    }
+}

@@ -1,0 +1,178 @@
+//! Runs relays between honest, failing and lying upstreams and an independent HTTP client.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use pelagic_relay::{Relay, RelayError, RelayOptions};
+use pelagic_test_support::*;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+static CHAIN: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(1, 400));
+
+/// A relay that stops when dropped.
+struct RunningRelay {
+    url: String,
+    _runtime: Runtime,
+}
+
+impl RunningRelay {
+    fn start(directory: impl AsRef<Path>, upstream_urls: &[&str]) -> Self {
+        let relay = Relay::start(&CHAIN.anchor, &build_options(directory.as_ref(), upstream_urls)).unwrap();
+        let url = format!("http://{}", relay.get_local_address());
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(relay.run());
+        Self { url, _runtime: runtime }
+    }
+
+    fn start_ready(directory: impl AsRef<Path>, upstream_urls: &[&str]) -> Self {
+        let relay = Self::start(directory, upstream_urls);
+        wait_until(|| relay.fetch_path("/readyz").status == 200);
+        relay
+    }
+
+    fn fetch_path(&self, path: &str) -> HttpResponse {
+        fetch_url(format!("{}{path}", self.url))
+    }
+
+    fn fetch_latest_height(&self) -> Value {
+        self.fetch_path("/v1/certificates/latest").parse_json()["height"].clone()
+    }
+
+    fn open_stream(&self, from: u64) -> EventReader {
+        EventReader::open(format!("{}/v1/certificates/stream?from={from}", self.url), &[])
+    }
+}
+
+fn build_options(directory: &Path, upstream_urls: &[&str]) -> RelayOptions {
+    let upstreams = upstream_urls.iter().map(|url| url.parse().unwrap()).collect();
+    RelayOptions::new(upstreams, ([127, 0, 0, 1], 0).into(), directory.to_owned())
+}
+
+fn start_origin(last_height: u64) -> Origin {
+    let origin = Origin::start(&CHAIN.anchor);
+    origin.publish_certificates(&CHAIN.sign_range(1..=last_height));
+    origin
+}
+
+#[test]
+fn streams_through_two_tiers_from_an_empty_chain() {
+    let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
+    let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
+    let lower = RunningRelay::start_ready(directory.path().join("lower"), &[&upper.url]);
+    lower.fetch_path("/v1/certificates/1").assert_error(404, "not_final");
+    let mut stream = lower.open_stream(1);
+    for height in 1..=5 {
+        origin.publish_certificates(&CHAIN.sign_range(height..=height));
+        stream.assert_heights([height]);
+    }
+    assert_eq!(
+        lower.fetch_path("/v1/certificates/5").body,
+        CHAIN.sign_height(5).to_json("test-chain").as_bytes()
+    );
+    wait_until(|| {
+        let status = lower.fetch_path("/v1/status").parse_json();
+        let fields = ["state", "final_height", "epoch", "has_share", "connected_peers", "round_interval_ms"];
+        json!(fields.map(|field| &status[field])) == json!(["active", 5, 0, false, 1, 500])
+    });
+}
+
+#[test]
+fn fails_over_without_gap_repeat_or_regression() {
+    let (first, second, lagging) = (start_origin(5), start_origin(5), start_origin(1));
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start_ready(&directory, &[&lagging.url, &first.url, &second.url]);
+    assert_eq!(relay.fetch_latest_height(), 5, "R2");
+    let mut stream = relay.open_stream(1);
+    first.publish_certificates(&CHAIN.sign_range(6..=10));
+    stream.assert_heights(1..=10);
+    drop(first);
+    for height in 6..=12 {
+        second.publish_certificates(&CHAIN.sign_range(height..=height));
+        assert!(relay.fetch_latest_height().as_u64() >= Some(10));
+    }
+    stream.assert_heights(11..=12);
+    drop(second);
+    lagging.publish_certificates(&CHAIN.sign_range(2..=40));
+    stream.assert_heights(13..=40);
+}
+
+#[test]
+fn stores_nothing_from_a_forging_upstream() {
+    let forger = MockServer::start(|target| {
+        let forged = TestChain::new(2, 400).sign_height(4);
+        match target {
+            _ if target.contains("latest") => MockResponse::from_body(CHAIN.sign_height(3).encode()),
+            _ if target.contains("stream") => MockResponse::from_events([&*forged]),
+            _ => MockResponse::from_body(TestChain::new(2, 400).sign_height(1).encode()),
+        }
+    });
+    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&forger.url, &origin.url]);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_invalid_responses_total") >= 2);
+    relay.fetch_path("/v1/certificates/4").assert_error(404, "not_final");
+    origin.publish_certificates(&CHAIN.sign_range(4..=4));
+    for height in 1..=4 {
+        let expected = CHAIN.sign_height(height).to_json("test-chain").into_bytes();
+        wait_until(|| relay.fetch_path(&format!("/v1/certificates/{height}")).body == expected);
+    }
+}
+
+#[test]
+fn withholds_latest_after_restart_until_an_upstream_is_as_high() {
+    let (origin, lagging, directory) = (start_origin(6), start_origin(2), TempDir::new().unwrap());
+    drop(RunningRelay::start_ready(&directory, &[&origin.url]));
+    let relay = RunningRelay::start(&directory, &[&lagging.url]);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 2);
+    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+    relay.open_stream(1).assert_heights(1..=6);
+    lagging.publish_certificates(&CHAIN.sign_range(3..=6));
+    wait_until(|| relay.fetch_latest_height() == 6);
+}
+
+#[test]
+fn serves_latest_first_and_backfills_what_upstreams_have() {
+    let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
+    origin.publish_certificates(&CHAIN.sign_range(19_990..=20_010));
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    assert_eq!(relay.fetch_latest_height(), 20_010);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == 19_989);
+    relay.fetch_path("/v1/certificates/19989").assert_error(503, "history_unavailable");
+    relay.open_stream(19_990).assert_heights(19_990..=20_010);
+    origin.publish_certificates(&CHAIN.sign_range(1..=30));
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == 19_959);
+}
+
+#[test]
+fn repairs_a_corrupt_record() {
+    let (origin, directory) = (start_origin(5), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    let records =
+        File::options().write(true).open(directory.path().join("history/certificates-v1-305.bin")).unwrap();
+    for height in [3, 5] {
+        records.write_all_at(b"corrupt", (height - 1) * 309 + 50).unwrap();
+        let path = format!("/v1/certificates/{height}");
+        relay.fetch_path(&path).assert_error(503, "history_unavailable");
+        wait_until(|| {
+            relay.fetch_path(&path).body == CHAIN.sign_height(height).to_json("test-chain").as_bytes()
+        });
+    }
+}
+
+#[test]
+fn names_the_cause_of_a_failed_start() {
+    let (origin, directory) = (start_origin(1), TempDir::new().unwrap());
+    let start_with = |options: RelayOptions| Relay::start(&CHAIN.anchor, &options).err().unwrap();
+    let options = build_options(directory.path(), &[&origin.url]);
+    let listen = origin.server.get_local_address();
+    assert!(matches!(start_with(RelayOptions { listen, ..options.clone() }), RelayError::Listen { .. }));
+    let max_connections = Some(std::num::NonZeroUsize::MAX);
+    let error = start_with(RelayOptions { max_connections, ..options.clone() });
+    assert!(matches!(error, RelayError::TooFewDescriptors { .. }));
+    let _relay = RunningRelay::start(&directory, &[&origin.url]);
+    assert!(start_with(options).to_string().contains("in use by another process"));
+}
