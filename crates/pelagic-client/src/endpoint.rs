@@ -78,11 +78,8 @@ impl Endpoint {
         serde_json::from_slice(&body).map_err(EndpointError::from_malformed)
     }
 
-    pub(crate) async fn fetch_body(
-        &self,
-        path: &str,
-        media_type: &'static str,
-    ) -> Result<Bytes, EndpointError> {
+    /// Fetches the body at `path`, with no timeout. Nothing in it is verified.
+    pub async fn fetch_body(&self, path: &str, media_type: &'static str) -> Result<Bytes, EndpointError> {
         collect_body(self.open_body(path, media_type).await?, MAX_RESPONSE_SIZE).await
     }
 

@@ -1,0 +1,6 @@
+//! Self-contained benchmarks, which start their own servers on loopback.
+
+pub mod backfill;
+pub mod history;
+pub mod reads;
+pub mod tree;

@@ -1,0 +1,63 @@
+//! Load generator and benchmarks for relays and the history store. Linux only.
+
+mod benchmarks;
+mod clients;
+mod histogram;
+mod processes;
+mod report;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+
+use crate::report::Report;
+
+/// Load generator and benchmarks for Pelagic relays and the history store
+#[derive(Parser)]
+enum Command {
+    /// Attach subscribers, pollers and range readers to running servers, and check all that they receive
+    Clients(clients::ClientsOptions),
+    /// Merge and judge the reports of several `clients` runs
+    Merge {
+        /// Files written by `clients --output`
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+    },
+    /// Start a devnet and a relay tree on this machine, and run `clients` against it
+    Tree(benchmarks::tree::TreeOptions),
+    /// Compare a relay's read rate with nginx serving the same bytes as static files
+    Reads(benchmarks::reads::ReadsOptions),
+    /// Measure verified backfill
+    Backfill(benchmarks::backfill::BackfillOptions),
+    /// Measure a large history
+    History(benchmarks::history::HistoryOptions),
+    /// One process of `clients`: reads its plan from stdin and writes its report to stdout
+    #[command(hide = true)]
+    Worker,
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Clients(options) => clients::run_command(&options),
+        Command::Merge { reports } => merge_reports(&reports),
+        Command::Tree(options) => benchmarks::tree::run_benchmark(&options),
+        Command::Reads(options) => benchmarks::reads::run_benchmark(&options),
+        Command::Backfill(options) => benchmarks::backfill::run_benchmark(&options),
+        Command::History(options) => benchmarks::history::run_benchmark(&options),
+        Command::Worker => clients::run_worker(),
+    }
+}
+
+fn merge_reports(paths: &[PathBuf]) -> Result<()> {
+    let mut total = Report::default();
+    for path in paths {
+        let contents = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        total.merge(
+            serde_json::from_slice(&contents)
+                .with_context(|| format!("{} is not a report", path.display()))?,
+        );
+    }
+    print!("{total}");
+    total.check_success()
+}

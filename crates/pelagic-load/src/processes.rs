@@ -1,0 +1,110 @@
+//! Child processes, and their resource use.
+
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use pelagic_client::Endpoint;
+use rustix::process::{Pid, Signal, kill_process};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A child that is interrupted and awaited when dropped.
+pub struct ChildProcess(Child);
+
+impl ChildProcess {
+    /// Starts `command` with its output in `log_path`.
+    pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
+        let log = std::fs::File::create(log_path)?;
+        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        Ok(Self(child.with_context(|| format!("cannot run {:?}", command.get_program()))?))
+    }
+
+    pub fn get_id(&self) -> u32 {
+        self.0.id()
+    }
+
+    /// Polls `check` until it returns a value, unless the child exits first.
+    pub fn wait_for<T>(&mut self, log_path: &Path, mut check: impl FnMut() -> Option<T>) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            if let Some(value) = check() {
+                return Ok(value);
+            }
+            if self.0.try_wait()?.is_some() || start.elapsed() > START_TIMEOUT {
+                bail!("a child process did not become ready:\n{}", std::fs::read_to_string(log_path)?);
+            }
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.0), Signal::INT);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+/// A `pelagic relay` process that has caught up.
+pub struct RelayProcess {
+    pub process: ChildProcess,
+    pub url: String,
+}
+
+impl RelayProcess {
+    /// Runs `command`, which ends with `pelagic relay` and any options, on a loopback `port`.
+    pub fn start(
+        mut command: Command,
+        anchor_path: &Path,
+        data_directory: &Path,
+        port: u16,
+        upstream_urls: &[String],
+    ) -> Result<Self> {
+        command.arg("--anchor").arg(anchor_path).arg("--data-directory").arg(data_directory);
+        command.args(["--listen", &format!("127.0.0.1:{port}")]);
+        command.args(upstream_urls.iter().flat_map(|url| ["--upstream", url]));
+        let (log_path, url) = (data_directory.with_extension("log"), format!("http://127.0.0.1:{port}"));
+        let mut process = ChildProcess::spawn(&mut command, &log_path)?;
+        process.wait_for(&log_path, || fetch_json(&url, "/v1/certificates/latest").ok())?;
+        Ok(Self { process, url })
+    }
+}
+
+/// Returns the path of the `pelagic` binary that was built with this one.
+pub fn find_pelagic_binary() -> Result<PathBuf> {
+    let path = std::env::current_exe()?.with_file_name("pelagic");
+    anyhow::ensure!(path.exists(), "{} is missing; build it with `cargo build --release`", path.display());
+    Ok(path)
+}
+
+pub fn create_runtime() -> Result<tokio::runtime::Runtime> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
+}
+
+pub fn fetch_json(url: &str, path: &str) -> Result<serde_json::Value> {
+    let endpoint: Endpoint = url.parse()?;
+    let document = create_runtime()?.block_on(endpoint.fetch_json(path, Duration::from_secs(10)));
+    document.with_context(|| format!("cannot fetch {url}{path}"))
+}
+
+/// A process's total CPU time and current resident memory.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: f64,
+}
+
+/// Returns the summed usage of the processes `ids`.
+pub fn measure_usage(ids: impl IntoIterator<Item = u32>) -> Result<Usage> {
+    let mut usage = Usage::default();
+    for id in ids {
+        let stat = procfs::process::Process::new(id as i32)?.stat()?;
+        usage.cpu_seconds += (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+        usage.resident_bytes += (stat.rss * procfs::page_size()) as f64;
+    }
+    Ok(usage)
+}
