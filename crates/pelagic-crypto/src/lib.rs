@@ -7,6 +7,7 @@
 extern crate alloc;
 
 pub mod aead;
+pub mod batch;
 pub mod bls;
 pub mod chacha20;
 mod constants;
@@ -18,6 +19,7 @@ pub mod g2;
 pub mod hash_to_curve;
 pub mod hkdf;
 pub mod hmac;
+mod lanes;
 mod limbs;
 pub mod pairing;
 pub mod poly1305;
@@ -25,4 +27,5 @@ pub mod polynomial;
 pub mod random;
 pub mod scalar;
 pub mod sha256;
+pub mod threshold;
 pub mod x25519;

@@ -11,6 +11,7 @@ use core::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
 use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
+use crate::curve::CURVE_PARAMETER;
 use crate::limbs::{
     add_modular, compute_montgomery_factor, compute_power_of_two, decode_limbs, encode_limbs,
     multiply_montgomery, subtract_limbs, subtract_modular,
@@ -72,9 +73,13 @@ impl Scalar {
         Self::from_wide_bytes(&Zeroizing::new(rng.generate_array::<64>()))
     }
 
-    /// Samples a uniform 128-bit weight for a randomized batch check.
+    /// Samples one of 2^128 equally likely weights for a randomized batch check.
+    ///
+    /// Weights have the form `low + high * z^2` with 64-bit halves, which the curve endomorphism multiplies
+    /// with 64 doublings.
     pub fn generate_weight(rng: &mut RandomGenerator) -> Self {
-        Self::from_u128(u128::from_le_bytes(rng.generate_array::<16>()))
+        const EIGENVALUE: Scalar = Scalar::from_u128((CURVE_PARAMETER as u128).pow(2));
+        Self::from_u64(rng.generate_u64()) + Self::from_u64(rng.generate_u64()) * EIGENVALUE
     }
 
     /// Returns the canonical big-endian encoding.

@@ -1,6 +1,6 @@
 //! The quadratic extension Fp[i] / (i^2 + 1).
 
-use super::{BaseField, Constant, Field, Fp};
+use super::{Backend, BaseField, Constant, Field, Fp, compute_inverse_square_roots, dispatch_backend};
 
 /// The element `c0 + c1 * i`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,21 +35,29 @@ impl<F: BaseField> Fp2<F> {
     fn compute_norm(&self) -> F {
         F::reduce([F::sum_products([(&self.c0, &self.c0), (&self.c1, &self.c1)])])[0]
     }
+
+    /// Returns a square root in each lane that has one, and an arbitrary value in the others.
+    #[inline(always)]
+    pub(crate) fn compute_root_candidate(&self) -> Self {
+        // A root x + y i has x^2 = (c0 +- sqrt(norm)) / 2 and y = c1 / (2 x). With s = c0 + sqrt(norm)
+        // and t = (2 s)^((p - 3) / 4), the root is (s + c1 i) t, times i if 2 s is not a square.
+        let norm = self.compute_norm();
+        let norm_root = compute_inverse_square_roots(&[norm])[0].multiply(&norm);
+        let sum = self.c0.add(&F::select(self.c1.is_zero(), &self.c0, &norm_root));
+        let [factor] = compute_inverse_square_roots(&[sum.double()]);
+        let root = Self { c0: sum.multiply(&factor), c1: self.c1.multiply(&factor) };
+        Self::select(root.square().is_equal(self), &root, &Self { c0: root.c1.negate(), c1: root.c0 })
+    }
 }
 
 impl Fp2 {
     /// Returns a square root, if one exists. Execution time depends on `self`.
     pub fn compute_square_root_vartime(&self) -> Option<Self> {
-        // A root x + y i has x^2 = (c0 +- sqrt(norm)) / 2 and y = c1 / (2 x). With s = c0 + sqrt(norm)
-        // and t = (2 s)^((p - 3) / 4), the root is (s + c1 i) t, times i if 2 s is not a square.
-        let sum = if self.c1 == Fp::ZERO {
-            self.c0.double()
-        } else {
-            self.c0.add(&self.compute_norm().compute_square_root()?)
-        };
-        let factor = sum.double().compute_inverse_square_root();
-        let root = Self { c0: sum.multiply(&factor), c1: self.c1.multiply(&factor) };
-        [root, Self { c0: root.c1.negate(), c1: root.c0 }].into_iter().find(|root| root.square() == *self)
+        let root = dispatch_backend!(F => {
+            let root = Fp2 { c0: F::from_fp(&self.c0), c1: F::from_fp(&self.c1) }.compute_root_candidate();
+            Self { c0: root.c0.to_fp(), c1: root.c1.to_fp() }
+        });
+        (root.square() == *self).then_some(root)
     }
 }
 

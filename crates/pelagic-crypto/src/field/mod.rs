@@ -10,6 +10,7 @@
 //! - F2: an accumulator holds at most 15 base field products, and the products of their operands'
 //!   magnitudes sum to at most 2^13. An [`Fp2`] product counts twice.
 //! - F3: a value carried around a loop passes through a reduction in each iteration.
+//! - F4: a value is a sum of at most eight constants, reductions and results of `multiply_small`.
 //!
 //! [`Fp`] is always fully reduced, so only the product count of F2 applies to it.
 //!

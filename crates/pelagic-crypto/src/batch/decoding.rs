@@ -1,0 +1,86 @@
+//! Decoding and subgroup checks of many points.
+
+use alloc::vec::Vec;
+
+use crate::curve::encoding::{Coordinate, parse_compressed};
+use crate::curve::{Affine, PointError};
+use crate::field::{Field, Fp2, compute_inverse_square_roots};
+use crate::g1::G1Affine;
+use crate::g2::G2Affine;
+use crate::lanes::{Lanes, MAX_WIDTH, append_mask, dispatch_lanes, fill_lanes, load_affine, map_lanes};
+
+/// Decodes uncompressed curve points, which may be outside the subgroup or the identity.
+pub fn decode_points_unchecked(encodings: &[[u8; 96]]) -> Result<Vec<G1Affine>, PointError> {
+    let mut points = Vec::with_capacity(encodings.len());
+    for encoding in encodings {
+        points.push(G1Affine::from_uncompressed_unchecked(encoding)?);
+    }
+    Ok(points)
+}
+
+/// Decodes compressed curve points, which may be outside the subgroup or the identity.
+pub fn decompress_points_unchecked(encodings: &[[u8; 48]]) -> Result<Vec<G1Affine>, PointError> {
+    dispatch_lanes!(L => decompress_in_lanes::<L, 48>(
+        encodings,
+        #[inline(always)]
+        |square| compute_inverse_square_roots(&[*square])[0].multiply(square),
+    ))
+}
+
+/// Like [`decompress_points_unchecked`], in G2.
+pub(crate) fn decompress_g2_points_unchecked(encodings: &[[u8; 96]]) -> Result<Vec<G2Affine>, PointError> {
+    dispatch_lanes!(L => decompress_in_lanes::<Fp2<L>, 96>(
+        encodings,
+        #[inline(always)]
+        |square| square.compute_root_candidate(),
+    ))
+}
+
+/// Tests for each curve point whether it is in G1, which contains the identity.
+pub fn check_subgroup_membership(points: &[G1Affine]) -> Vec<bool> {
+    let mut results = Vec::with_capacity(points.len());
+    dispatch_lanes!(L => for chunk in points.chunks(L::WIDTH) {
+        let mask = load_affine::<L>(fill_lanes(chunk)).to_projective().check_subgroup();
+        append_mask::<L>(&mut results, mask, chunk.len());
+    });
+    results
+}
+
+/// Like [`check_subgroup_membership`], in G2.
+pub(crate) fn check_g2_membership(points: &[G2Affine]) -> Vec<bool> {
+    let mut results = Vec::with_capacity(points.len());
+    dispatch_lanes!(L => for chunk in points.chunks(L::WIDTH) {
+        let mask = load_affine::<Fp2<L>>(fill_lanes(chunk)).to_projective().check_subgroup();
+        append_mask::<L>(&mut results, mask, chunk.len());
+    });
+    results
+}
+
+/// `compute_root` must return a square root in each lane that has one.
+#[inline(always)]
+fn decompress_in_lanes<L: Lanes<Element: Coordinate<SIZE>>, const SIZE: usize>(
+    encodings: &[[u8; SIZE]],
+    compute_root: impl Fn(&L) -> L,
+) -> Result<Vec<Affine<L::Element>>, PointError> {
+    let mut points = Vec::with_capacity(encodings.len());
+    for chunk in encodings.chunks(L::WIDTH) {
+        let mut parsed = [None; MAX_WIDTH];
+        for (entry, encoding) in parsed.iter_mut().zip(chunk) {
+            *entry = parse_compressed::<L::Element, SIZE>(encoding)?;
+        }
+        let x = map_lanes(|lane| parsed[lane].map_or(L::Element::ZERO, |(x, _)| x));
+        let square = Affine::evaluate_curve(&L::from_elements(x.each_ref()));
+        let root = compute_root(&square);
+        let on_curve_bits = L::encode_mask(root.square().is_equal(&square));
+        for (lane, y) in root.to_elements().into_iter().enumerate().take(chunk.len()) {
+            points.push(match parsed[lane] {
+                None => Affine::IDENTITY,
+                Some(_) if on_curve_bits >> lane & 1 == 0 => return Err(PointError::NotOnCurve),
+                Some((x, sign_bit)) => {
+                    Affine { x, y: if y.has_sign_bit() == sign_bit { y } else { y.negate() } }
+                }
+            });
+        }
+    }
+    Ok(points)
+}

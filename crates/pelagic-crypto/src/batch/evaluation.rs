@@ -1,0 +1,128 @@
+//! Evaluation of commitment polynomials, whose coefficients are points, at members' evaluation points.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+use super::count_columns;
+use crate::curve::Projective;
+use crate::g1::G1Affine;
+use crate::lanes::{
+    BaseLanes, Lanes, MAX_WIDTH, add_affine_vartime, compute_mask_bits, dispatch_lanes, fill_lanes,
+    load_affine, map_lanes, normalize_vectors, pack_projective, unpack_projective,
+};
+
+/// Evaluates each of `polynomials` (lowest degree first) at the evaluation point of member `index`.
+///
+/// # Panics
+/// If the polynomials differ in length.
+pub fn evaluate_polynomials_vartime(polynomials: &[&[G1Affine]], index: u16) -> Vec<G1Affine> {
+    let coefficient_count = count_columns(polynomials);
+    dispatch_lanes!(L => {
+        let mut values = Vec::with_capacity(polynomials.len().div_ceil(L::WIDTH));
+        for chunk in polynomials.chunks(L::WIDTH) {
+            let lanes = fill_lanes(chunk);
+            let mut value = Projective::<L>::IDENTITY;
+            for degree in (0..coefficient_count).rev() {
+                value = multiply_by_small_factors(&value, &[u32::from(index) + 1; _]);
+                value = add_affine_vartime(&value, map_lanes(|lane| &lanes[lane][degree]));
+            }
+            values.push(value);
+        }
+        normalize_vectors(&values, polynomials.len())
+    })
+}
+
+/// Evaluates `polynomial` (lowest degree first) for each of the members `0..member_count`.
+pub fn evaluate_public_shares_vartime(polynomial: &[G1Affine], member_count: u16) -> Vec<G1Affine> {
+    let member_count = usize::from(member_count);
+    if polynomial.is_empty() {
+        return vec![G1Affine::IDENTITY; member_count];
+    }
+    dispatch_lanes!(L => {
+        // Moving from x to x + 1 adds each forward difference to the one of the next lower order.
+        let mut differences = compute_forward_differences::<L>(polynomial);
+        let mut shares = Vec::with_capacity(member_count);
+        for remaining_count in (1..=member_count).rev() {
+            // Higher orders no longer affect any remaining share.
+            for start in (0..remaining_count.min(polynomial.len() - 1)).step_by(L::WIDTH) {
+                let sums = pack_projective(&add_adjacent_entries::<L>(&differences, start));
+                differences[start..][..L::WIDTH].copy_from_slice(&sums[..L::WIDTH]);
+            }
+            shares.push(differences[0]);
+        }
+        let mut vectors = Vec::with_capacity(member_count.div_ceil(L::WIDTH));
+        for chunk in shares.chunks(L::WIDTH) {
+            vectors.push(unpack_projective::<L>(fill_lanes(chunk)));
+        }
+        normalize_vectors(&vectors, member_count)
+    })
+}
+
+/// Returns the forward differences of `polynomial` at zero, by order, padded with the identity.
+///
+/// They are its coefficients in the basis C(x, k). Horner's rule converts to that basis with small factors
+/// only, because x C(x, k) = k C(x, k) + (k + 1) C(x, k + 1).
+#[inline(always)]
+fn compute_forward_differences<L: BaseLanes>(polynomial: &[G1Affine]) -> Vec<Projective<L::Packed>> {
+    let identity = pack_projective(&Projective::<L>::IDENTITY)[0];
+    let mut differences = vec![identity; polynomial.len() + L::WIDTH];
+    for (entry_count, coefficient) in polynomial.iter().rev().enumerate() {
+        for start in (0..entry_count).step_by(L::WIDTH).rev() {
+            let orders = map_lanes(|lane| (start + 1 + lane % L::WIDTH) as u32);
+            let products =
+                multiply_by_small_factors(&add_adjacent_entries::<L>(&differences, start), &orders);
+            differences[start + 1..][..L::WIDTH].copy_from_slice(&pack_projective(&products)[..L::WIDTH]);
+        }
+        differences[0] = pack_projective(&load_affine::<L>([coefficient; _]).to_projective())[0];
+    }
+    differences
+}
+
+/// Returns `entries[start + lane] + entries[start + lane + 1]` in each lane.
+#[inline(always)]
+fn add_adjacent_entries<L: Lanes>(entries: &[Projective<L::Packed>], start: usize) -> Projective<L> {
+    let lower = unpack_projective::<L>(fill_lanes(&entries[start..][..L::WIDTH]));
+    lower.add_point(&unpack_projective(fill_lanes(&entries[start + 1..][..L::WIDTH])))
+}
+
+/// Multiplies each lane of `point` by its positive factor, in non-adjacent form where that is shorter.
+#[inline(always)]
+fn multiply_by_small_factors<L: Lanes>(point: &Projective<L>, factors: &[u32; MAX_WIDTH]) -> Projective<L> {
+    L::run_outlined(
+        #[inline(always)]
+        || {
+            let digits = factors.map(recode_factor);
+            let select_lanes =
+                |bit: u32, sign: usize| compute_mask_bits(&digits, |masks| masks[sign] >> bit & 1 == 1);
+            let top_bit = digits.iter().map(|masks| masks[0].ilog2()).max().expect("there are lanes");
+            let mut product =
+                Projective::select(L::decode_mask(select_lanes(top_bit, 0)), point, &Projective::IDENTITY);
+            for bit in (0..top_bit).rev() {
+                product = product.double();
+                let (added, subtracted) = (select_lanes(bit, 0), select_lanes(bit, 1));
+                if added | subtracted != 0 {
+                    let term = Projective::select(L::decode_mask(added), point, &point.negate());
+                    product = Projective::select(
+                        L::decode_mask(added | subtracted),
+                        &product.add_point(&term),
+                        &product,
+                    );
+                }
+            }
+            product
+        },
+    )
+}
+
+/// Returns `[positive, negative]` with `factor = positive - negative` and few set bits.
+fn recode_factor(factor: u32) -> [u32; 2] {
+    let (half, one_and_half) = (factor >> 1, factor + (factor >> 1));
+    let [mut positive, mut negative] = [one_and_half & !half, half & !one_and_half];
+    // The leading digits 1, 0, -1 equal 1, 1, which saves a doubling.
+    let top = 1 << positive.ilog2();
+    if negative & top >> 2 != 0 {
+        positive ^= top | top >> 1 | top >> 2;
+        negative ^= top >> 2;
+    }
+    [positive, negative]
+}

@@ -1,0 +1,138 @@
+//! Operations on many points of G1, eight at a time on CPUs with AVX-512 IFMA.
+//!
+//! Unless stated otherwise, inputs may be any curve points, including the identity. Products with full-size
+//! scalars use the curve endomorphism, so for inputs outside G1 they are correct only up to a point whose
+//! order divides the cofactor. [`project_to_subgroup`] and [`compare_projections`] remove that difference.
+
+mod decoding;
+mod evaluation;
+mod multi_scalar;
+mod schedule;
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
+pub use decoding::{check_subgroup_membership, decode_points_unchecked, decompress_points_unchecked};
+pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};
+use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
+pub(crate) use multi_scalar::{sum_points, sum_products};
+use zeroize::Zeroizing;
+
+use crate::curve::{CURVE_PARAMETER, Projective};
+use crate::field::{Field, Fp};
+use crate::g1::{G1Affine, G1Projective};
+use crate::hash_to_curve::map_to_curve;
+use crate::lanes::{
+    Lanes, add_affine_vartime, append_mask, dispatch_lanes, fill_lanes, load_affine, map_lanes,
+    normalize_vectors,
+};
+use crate::scalar::{Scalar, SecretScalar};
+
+/// Converts `points` to affine coordinates with one inversion, in constant time.
+pub fn normalize_points(points: &[G1Projective]) -> Vec<G1Affine> {
+    G1Projective::normalize_batch(points)
+}
+
+/// Returns the sum of `scalars[i] * points[i]`. Scalars from [`Scalar::generate_weight`] cost half.
+///
+/// # Panics
+/// If `points` and `scalars` differ in length.
+pub fn sum_products_vartime(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
+    sum_products(points, scalars)
+}
+
+/// Returns, for each column, the sum of `scalars[row] * rows[row][column]`.
+///
+/// # Panics
+/// If the rows differ in length, or `rows` and `scalars` do.
+pub fn combine_columns_vartime(rows: &[&[G1Affine]], scalars: &[Scalar]) -> Vec<G1Affine> {
+    assert_eq!(rows.len(), scalars.len(), "rows and scalars must have equal lengths");
+    let mut sums = vec![G1Projective::IDENTITY; count_columns(rows)];
+    for (rows, scalars) in rows.chunks(MAX_SCHEDULED_POINTS).zip(scalars.chunks(MAX_SCHEDULED_POINTS)) {
+        let schedule = build_schedule(scalars);
+        for (column, sum) in sums.iter_mut().enumerate() {
+            let points: Vec<G1Affine> = rows.iter().map(|row| row[column]).collect();
+            *sum += run_schedule(&schedule, &points);
+        }
+    }
+    normalize_points(&sums)
+}
+
+/// Returns the sum of each column of `rows`.
+///
+/// # Panics
+/// If the rows differ in length.
+pub fn sum_columns_vartime(rows: &[&[G1Affine]]) -> Vec<G1Affine> {
+    let column_count = count_columns(rows);
+    dispatch_lanes!(L => {
+        let mut sums = vec![Projective::<L>::IDENTITY; column_count.div_ceil(L::WIDTH)];
+        for row in rows {
+            for (sum, chunk) in sums.iter_mut().zip(row.chunks(L::WIDTH)) {
+                *sum = add_affine_vartime(sum, fill_lanes(chunk));
+            }
+        }
+        normalize_vectors(&sums, column_count)
+    })
+}
+
+/// Applies the homomorphism from the curve onto G1 that fixes G1. Execution time depends on `points`.
+pub fn project_to_subgroup(points: &[G1Affine]) -> Vec<G1Affine> {
+    let mut projections = points.to_vec();
+    let memberships = check_subgroup_membership(points);
+    let inverse_cofactor = Scalar::from_u64(CURVE_PARAMETER + 1).invert().expect("the cofactor is nonzero");
+    for (point, _) in projections.iter_mut().zip(memberships).filter(|(_, is_member)| !is_member) {
+        *point =
+            point.to_projective().clear_cofactor().multiply_public_vartime(&inverse_cofactor).to_affine();
+    }
+    projections
+}
+
+/// Tests for each index whether `left` and `right` have the same projection onto G1.
+///
+/// # Panics
+/// If `left` and `right` differ in length.
+pub fn compare_projections(left: &[G1Affine], right: &[G1Affine]) -> Vec<bool> {
+    assert_eq!(left.len(), right.len(), "left and right must have equal lengths");
+    let mut results = Vec::with_capacity(left.len());
+    dispatch_lanes!(L => for (left, right) in left.chunks(L::WIDTH).zip(right.chunks(L::WIDTH)) {
+        let negated_right = load_affine::<L>(fill_lanes(right)).to_projective().negate();
+        let difference = add_affine_vartime(&negated_right, fill_lanes(left));
+        append_mask::<L>(&mut results, difference.multiply_by_cofactor().z.is_zero(), left.len());
+    });
+    results
+}
+
+/// Multiplies each of `points`, which must be in G1, by `scalar` in constant time.
+pub fn multiply_points_secret(points: &[G1Affine], scalar: &SecretScalar) -> Vec<G1Affine> {
+    normalize_points(&Zeroizing::new(
+        points.iter().map(|point| point.multiply_secret(scalar)).collect::<Vec<_>>(),
+    ))
+}
+
+/// Multiplies the generator by each of `scalars` in constant time.
+pub fn multiply_generator_secrets(scalars: &[SecretScalar]) -> Vec<G1Affine> {
+    normalize_points(&Zeroizing::new(
+        scalars.iter().map(G1Projective::multiply_generator_secret).collect::<Vec<_>>(),
+    ))
+}
+
+/// Maps each output of `hash_to_field` to the curve. The cofactor is not cleared.
+pub(crate) fn map_elements_to_curve(elements: &[[Fp; 2]]) -> Vec<G1Affine> {
+    dispatch_lanes!(L => {
+        let mut vectors = Vec::with_capacity(elements.len().div_ceil(L::WIDTH));
+        for chunk in elements.chunks(L::WIDTH) {
+            let lanes = fill_lanes(chunk);
+            let first = L::from_elements(map_lanes(|lane| &lanes[lane][0]));
+            let second = L::from_elements(map_lanes(|lane| &lanes[lane][1]));
+            vectors.push(map_to_curve(&[first, second]));
+        }
+        normalize_vectors(&vectors, elements.len())
+    })
+}
+
+fn count_columns(rows: &[&[G1Affine]]) -> usize {
+    let column_count = rows.first().map_or(0, |row| row.len());
+    assert!(rows.iter().all(|row| row.len() == column_count), "every row must have {column_count} points");
+    column_count
+}

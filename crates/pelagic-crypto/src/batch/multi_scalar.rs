@@ -1,0 +1,243 @@
+//! Sums and multi-scalar multiplications in G1 and G2. Execution time depends on all inputs.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+use subtle::Choice;
+
+use super::schedule::{Addition, Schedule};
+use crate::constants::{G1_CUBE_ROOT, G2_CUBE_ROOT};
+use crate::curve::multiplication::split_scalar;
+use crate::curve::{Affine, Projective};
+use crate::field::{Field, Fp, Fp2, dispatch_backend};
+use crate::lanes::{
+    BaseLanes, Lanes, add_affine_vartime, dispatch_lanes, fill_lanes, load_affine, map_lanes,
+    pack_projective, store_projective, unpack_projective,
+};
+use crate::scalar::Scalar;
+
+/// The most points per schedule. It bounds the memory of a multiplication to about 3 MB in G1.
+pub(super) const MAX_SCHEDULED_POINTS: usize = 1024;
+/// Slots per input point: the point, its image under the endomorphism, and their negations.
+const SLOTS_PER_POINT: usize = 4;
+
+/// The coordinate field of G1 or G2.
+pub(crate) trait GroupField: Field<Mask = Choice> {
+    type Vector<L: BaseLanes>: Lanes<Element = Self>;
+
+    /// Returns the argument of [`Projective::apply_endomorphism`].
+    fn get_cube_root() -> Self;
+    /// Returns the sum of `2^(shift * i) * segments[i]`.
+    fn join_segments(segments: &[Projective<Self>], shift: usize) -> Projective<Self>;
+}
+
+macro_rules! implement_group_field {
+    ($field:ty, $vector:ty, $cube_root:expr) => {
+        impl GroupField for $field {
+            type Vector<L: BaseLanes> = $vector;
+
+            fn get_cube_root() -> Self {
+                $cube_root
+            }
+
+            fn join_segments(segments: &[Projective<Self>], shift: usize) -> Projective<Self> {
+                let (top, lower) = segments.split_last().expect("there is a segment per lane");
+                dispatch_backend!(F => {
+                    let mut sum = top.lift_to_backend::<F>();
+                    for segment in lower.iter().rev() {
+                        for _ in 0..shift {
+                            sum = sum.double();
+                        }
+                        sum = sum.add_point(&segment.lift_to_backend::<F>());
+                    }
+                    Projective::<$field>::from_backend::<F>(&sum)
+                })
+            }
+        }
+    };
+}
+
+implement_group_field!(Fp, L, G1_CUBE_ROOT.value);
+implement_group_field!(Fp2, Fp2<L>, Fp2 { c0: G2_CUBE_ROOT.value, c1: Fp::ZERO });
+
+/// Returns the sum of `points`.
+pub(crate) fn sum_points<F: GroupField>(points: &[&Affine<F>]) -> Projective<F> {
+    let identity = Affine::IDENTITY;
+    dispatch_lanes!(L => {
+        let mut sums = Projective::<F::Vector<L>>::IDENTITY;
+        for chunk in points.chunks(L::WIDTH) {
+            sums = add_affine_vartime(&sums, map_lanes(|lane| *chunk.get(lane).unwrap_or(&&identity)));
+        }
+        F::join_segments(&store_projective(&sums)[..L::WIDTH], 0)
+    })
+}
+
+/// Returns the sum of `scalars[i] * points[i]`.
+pub(crate) fn sum_products<F: GroupField>(points: &[Affine<F>], scalars: &[Scalar]) -> Projective<F> {
+    assert_eq!(points.len(), scalars.len(), "points and scalars must have equal lengths");
+    let chunks = points.chunks(MAX_SCHEDULED_POINTS).zip(scalars.chunks(MAX_SCHEDULED_POINTS));
+    chunks.fold(Projective::IDENTITY, |sum, (points, scalars)| {
+        sum.add_point(&run_schedule(&build_schedule(scalars), points))
+    })
+}
+
+/// Schedules the products with `scalars`, each split into halves for a point and its endomorphism image.
+pub(super) fn build_schedule(scalars: &[Scalar]) -> Schedule {
+    let halves: Vec<u128> =
+        scalars.iter().flat_map(|scalar| split_scalar(&scalar.to_canonical_limbs())).collect();
+    Schedule::new(&halves)
+}
+
+/// Multiplies `points` by the scalars of `schedule` and returns the sum.
+pub(super) fn run_schedule<F: GroupField>(schedule: &Schedule, points: &[Affine<F>]) -> Projective<F> {
+    dispatch_lanes!(L => {
+        let bit_sums = match run_affine_rounds::<F, F::Vector<L>>(schedule, points) {
+            Some(bit_sums) => bit_sums,
+            None => run_projective_rounds::<F, F::Vector<L>>(schedule, points),
+        };
+        // Each lane applies Horner's rule to one segment of the bit positions.
+        let shift = bit_sums.len().div_ceil(L::WIDTH);
+        let mut segments = Projective::<F::Vector<L>>::IDENTITY;
+        let identity = pack_projective(&segments)[0];
+        for offset in (0..shift).rev() {
+            let terms = map_lanes(|lane| bit_sums.get(lane * shift + offset).unwrap_or(&identity));
+            segments = segments.double().add_point(&unpack_projective(terms));
+        }
+        F::join_segments(&store_projective(&segments)[..L::WIDTH], shift)
+    })
+}
+
+/// Returns the contents of the input slots for each lane of `point`.
+#[inline(always)]
+fn expand_input<L: Lanes>(point: &Affine<L>, cube_root: &L) -> [Affine<L>; SLOTS_PER_POINT] {
+    let (x, y, image_x, negated_y) = (point.x, point.y, point.x.multiply(cube_root), point.y.negate());
+    [
+        Affine { x, y },
+        Affine { x, y: negated_y },
+        Affine { x: image_x, y: negated_y },
+        Affine { x: image_x, y },
+    ]
+}
+
+/// Runs `schedule` in affine coordinates, at six products per addition, and returns its bit sums.
+///
+/// Returns `None` if an input is the identity or an addition has equal or opposite operands.
+#[inline(always)]
+fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
+    schedule: &Schedule,
+    points: &[Affine<F>],
+) -> Option<Vec<Projective<L::Packed>>> {
+    let cube_root = L::from_elements([&F::get_cube_root(); _]);
+    let mut slots = Vec::with_capacity(schedule.slot_count);
+    for chunk in points.chunks(L::WIDTH) {
+        let point = load_affine::<L>(fill_lanes(chunk));
+        if L::encode_mask(point.y.is_zero()) != 0 {
+            return None;
+        }
+        let start = slots.len();
+        slots.resize(
+            start + SLOTS_PER_POINT * chunk.len(),
+            Affine { x: Default::default(), y: Default::default() },
+        );
+        for (offset, input) in expand_input(&point, &cube_root).iter().enumerate() {
+            let (x, y) = (input.x.to_packed(), input.y.to_packed());
+            for lane in 0..chunk.len() {
+                slots[start + SLOTS_PER_POINT * lane + offset] = Affine { x: x[lane], y: y[lane] };
+            }
+        }
+    }
+    slots.resize(schedule.slot_count, Affine { x: Default::default(), y: Default::default() });
+    let mut prefixes = Vec::new();
+    for round in &schedule.rounds {
+        add_affine_pairs::<L>(&mut slots, round, &mut prefixes)?;
+    }
+    let identity = pack_projective(&Projective::<L>::IDENTITY)[0];
+    let to_projective = |slot: u32| {
+        let Affine { x, y } = slots[slot as usize];
+        Projective { x, y, z: identity.y }
+    };
+    Some(schedule.bit_sums.iter().map(|slot| slot.map_or(identity, to_projective)).collect())
+}
+
+/// Executes independent `additions` with one inversion (Montgomery's trick). `prefixes` is scratch space.
+#[inline(always)]
+fn add_affine_pairs<L: Lanes>(
+    slots: &mut [Affine<L::Packed>],
+    additions: &[Addition],
+    prefixes: &mut Vec<L>,
+) -> Option<()> {
+    L::run_outlined(
+        #[inline(always)]
+        || {
+            prefixes.clear();
+            prefixes.reserve(additions.len().div_ceil(L::WIDTH));
+            let mut product = L::ONE;
+            for chunk in additions.chunks(L::WIDTH) {
+                let lanes = fill_lanes(chunk);
+                let left_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].left as usize].x));
+                let right_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].right as usize].x));
+                prefixes.push(product);
+                [product] = L::reduce([product.multiply_wide(&right_x.subtract(&left_x))]);
+            }
+            if L::encode_mask(product.is_zero()) != 0 {
+                return None;
+            }
+            let mut inverse = product.invert();
+            for (chunk, prefix) in additions.chunks(L::WIDTH).zip(prefixes.iter()).rev() {
+                let lanes = fill_lanes(chunk);
+                let left = map_lanes(|lane| &slots[lanes[lane].left as usize]);
+                let right = map_lanes(|lane| &slots[lanes[lane].right as usize]);
+                let left_x = L::from_packed(map_lanes(|lane| &left[lane].x));
+                let right_x = L::from_packed(map_lanes(|lane| &right[lane].x));
+                let left_y = L::from_packed(map_lanes(|lane| &left[lane].y));
+                let right_y = L::from_packed(map_lanes(|lane| &right[lane].y));
+
+                let [scaled_rise] = L::reduce([prefix.multiply_wide(&right_y.subtract(&left_y))]);
+                let [slope] = L::reduce([scaled_rise.multiply_wide(&inverse)]);
+                [inverse] = L::reduce([inverse.multiply_wide(&right_x.subtract(&left_x))]);
+                let mut x = slope.square_wide();
+                L::accumulate_element(&mut x, &left_x.add(&right_x).negate());
+                let [x] = L::reduce([x]);
+                let mut y = slope.multiply_wide(&left_x.subtract(&x));
+                L::accumulate_element(&mut y, &left_y.negate());
+                let [y] = L::reduce([y]);
+
+                // Padding lanes repeat the last addition, so they store the same sum again.
+                let (x, y) = (x.to_packed(), y.to_packed());
+                for lane in 0..L::WIDTH {
+                    slots[lanes[lane].output as usize] = Affine { x: x[lane], y: y[lane] };
+                }
+            }
+            Some(())
+        },
+    )
+}
+
+/// Runs `schedule` with the complete formulas, at twice the cost, and returns its bit sums.
+#[inline(always)]
+fn run_projective_rounds<F: GroupField, L: Lanes<Element = F>>(
+    schedule: &Schedule,
+    points: &[Affine<F>],
+) -> Vec<Projective<L::Packed>> {
+    let cube_root = L::from_elements([&F::get_cube_root(); _]);
+    let identity = pack_projective(&Projective::<L>::IDENTITY)[0];
+    let mut slots = vec![identity; schedule.slot_count];
+    for (chunk, inputs) in points.chunks(L::WIDTH).zip(slots.chunks_mut(SLOTS_PER_POINT * L::WIDTH)) {
+        for (offset, input) in
+            expand_input(&load_affine::<L>(fill_lanes(chunk)), &cube_root).iter().enumerate()
+        {
+            for (lane, point) in pack_projective(&input.to_projective())[..chunk.len()].iter().enumerate() {
+                inputs[SLOTS_PER_POINT * lane + offset] = *point;
+            }
+        }
+    }
+    for chunk in schedule.rounds.iter().flat_map(|round| round.chunks(L::WIDTH)) {
+        let lanes = fill_lanes(chunk);
+        let left = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].left as usize]));
+        let right = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].right as usize]));
+        for (addition, sum) in chunk.iter().zip(&pack_projective(&left.add_point(&right))) {
+            slots[addition.output as usize] = *sum;
+        }
+    }
+    schedule.bit_sums.iter().map(|slot| slot.map_or(identity, |slot| slots[slot as usize])).collect()
+}

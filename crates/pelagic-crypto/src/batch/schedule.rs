@@ -1,0 +1,173 @@
+//! Addition schedules: the point additions of a multi-scalar multiplication, grouped into rounds.
+//!
+//! A schedule depends on the scalars only, so one schedule serves every column of a matrix of points.
+//! Additions within a round are independent: they fill SIMD lanes and share one field inversion.
+//!
+//! # Invariants
+//! - Slot `2 i` holds input point `i` and slot `2 i + 1` holds its negation. Neither is ever overwritten.
+//! - Within a round, a slot that one addition writes is accessed by no other addition.
+
+use alloc::vec;
+use alloc::vec::Vec;
+
+/// The bit length of the scalars that a schedule accepts.
+const SCALAR_BITS: usize = u128::BITS as usize;
+
+/// `slots[output] = slots[left] + slots[right]`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Addition {
+    pub left: u32,
+    pub right: u32,
+    pub output: u32,
+}
+
+/// The additions that reduce a multi-scalar multiplication to one point per bit position.
+pub(super) struct Schedule {
+    pub rounds: Vec<Vec<Addition>>,
+    pub slot_count: usize,
+    /// The result is the sum of `2^position * slots[bit_sums[position]]`.
+    pub bit_sums: Vec<Option<u32>>,
+}
+
+/// Lists of slots, stored contiguously.
+struct Groups {
+    slots: Vec<u32>,
+    /// Group `index` is `slots[starts[index]..][..lengths[index]]`.
+    starts: Vec<u32>,
+    lengths: Vec<u32>,
+}
+
+impl Groups {
+    /// Sorts `(group, slot)` pairs into `group_count` groups.
+    fn from_members(group_count: usize, members: &[(u32, u32)]) -> Self {
+        let mut lengths = vec![0u32; group_count];
+        for &(group, _) in members {
+            lengths[group as usize] += 1;
+        }
+        let mut end = 0;
+        let mut starts = lengths.clone();
+        for start in &mut starts {
+            end += *start;
+            *start = end;
+        }
+        let mut slots = vec![0; members.len()];
+        for &(group, slot) in members {
+            starts[group as usize] -= 1;
+            slots[starts[group as usize] as usize] = slot;
+        }
+        Self { slots, starts, lengths }
+    }
+}
+
+impl Schedule {
+    /// Schedules the sum of `scalars[i] * points[i]` with Pippenger's bucket method and signed digits.
+    pub fn new(scalars: &[u128]) -> Self {
+        let mut schedule = Self { rounds: Vec::new(), slot_count: 2 * scalars.len(), bit_sums: Vec::new() };
+        let bit_count =
+            SCALAR_BITS - scalars.iter().fold(0, |union, scalar| union | scalar).leading_zeros() as usize;
+        // One more bit absorbs the carry of the signed recoding.
+        let boundaries = choose_window_boundaries(scalars.len(), bit_count + 1);
+        let window_count = boundaries.len() - 1;
+        let width = boundaries.windows(2).map(|pair| pair[1] - pair[0]).max().expect("there is a window");
+
+        // Bucket `window << width | magnitude` sums the points whose digit is `magnitude` or its negation.
+        let mut members = Vec::with_capacity(scalars.len() * window_count);
+        for (window, pair) in boundaries.windows(2).enumerate() {
+            for (index, &scalar) in scalars.iter().enumerate() {
+                let digit = extract_signed_digit(scalar, pair[0], pair[1] - pair[0]);
+                if digit != 0 {
+                    let bucket = (window << width) as u32 | digit.unsigned_abs();
+                    members.push((bucket, 2 * index as u32 + u32::from(digit < 0)));
+                }
+            }
+        }
+        let buckets = schedule.sum_groups(window_count << width, &members);
+
+        // The usual running sum over the buckets is sequential. Instead, split each magnitude into a low
+        // and a high part, sum the buckets that share a part, and then the parts that share a bit.
+        let low_width = width / 2;
+        let low_mask = (1 << low_width) - 1;
+        let magnitude_mask = (1 << width) - 1;
+        members.clear();
+        for (bucket, slot) in buckets {
+            let parts = [bucket & low_mask, bucket & magnitude_mask & !low_mask];
+            let nonzero_parts = parts.into_iter().filter(|&part| part != 0);
+            members.extend(nonzero_parts.map(|part| (bucket & !magnitude_mask | part, slot)));
+        }
+        let parts = schedule.sum_groups(window_count << width, &members);
+
+        members.clear();
+        for (part, slot) in parts {
+            let position = boundaries[part as usize >> width];
+            let set_bits = (0..width).filter(|bit| part >> bit & 1 == 1);
+            members.extend(set_bits.map(|bit| ((position + bit) as u32, slot)));
+        }
+        schedule.bit_sums = vec![None; bit_count + 1];
+        for (position, slot) in schedule.sum_groups(bit_count + 1, &members) {
+            schedule.bit_sums[position as usize] = Some(slot);
+        }
+        schedule
+    }
+
+    /// Appends the rounds that sum each group of `(group, slot)` members as a binary tree.
+    ///
+    /// Returns `(group, slot of its sum)` for each group that has a member.
+    fn sum_groups(&mut self, group_count: usize, members: &[(u32, u32)]) -> Vec<(u32, u32)> {
+        let Groups { mut slots, starts, mut lengths } = Groups::from_members(group_count, members);
+        // Slots allocated by this call have one reader, so that reader may overwrite them.
+        let first_temporary = self.slot_count as u32;
+        let occupied: Vec<usize> = (0..group_count).filter(|&group| lengths[group] > 0).collect();
+        let mut pending = occupied.clone();
+        let mut capacity = members.len();
+        loop {
+            pending.retain(|&group| lengths[group] > 1);
+            if pending.is_empty() {
+                return occupied
+                    .into_iter()
+                    .map(|group| (group as u32, slots[starts[group] as usize]))
+                    .collect();
+            }
+            capacity /= 2;
+            let mut round = Vec::with_capacity(capacity);
+            for &group in &pending {
+                let length = lengths[group] as usize;
+                let operands = &mut slots[starts[group] as usize..][..length];
+                for pair in 0..length / 2 {
+                    let (left, right) = (operands[2 * pair], operands[2 * pair + 1]);
+                    let output = if left >= first_temporary { left } else { self.allocate_slot() };
+                    round.push(Addition { left, right, output });
+                    operands[pair] = output;
+                }
+                // Carries over the unpaired operand; if there is none, this entry is past the new length.
+                operands[length / 2] = operands[length - 1];
+                lengths[group] = length.div_ceil(2) as u32;
+            }
+            self.rounds.push(round);
+        }
+    }
+
+    fn allocate_slot(&mut self) -> u32 {
+        self.slot_count += 1;
+        (self.slot_count - 1) as u32
+    }
+}
+
+/// Splits `bit_count` bits into the nearly equal windows that need the fewest additions.
+fn choose_window_boundaries(point_count: usize, bit_count: usize) -> Vec<usize> {
+    let count_additions = |window_count: usize| {
+        let (width, wider_count) = (bit_count / window_count, bit_count % window_count);
+        window_count * point_count + ((window_count + wider_count) << (width - 1)) * 9 / 8
+    };
+    let window_count = (bit_count.div_ceil(12)..=bit_count)
+        .min_by_key(|&window_count| count_additions(window_count))
+        .expect("bit_count is positive");
+    (0..=window_count).map(|window| window * bit_count / window_count).collect()
+}
+
+/// Returns the Booth digit, in `-2^(width - 1)..=2^(width - 1)`, of the `width` bits at `position`.
+fn extract_signed_digit(scalar: u128, position: usize, width: usize) -> i32 {
+    // The lowest of these bits is the sign bit of the window below, which that window borrowed.
+    let shifted = if position == 0 { scalar << 1 } else { scalar >> (position - 1) };
+    let bits = shifted as i32 & ((2 << width) - 1);
+    ((bits + 1) >> 1) - (bits >> width << width)
+}

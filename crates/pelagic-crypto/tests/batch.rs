@@ -1,0 +1,265 @@
+//! Batch operations in G1 against blst and the single-point operations, under every backend.
+
+mod backends;
+
+use backends::run_with_each_backend;
+use blst::MultiPoint;
+use blst::min_sig::Signature as OraclePoint;
+use pelagic_crypto::batch::*;
+use pelagic_crypto::curve::PointError;
+use pelagic_crypto::field::{Field, Fp};
+use pelagic_crypto::g1::{G1Affine, G1Projective};
+use pelagic_crypto::polynomial::SecretPolynomial;
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::{Scalar, SecretScalar};
+
+const ORDER_THREE_POINT: G1Affine = G1Affine { x: Fp::ZERO, y: Fp::from_u64(2) };
+
+fn generate_points(count: usize, rng: &mut RandomGenerator) -> Vec<G1Affine> {
+    multiply_generator_secrets(&(0..count).map(|_| SecretScalar::generate(rng)).collect::<Vec<_>>())
+}
+
+fn generate_scalars(count: usize, rng: &mut RandomGenerator) -> Vec<Scalar> {
+    (0..count).map(|_| Scalar::generate(rng)).collect()
+}
+
+/// Returns a curve point that is outside G1 with overwhelming probability.
+fn generate_curve_point(rng: &mut RandomGenerator) -> G1Affine {
+    loop {
+        let x = Fp::from_wide_bytes(&rng.generate_array());
+        if let Some(y) = G1Affine::evaluate_curve(&x).compute_square_root() {
+            return G1Affine { x, y };
+        }
+    }
+}
+
+fn add_points(left: &G1Affine, right: &G1Affine) -> G1Affine {
+    (left.to_projective() + *right).to_affine()
+}
+
+/// Returns subgroup points, the identity, small-order points and arbitrary curve points, mixed across lanes.
+fn generate_mixed_points(rng: &mut RandomGenerator) -> Vec<G1Affine> {
+    let mix_point = |(index, point): (usize, G1Affine)| match index % 7 {
+        1 => G1Affine::IDENTITY,
+        2 => ORDER_THREE_POINT,
+        4 => add_points(&point, &ORDER_THREE_POINT),
+        5 => generate_curve_point(rng),
+        _ => point,
+    };
+    let points = generate_points(59, &mut RandomGenerator::from_seed([9; 32]));
+    points.into_iter().enumerate().map(mix_point).collect()
+}
+
+fn sum_products_with_blst(points: &[G1Affine], scalars: &[Scalar]) -> G1Affine {
+    let points: Vec<OraclePoint> =
+        points.iter().map(|point| OraclePoint::deserialize(&point.to_uncompressed()).unwrap()).collect();
+    let scalars: Vec<u8> = scalars.iter().flat_map(|scalar| scalar.to_bytes().into_iter().rev()).collect();
+    G1Affine::from_uncompressed(&points.mult(&scalars, 255).to_signature().serialize()).unwrap()
+}
+
+fn sum_products_naively(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
+    points.iter().zip(scalars).map(|(point, scalar)| point.multiply_public_vartime(scalar)).sum()
+}
+
+fn borrow_rows(rows: &[Vec<G1Affine>]) -> Vec<&[G1Affine]> {
+    rows.iter().map(Vec::as_slice).collect()
+}
+
+#[test]
+fn multi_scalar_multiplication_matches_blst() {
+    let mut rng = RandomGenerator::from_seed([1; 32]);
+    let points = generate_points(1030, &mut rng);
+    let weights = (0..1030).map(|_| Scalar::generate_weight(&mut rng)).collect();
+    for scalars in [generate_scalars(1030, &mut rng), weights] {
+        for count in (1..=18).chain([33, 100, 267, 1024, 1025, 1030]) {
+            let (points, scalars) = (&points[..count], &scalars[..count]);
+            let expected = sum_products_with_blst(points, scalars);
+            run_with_each_backend(|| assert_eq!(sum_products_vartime(points, scalars).to_affine(), expected));
+        }
+    }
+}
+
+#[test]
+fn multi_scalar_multiplication_handles_extreme_scalars() {
+    let points = generate_points(40, &mut RandomGenerator::from_seed([2; 32]));
+    let eigenvalue = Scalar::from_u64(0xd201_0000_0001_0000).square();
+    let powers = (0..255).step_by(9).map(|exponent| Scalar::from_u64(2).raise_to_power_vartime(&[exponent]));
+    let special = [Scalar::ZERO, Scalar::from_u128(u128::MAX), eigenvalue, -eigenvalue];
+    for base in powers.chain(special) {
+        for scalar in [base, base - Scalar::ONE] {
+            let expected = points.iter().copied().sum::<G1Projective>().multiply_public_vartime(&scalar);
+            run_with_each_backend(|| assert_eq!(sum_products_vartime(&points, &[scalar; 40]), expected));
+        }
+    }
+}
+
+#[test]
+fn multi_scalar_multiplication_handles_equal_opposite_and_identity_points() {
+    let mut rng = RandomGenerator::from_seed([3; 32]);
+    let (distinct, scalars) = (generate_points(30, &mut rng), generate_scalars(30, &mut rng));
+    let point = distinct[0];
+    let cases = [
+        (vec![], vec![]),
+        (vec![point; 30], scalars.clone()),
+        (vec![point, -point], vec![scalars[0]; 2]),
+        (vec![G1Affine::IDENTITY; 30], scalars.clone()),
+        ([&distinct[1..], &[G1Affine::IDENTITY]].concat(), scalars.clone()),
+        // The operands become equal only in the second round.
+        ([&distinct[..2], &distinct[..2]].concat(), vec![scalars[1]; 4]),
+    ];
+    for (points, scalars) in cases {
+        let expected = sum_products_naively(&points, &scalars);
+        run_with_each_backend(|| assert_eq!(sum_products_vartime(&points, &scalars), expected));
+    }
+}
+
+#[test]
+fn column_operations_commute_with_projection() {
+    let mut rng = RandomGenerator::from_seed([4; 32]);
+    for (row_count, column_count) in [(1, 1), (3, 3), (21, 11), (1026, 2)] {
+        let mut rows: Vec<_> = (0..row_count).map(|_| generate_points(column_count, &mut rng)).collect();
+        rows[0][0] = ORDER_THREE_POINT;
+        rows[row_count / 2][column_count / 2] = generate_curve_point(&mut rng);
+        rows[row_count / 3][column_count - 1] = G1Affine::IDENTITY;
+        let scalars = generate_scalars(row_count, &mut rng);
+        let columns: Vec<Vec<G1Affine>> =
+            (0..column_count).map(|column| rows.iter().map(|row| row[column]).collect()).collect();
+        let expected_sums: Vec<_> =
+            columns.iter().map(|column| column.iter().copied().sum::<G1Projective>().to_affine()).collect();
+        let expected_combinations: Vec<_> = columns
+            .iter()
+            .map(|column| sum_products_naively(&project_to_subgroup(column), &scalars).to_affine())
+            .collect();
+        run_with_each_backend(|| {
+            assert_eq!(sum_columns_vartime(&borrow_rows(&rows)), expected_sums);
+            let combinations = combine_columns_vartime(&borrow_rows(&rows), &scalars);
+            assert_eq!(project_to_subgroup(&combinations), expected_combinations);
+        });
+    }
+}
+
+#[test]
+fn commitments_evaluate_to_the_public_shares() {
+    let mut rng = RandomGenerator::from_seed([5; 32]);
+    for (coefficient_count, member_count) in
+        [(1, 4), (2, 1), (3, 4), (8, 17), (9, 9), (17, 5), (10, 0), (267, 400)]
+    {
+        let polynomial =
+            SecretPolynomial::generate(SecretScalar::generate(&mut rng), coefficient_count, &mut rng);
+        let commitments = multiply_generator_secrets(polynomial.get_coefficients());
+        let shares: Vec<_> = (0..member_count).map(|index| polynomial.evaluate_share(index)).collect();
+        let expected = multiply_generator_secrets(&shares);
+        run_with_each_backend(|| {
+            assert_eq!(evaluate_public_shares_vartime(&commitments, member_count), expected)
+        });
+    }
+}
+
+#[test]
+fn polynomial_evaluation_is_exact_for_any_curve_points() {
+    let points = generate_mixed_points(&mut RandomGenerator::from_seed([6; 32]));
+    let polynomials: Vec<&[G1Affine]> = points.chunks_exact(5).collect();
+    let evaluate_naively = |polynomial: &[G1Affine], index: u16| {
+        let step =
+            |value: G1Projective, point: &G1Affine| value.multiply_u64_vartime(u64::from(index) + 1) + *point;
+        polynomial.iter().rev().fold(G1Projective::IDENTITY, step).to_affine()
+    };
+    for index in (0..70).chain([254, 255, 340, 383, 399, 999, u16::MAX - 1, u16::MAX]) {
+        let expected: Vec<_> =
+            polynomials.iter().map(|polynomial| evaluate_naively(polynomial, index)).collect();
+        run_with_each_backend(|| assert_eq!(evaluate_polynomials_vartime(&polynomials, index), expected));
+    }
+    let expected: Vec<_> = (0..70).map(|index| evaluate_naively(&points, index)).collect();
+    run_with_each_backend(|| assert_eq!(evaluate_public_shares_vartime(&points, 70), expected));
+}
+
+#[test]
+fn subgroup_check_matches_blst() {
+    let points = generate_mixed_points(&mut RandomGenerator::from_seed([7; 32]));
+    let is_member = |point: &G1Affine| {
+        OraclePoint::deserialize(&point.to_uncompressed()).is_ok_and(|point| point.subgroup_check())
+    };
+    let expected: Vec<bool> = points.iter().map(is_member).collect();
+    assert_eq!(expected[..7], [true, true, false, true, false, false, true]);
+    run_with_each_backend(|| assert_eq!(check_subgroup_membership(&points), expected));
+}
+
+#[test]
+fn projection_removes_exactly_the_small_order_component() {
+    let mut rng = RandomGenerator::from_seed([8; 32]);
+    let points = generate_points(11, &mut rng);
+    let curve_point = generate_curve_point(&mut rng);
+    let torsion = add_points(&curve_point, &-project_to_subgroup(&[curve_point])[0]);
+    assert!(!torsion.is_identity() && torsion.to_projective().clear_cofactor().is_identity());
+    let offsets = [ORDER_THREE_POINT, torsion, G1Affine::IDENTITY];
+    let shifted: Vec<_> =
+        points.iter().zip(offsets.iter().cycle()).map(|(point, offset)| add_points(point, offset)).collect();
+    let mut others = points.clone();
+    (others[2], others[9]) = (-points[2], G1Affine::IDENTITY);
+    run_with_each_backend(|| {
+        assert_eq!(project_to_subgroup(&shifted), points);
+        assert_eq!(project_to_subgroup(&offsets), [G1Affine::IDENTITY; 3]);
+        let expected: Vec<bool> = (0..11).map(|index| index != 2 && index != 9).collect();
+        assert_eq!(compare_projections(&shifted, &others), expected);
+        assert_eq!(compare_projections(&offsets, &[G1Affine::IDENTITY; 3]), [true; 3]);
+    });
+}
+
+#[test]
+fn batch_decoders_agree_with_single_point_decoders() {
+    let mut rng = RandomGenerator::from_seed([10; 32]);
+    let points = generate_mixed_points(&mut rng);
+    let compressed: Vec<_> = points.iter().map(G1Affine::to_compressed).collect();
+    let uncompressed: Vec<_> = points.iter().map(G1Affine::to_uncompressed).collect();
+    let mut candidates: Vec<[u8; 48]> = (0..96).map(|_| rng.generate_array()).collect();
+    candidates
+        .extend((0..8).map(|flags| std::array::from_fn(|offset| if offset == 0 { flags << 5 } else { 0 })));
+    candidates.push(std::array::from_fn(|offset| if offset == 0 { 0x9f } else { 0xff }));
+    assert!(
+        candidates
+            .iter()
+            .any(|bytes| G1Affine::from_compressed_unchecked(bytes) == Err(PointError::NotOnCurve))
+    );
+    run_with_each_backend(|| {
+        assert_eq!(decompress_points_unchecked(&compressed).unwrap(), points);
+        assert_eq!(decode_points_unchecked(&uncompressed).unwrap(), points);
+        for (index, candidate) in candidates.iter().enumerate() {
+            let position = index % 11;
+            let mut encodings = compressed[..11].to_vec();
+            encodings[position] = *candidate;
+            let decoded = decompress_points_unchecked(&encodings).map(|points| points[position]);
+            assert_eq!(decoded, G1Affine::from_compressed_unchecked(candidate));
+
+            let mut encodings = uncompressed[..11].to_vec();
+            encodings[position][48 * (index % 2)..][..48].copy_from_slice(candidate);
+            let decoded = decode_points_unchecked(&encodings).map(|points| points[position]);
+            assert_eq!(decoded, G1Affine::from_uncompressed_unchecked(&encodings[position]));
+        }
+    });
+}
+
+#[test]
+fn secret_multiplication_matches_blst() {
+    let mut rng = RandomGenerator::from_seed([11; 32]);
+    let (points, secret) = (generate_points(11, &mut rng), SecretScalar::generate(&mut rng));
+    let multiply = |point: G1Affine| sum_products_with_blst(&[point], &[secret.declassify()]);
+    run_with_each_backend(|| {
+        assert!(
+            multiply_points_secret(&points, &secret).into_iter().eq(points.iter().copied().map(multiply))
+        );
+        let products = multiply_generator_secrets(&[secret.clone(), SecretScalar::from_public(Scalar::ZERO)]);
+        assert_eq!(products, [multiply(G1Affine::GENERATOR), G1Affine::IDENTITY]);
+    });
+}
+
+#[test]
+fn empty_inputs_give_empty_outputs() {
+    run_with_each_backend(|| {
+        assert_eq!(decompress_points_unchecked(&[]), Ok(vec![]));
+        assert_eq!(combine_columns_vartime(&[], &[]), []);
+        assert_eq!(sum_columns_vartime(&[]), []);
+        assert_eq!(evaluate_polynomials_vartime(&[], 0), []);
+        assert_eq!(evaluate_public_shares_vartime(&[], 1), [G1Affine::IDENTITY]);
+        assert_eq!(project_to_subgroup(&[]), []);
+    });
+}
