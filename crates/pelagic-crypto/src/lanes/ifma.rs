@@ -97,6 +97,7 @@ const fn broadcast(word: u64) -> __m512i {
 }
 
 const ZERO: __m512i = broadcast(0);
+const WIDE_ZERO: WideLimbs = [ZERO; 2 * LIMB_COUNT];
 
 /// Splits `words << shift` into 52-bit limbs.
 const fn split_limbs(words: &[u64; 6], shift: usize) -> [u64; LIMB_COUNT] {
@@ -230,6 +231,76 @@ fn reduce_montgomery(mut sum: WideLimbs) -> IfmaLanes {
     IfmaLanes(limbs)
 }
 
+#[inline(always)]
+fn add_product(mut sum: WideLimbs, left: &IfmaLanes, right: &IfmaLanes) -> WideLimbs {
+    let (left, right) = (prepare_operand(left), prepare_operand(right));
+    unroll!(row => accumulate_row(&mut sum, row, &left, right[row]));
+    sum
+}
+
+#[inline(always)]
+fn compute_square(value: &IfmaLanes) -> WideLimbs {
+    let limbs = prepare_operand(value);
+    let mut square = WIDE_ZERO;
+    unroll!(row => { unroll!(column => if column > row {
+        square[row + column] = add_low(square[row + column], limbs[row], limbs[column]);
+        square[row + column + 1] = add_high(square[row + column + 1], limbs[row], limbs[column]);
+    }); });
+    unroll!(index => {
+        let (even, odd) = (square[2 * index], square[2 * index + 1]);
+        square[2 * index] = add_low(add(even, even), limbs[index], limbs[index]);
+        square[2 * index + 1] = add_high(add(odd, odd), limbs[index], limbs[index]);
+    });
+    square
+}
+
+/// Defines functions that are compiled once, with the target features. Inlining them into the curve formulas
+/// gains about 10% but multiplies the build time by six (journal/batch-lane-field.md).
+macro_rules! define_kernels {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $output:ty)? $body:block)*) => {$(
+        #[inline(always)]
+        fn $name($($parameter: $type),*) $(-> $output)? {
+            #[inline(never)]
+            #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512bw,avx512ifma,bmi2")]
+            fn $name($($parameter: $type),*) $(-> $output)? $body
+
+            // SAFETY: this module is reached only through `IfmaLanes`, on a CPU with `InstructionSet::Ifma`.
+            unsafe { $name($($parameter),*) }
+        }
+    )*};
+}
+
+define_kernels! {
+    fn multiply_wide(left: &IfmaLanes, right: &IfmaLanes) -> WideLimbs {
+        add_product(WIDE_ZERO, left, right)
+    }
+
+    fn accumulate_product(sum: &mut WideLimbs, left: &IfmaLanes, right: &IfmaLanes) {
+        *sum = add_product(*sum, left, right);
+    }
+
+    fn square_wide(value: &IfmaLanes) -> WideLimbs {
+        compute_square(value)
+    }
+
+    fn accumulate_element(sum: &mut WideLimbs, term: &IfmaLanes) {
+        let limbs = reduce_partially(clear_carries(prepare_operand(term)));
+        unroll!(index => sum[LIMB_COUNT + index] = add(sum[LIMB_COUNT + index], limbs[index]));
+    }
+
+    fn reduce_sum(sum: &WideLimbs) -> IfmaLanes {
+        reduce_montgomery(*sum)
+    }
+
+    fn multiply_reduced(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
+        reduce_montgomery(add_product(WIDE_ZERO, left, right))
+    }
+
+    fn square_reduced(value: &IfmaLanes) -> IfmaLanes {
+        reduce_montgomery(compute_square(value))
+    }
+}
+
 impl IfmaLanes {
     /// Returns the limbs of the representative in `0..p`.
     #[inline(always)]
@@ -297,53 +368,40 @@ impl Field for IfmaLanes {
 
     #[inline(always)]
     fn multiply_wide(&self, other: &Self) -> WideLimbs {
-        let mut product = [ZERO; 2 * LIMB_COUNT];
-        Self::accumulate_product(&mut product, self, other);
-        product
+        multiply_wide(self, other)
     }
 
     #[inline(always)]
     fn accumulate_product(sum: &mut WideLimbs, left: &Self, right: &Self) {
-        let (left, right) = (prepare_operand(left), prepare_operand(right));
-        unroll!(row => accumulate_row(sum, row, &left, right[row]));
+        accumulate_product(sum, left, right);
     }
 
     #[inline(always)]
     fn square_wide(&self) -> WideLimbs {
-        let limbs = prepare_operand(self);
-        let mut square = [ZERO; 2 * LIMB_COUNT];
-        unroll!(row => { unroll!(column => if column > row {
-            square[row + column] = add_low(square[row + column], limbs[row], limbs[column]);
-            square[row + column + 1] = add_high(square[row + column + 1], limbs[row], limbs[column]);
-        }); });
-        unroll!(index => {
-            let (even, odd) = (square[2 * index], square[2 * index + 1]);
-            square[2 * index] = add_low(add(even, even), limbs[index], limbs[index]);
-            square[2 * index + 1] = add_high(add(odd, odd), limbs[index], limbs[index]);
-        });
-        square
+        square_wide(self)
     }
 
     #[inline(always)]
     fn accumulate_element(sum: &mut WideLimbs, term: &Self) {
-        let limbs = reduce_partially(clear_carries(prepare_operand(term)));
-        unroll!(index => sum[LIMB_COUNT + index] = add(sum[LIMB_COUNT + index], limbs[index]));
+        accumulate_element(sum, term);
     }
 
     #[inline(always)]
     fn reduce<const N: usize>(sums: [WideLimbs; N]) -> [Self; N] {
-        const { assert!(N <= LIMB_COUNT) };
-        let mut elements = [Self::ZERO; N];
-        unroll!(index => if index < N { elements[index] = reduce_montgomery(sums[index]) });
-        elements
+        core::array::from_fn(
+            #[inline(always)]
+            |index| reduce_sum(&sums[index]),
+        )
+    }
+
+    #[inline(always)]
+    fn multiply(&self, other: &Self) -> Self {
+        multiply_reduced(self, other)
     }
 
     #[inline(always)]
     fn square(&self) -> Self {
-        Self::run_outlined(
-            #[inline(always)]
-            || reduce_montgomery(self.square_wide()),
-        )
+        square_reduced(self)
     }
 
     #[inline(always)]
