@@ -5,8 +5,12 @@ use core::ops::Deref;
 
 use pelagic_crypto::bls::{HashedMessage, Signature};
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::threshold::verify_batch;
 
 use crate::{Certificate, CertificateError, TrustAnchor, compute_receipt_digest};
+
+/// Below this many certificates, a batch check costs more than individual checks.
+const MIN_BATCH_SIZE: usize = 2;
 
 /// A certificate that satisfies every rule under a trust anchor. It may lack a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,16 +52,32 @@ impl Certificate {
     }
 }
 
-/// Verifies final certificates.
+/// Verifies final certificates with one randomized batch check.
 ///
 /// `rng` must be unpredictable to the certificates' source. The error is the one that
 /// [`Certificate::verify_final`] gives for the first invalid certificate.
 pub fn verify_final_certificates(
     certificates: Vec<Certificate>,
     anchor: &TrustAnchor,
-    _rng: &mut RandomGenerator,
+    rng: &mut RandomGenerator,
 ) -> Result<Vec<FinalCertificate>, CertificateError> {
+    if certificates.len() >= MIN_BATCH_SIZE && is_batch_valid(&certificates, anchor, rng) {
+        return Ok(certificates.into_iter().map(FinalCertificate).collect());
+    }
     certificates.into_iter().map(|certificate| certificate.verify_final(anchor)).collect()
+}
+
+fn is_batch_valid(certificates: &[Certificate], anchor: &TrustAnchor, rng: &mut RandomGenerator) -> bool {
+    let mut signed_digests = Vec::with_capacity(2 * certificates.len());
+    for certificate in certificates {
+        let (Ok(()), Some(receipt)) = (certificate.body.validate(anchor), certificate.receipt) else {
+            return false;
+        };
+        let digest = certificate.body.compute_digest(anchor.get_chain_id());
+        signed_digests.extend([(digest, certificate.signature), (compute_receipt_digest(&digest), receipt)]);
+    }
+    let batch: Vec<_> = signed_digests.iter().map(|(digest, signature)| (&digest[..], *signature)).collect();
+    verify_batch(anchor.get_group_key(), &batch, rng)
 }
 
 impl VerifiedCertificate {
