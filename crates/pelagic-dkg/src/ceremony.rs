@@ -1,0 +1,268 @@
+//! The parameters of one ceremony, and the dealer's side.
+
+use std::sync::Arc;
+
+use pelagic_certificate::compute_quorum;
+use pelagic_crypto::batch::{multiply_generator_secrets, multiply_points_secret};
+use pelagic_crypto::bls::{PointError, PublicKey};
+use pelagic_crypto::g1::G1Affine;
+use pelagic_crypto::polynomial::SecretPolynomial;
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey, SIGNATURE_SIZE};
+use pelagic_crypto::sha256::compute_sha256;
+use pelagic_crypto::transcript::Transcript;
+use zeroize::Zeroizing;
+
+use crate::encryption::PadContext;
+use crate::{Dealing, DealingContent, GenesisTerm, MEMBER_COUNT_RANGE, POINT_SIZE, PublicSharing};
+
+/// The agreed parameters of one genesis, handoff or refresh.
+#[derive(Debug)]
+pub struct Ceremony {
+    pub(crate) id: [u8; 32],
+    pub(crate) dealer_keys: Vec<AuthenticationKey>,
+    pub(crate) receiver_keys: Vec<Option<AuthenticationKey>>,
+    pub(crate) source: Option<Arc<PublicSharing>>,
+}
+
+impl Ceremony {
+    /// Checks the parameters of a reshare of `source`, or of a genesis if it is `None`.
+    ///
+    /// `ceremony_id` must bind the chain, epoch, attempt, both committees and the previous transcript. Each of
+    /// `receiver_keys` must come from a verified [`Registration`](crate::Registration); a receiver without one
+    /// gets no share. Receivers may have equal keys: each has proved possession, and pads bind the index.
+    pub fn new(
+        ceremony_id: [u8; 32],
+        dealer_keys: Vec<AuthenticationKey>,
+        receiver_keys: &[Option<[u8; POINT_SIZE]>],
+        source: Option<Arc<PublicSharing>>,
+    ) -> Result<Self, CeremonyError> {
+        for member_count in [dealer_keys.len(), receiver_keys.len()] {
+            if !MEMBER_COUNT_RANGE.contains(&member_count) {
+                return Err(CeremonyError::UnsupportedMemberCount(member_count));
+            }
+        }
+        if let Some(source) = &source
+            && usize::from(source.get_member_count()) != dealer_keys.len()
+        {
+            let expected = source.get_member_count().into();
+            return Err(CeremonyError::WrongDealerCount { actual: dealer_keys.len(), expected });
+        }
+        Ok(Self { id: ceremony_id, dealer_keys, receiver_keys: decode_receiver_keys(receiver_keys)?, source })
+    }
+
+    /// Returns the identifier that every message of this ceremony binds.
+    pub fn get_id(&self) -> [u8; 32] {
+        self.id
+    }
+
+    /// Returns the number of new shares that sign, which is also the number of commitments in a dealing.
+    pub fn get_threshold(&self) -> usize {
+        compute_threshold(self.receiver_keys.len())
+    }
+
+    /// Returns the size in bytes of every valid dealing's compact encoding.
+    pub fn get_compact_dealing_size(&self) -> usize {
+        let content = DealingContent {
+            ceremony_id: self.id,
+            dealer: 0,
+            ephemeral_key: [0; POINT_SIZE],
+            ephemeral_proof: [0; SIGNATURE_SIZE],
+            genesis_term: self
+                .source
+                .is_none()
+                .then_some(GenesisTerm { public_key: [0; 96], proof: [0; SIGNATURE_SIZE] }),
+            ciphertexts: vec![[0; 32]; self.receiver_keys.len()],
+            commitments: vec![[0; POINT_SIZE]; self.get_threshold()],
+        };
+        content.encode().len() + SIGNATURE_SIZE
+    }
+
+    /// Deals `share`, or a random secret at genesis. The polynomial and the ephemeral secret are zeroized.
+    ///
+    /// Other members accept the result only if `dealer_key` and `share` are those of `dealer`.
+    ///
+    /// # Panics
+    /// If `share` is given at genesis or missing in a reshare.
+    pub fn create_dealing(
+        &self,
+        dealer: u16,
+        dealer_key: &AuthenticationSecretKey,
+        share: Option<&SecretScalar>,
+        rng: &mut RandomGenerator,
+    ) -> Dealing {
+        assert_eq!(share.is_some(), self.source.is_some(), "`share` is required exactly in a reshare");
+        let constant_term = share.cloned().unwrap_or_else(|| SecretScalar::generate(rng));
+        let polynomial = SecretPolynomial::generate(constant_term, self.get_threshold(), rng);
+        let ephemeral_secret = AuthenticationSecretKey::generate(rng);
+        let commitments = multiply_generator_secrets(polynomial.get_coefficients());
+        let content = self.assemble_content(dealer, &polynomial, &commitments, &ephemeral_secret, rng);
+        let bytes = content.sign_and_encode(dealer_key);
+        Dealing {
+            content: content.replace_commitments(commitments),
+            signature: *bytes.last_chunk().expect("the encoding ends with the signature"),
+            hash: compute_sha256(&bytes),
+            ephemeral_key: ephemeral_secret.derive_public_key(),
+            genesis_key: share.is_none().then(|| PublicKey::from_secret(&polynomial.get_coefficients()[0])),
+        }
+    }
+
+    /// Returns the unsigned dealing of any `polynomial`. `ephemeral_secret` must never be used again.
+    ///
+    /// # Panics
+    /// If the constant term is zero at genesis.
+    pub fn create_dealing_content(
+        &self,
+        dealer: u16,
+        polynomial: &SecretPolynomial,
+        ephemeral_secret: &AuthenticationSecretKey,
+        rng: &mut RandomGenerator,
+    ) -> DealingContent {
+        let commitments = multiply_generator_secrets(polynomial.get_coefficients());
+        self.assemble_content(dealer, polynomial, &commitments, ephemeral_secret, rng)
+    }
+
+    fn assemble_content(
+        &self,
+        dealer: u16,
+        polynomial: &SecretPolynomial,
+        commitments: &[G1Affine],
+        ephemeral_secret: &AuthenticationSecretKey,
+        rng: &mut RandomGenerator,
+    ) -> DealingContent {
+        let genesis_term = self.source.is_none().then(|| {
+            let constant_term = &polynomial.get_coefficients()[0];
+            let key = AuthenticationSecretKey::from_scalar(constant_term.clone())
+                .expect("the constant term is nonzero");
+            GenesisTerm {
+                public_key: PublicKey::from_secret(constant_term).to_bytes(),
+                proof: key.sign_message_hedged(&self.compute_constant_digest(dealer), rng),
+            }
+        });
+        DealingContent {
+            ceremony_id: self.id,
+            dealer,
+            ephemeral_key: ephemeral_secret.derive_public_key().to_bytes(),
+            ephemeral_proof: ephemeral_secret
+                .sign_message_hedged(&self.compute_ephemeral_digest(dealer), rng),
+            genesis_term,
+            ciphertexts: self.encrypt_sub_shares(dealer, polynomial, ephemeral_secret),
+            commitments: commitments.iter().map(G1Affine::to_compressed).collect(),
+        }
+    }
+
+    fn encrypt_sub_shares(
+        &self,
+        dealer: u16,
+        polynomial: &SecretPolynomial,
+        ephemeral_secret: &AuthenticationSecretKey,
+    ) -> Vec<[u8; 32]> {
+        let receivers =
+            || (0..).zip(&self.receiver_keys).filter_map(|(receiver, key)| Some((receiver, key.as_ref()?)));
+        let points: Vec<_> = receivers().map(|(_, key)| *key.get_point()).collect();
+        let shared_keys = Zeroizing::new(multiply_points_secret(&points, ephemeral_secret.get_scalar()));
+        let mut ciphertexts = vec![[0; 32]; self.receiver_keys.len()];
+        for ((receiver, encryption_key), shared_key) in receivers().zip(shared_keys.iter()) {
+            let context = PadContext {
+                ceremony_id: self.id,
+                dealer,
+                receiver,
+                encryption_key: encryption_key.to_bytes(),
+                ephemeral_key: ephemeral_secret.derive_public_key().to_bytes(),
+            };
+            ciphertexts[usize::from(receiver)] =
+                context.encrypt_sub_share(shared_key, &polynomial.evaluate_share(receiver));
+        }
+        ciphertexts
+    }
+
+    pub(crate) fn get_receiver_key(&self, receiver: u16) -> Option<&AuthenticationKey> {
+        self.receiver_keys.get(usize::from(receiver))?.as_ref()
+    }
+
+    /// Returns the message of the proof of knowledge of `dealer`'s ephemeral secret.
+    pub(crate) fn compute_ephemeral_digest(&self, dealer: u16) -> [u8; 32] {
+        Transcript::new("PELAGIC-EPHEMERAL-KEY-V1").append(self.id).append(dealer.to_be_bytes()).finalize()
+    }
+
+    /// Returns the message of the proof of knowledge of `dealer`'s constant term.
+    pub(crate) fn compute_constant_digest(&self, dealer: u16) -> [u8; 32] {
+        Transcript::new("PELAGIC-CONSTANT-TERM-V1").append(self.id).append(dealer.to_be_bytes()).finalize()
+    }
+}
+
+/// The reason that ceremony parameters are refused or that dealings yield no sharing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CeremonyError {
+    /// A committee is too small or too large.
+    #[error("member_count {0} is outside {MEMBER_COUNT_RANGE:?}")]
+    UnsupportedMemberCount(usize),
+    /// The dealing committee is not the one that holds the source sharing.
+    #[error("dealer_count {actual} is not the source sharing's member_count {expected}")]
+    WrongDealerCount {
+        /// The number of dealer keys.
+        actual: usize,
+        /// The size of the source sharing's committee.
+        expected: usize,
+    },
+    /// The receivers with an encryption key could not sign.
+    #[error("{key_count} encryption keys are fewer than the threshold {threshold}")]
+    TooFewReceivers {
+        /// The number of receivers with an encryption key.
+        key_count: usize,
+        /// The threshold of the receiving committee.
+        threshold: usize,
+    },
+    /// The contained receiver's encryption key is not a valid key.
+    #[error("the encryption key of receiver {0} is invalid: {1}")]
+    InvalidEncryptionKey(u16, PointError),
+    /// Genesis takes at least a quorum of dealings, and a reshare exactly a quorum.
+    #[error("dealing_count {actual} does not match the dealers' quorum {quorum}")]
+    WrongDealingCount {
+        /// The number of dealings given.
+        actual: usize,
+        /// The quorum of the dealing committee.
+        quorum: usize,
+    },
+    /// Two dealings are from the contained dealer.
+    #[error("dealer {0} has more than one dealing")]
+    DuplicateDealer(u16),
+    /// The contained dealer's dealing was verified for another ceremony.
+    #[error("the dealing of dealer {0} belongs to another ceremony")]
+    ForeignDealing(u16),
+    /// The combined constant term is not the source sharing's (D4).
+    #[error("the dealings do not combine to the source sharing's secret")]
+    ChangedGroupKey,
+    /// The combined polynomial's constant or leading coefficient is zero.
+    #[error("the combined polynomial has a zero constant or leading coefficient")]
+    DegeneratePolynomial,
+    /// The decryption key is not the one that the contained receiver registered.
+    #[error("decryption_key does not match the encryption key of receiver {0}")]
+    WrongDecryptionKey(u16),
+    /// The sub-shares of the contained receiver do not combine to its public share.
+    #[error("the sub-shares of receiver {0} do not match its public share")]
+    InvalidShare(u16),
+}
+
+/// Returns the quorum of a committee whose `member_count` is in [`MEMBER_COUNT_RANGE`].
+pub(crate) fn compute_threshold(member_count: usize) -> usize {
+    compute_quorum(member_count as u16).into()
+}
+
+fn decode_receiver_keys(
+    encodings: &[Option<[u8; POINT_SIZE]>],
+) -> Result<Vec<Option<AuthenticationKey>>, CeremonyError> {
+    let (receivers, present_encodings): (Vec<u16>, Vec<_>) =
+        (0..).zip(encodings).filter_map(|(receiver, encoding)| Some((receiver, (*encoding)?))).unzip();
+    let threshold = compute_threshold(encodings.len());
+    if receivers.len() < threshold {
+        return Err(CeremonyError::TooFewReceivers { key_count: receivers.len(), threshold });
+    }
+    let mut keys = vec![None; encodings.len()];
+    for (receiver, key) in receivers.into_iter().zip(AuthenticationKey::decode_batch(&present_encodings)) {
+        keys[usize::from(receiver)] =
+            Some(key.map_err(|error| CeremonyError::InvalidEncryptionKey(receiver, error))?);
+    }
+    Ok(keys)
+}

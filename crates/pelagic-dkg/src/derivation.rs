@@ -1,0 +1,85 @@
+//! Combines the qualified dealings into the public sharing and one member's share.
+
+use std::collections::BTreeSet;
+
+use pelagic_crypto::batch::{combine_columns_vartime, project_to_subgroup, sum_columns_vartime};
+use pelagic_crypto::bls::PublicKey;
+use pelagic_crypto::g1::G1Projective;
+use pelagic_crypto::g2::G2Projective;
+use pelagic_crypto::polynomial::compute_lagrange_coefficients;
+use pelagic_crypto::scalar::{Scalar, SecretScalar};
+
+use crate::ceremony::compute_threshold;
+use crate::{Ceremony, CeremonyError, Dealing, DecryptionKey, PublicSharing};
+
+impl Ceremony {
+    /// Combines `dealings`, in any order: at least a quorum of them at genesis, exactly a quorum in a reshare.
+    pub fn derive_public_sharing(&self, dealings: &[&Dealing]) -> Result<PublicSharing, CeremonyError> {
+        let weights = self.compute_weights(dealings)?;
+        let rows: Vec<_> = dealings.iter().map(|dealing| dealing.content.commitments.as_slice()).collect();
+        let (commitments, group_key) = match &self.source {
+            None => (sum_columns_vartime(&rows), sum_genesis_keys(dealings)),
+            Some(source) => (combine_columns_vartime(&rows, &weights), Some(source.get_group_key())),
+        };
+        let commitments = project_to_subgroup(&commitments);
+        if self.source.as_ref().is_some_and(|source| source.get_commitments()[0] != commitments[0]) {
+            return Err(CeremonyError::ChangedGroupKey);
+        }
+        match group_key {
+            Some(group_key) if !commitments[commitments.len() - 1].is_identity() => {
+                Ok(PublicSharing::from_commitments(group_key, commitments, self.receiver_keys.len() as u16))
+            }
+            _ => Err(CeremonyError::DegeneratePolynomial),
+        }
+    }
+
+    /// Returns `receiver`'s share of `sharing`, which was derived from the same `dealings`.
+    pub fn derive_share(
+        &self,
+        receiver: u16,
+        decryption_key: &DecryptionKey,
+        dealings: &[&Dealing],
+        sharing: &PublicSharing,
+    ) -> Result<SecretScalar, CeremonyError> {
+        let weights = self.compute_weights(dealings)?;
+        let sub_shares = self.decrypt_sub_shares(receiver, decryption_key, dealings)?;
+        let terms =
+            sub_shares.iter().zip(&weights).map(|(sub_share, weight)| Some(sub_share.as_ref()? * weight));
+        terms
+            .sum::<Option<SecretScalar>>()
+            .filter(|share| {
+                receiver < sharing.get_member_count()
+                    && G1Projective::multiply_generator_secret(share).to_affine()
+                        == sharing.get_public_share(receiver)
+            })
+            .ok_or(CeremonyError::InvalidShare(receiver))
+    }
+
+    /// Checks the set of `dealings` and returns the factor of each in the combination.
+    fn compute_weights(&self, dealings: &[&Dealing]) -> Result<Vec<Scalar>, CeremonyError> {
+        let quorum = compute_threshold(self.dealer_keys.len());
+        if dealings.len() < quorum || (self.source.is_some() && dealings.len() > quorum) {
+            return Err(CeremonyError::WrongDealingCount { actual: dealings.len(), quorum });
+        }
+        let mut distinct_dealers = BTreeSet::new();
+        for dealing in dealings {
+            if !self.contains_dealing(dealing) {
+                return Err(CeremonyError::ForeignDealing(dealing.get_dealer()));
+            }
+            if !distinct_dealers.insert(dealing.get_dealer()) {
+                return Err(CeremonyError::DuplicateDealer(dealing.get_dealer()));
+            }
+        }
+        if self.source.is_none() {
+            return Ok(vec![Scalar::ONE; dealings.len()]);
+        }
+        let dealers: Vec<_> = dealings.iter().map(|dealing| dealing.get_dealer()).collect();
+        Ok(compute_lagrange_coefficients(&dealers).expect("`dealers` is not empty and has no duplicates"))
+    }
+}
+
+/// Returns the sum of the dealers' constant terms in G2, or `None` if it is the identity.
+fn sum_genesis_keys(dealings: &[&Dealing]) -> Option<PublicKey> {
+    let points = dealings.iter().map(|dealing| Some(*dealing.genesis_key?.get_point()));
+    PublicKey::from_point(points.sum::<Option<G2Projective>>()?.to_affine()).ok()
+}

@@ -1,0 +1,45 @@
+//! Distributed key generation and resharing, as pure functions.
+//!
+//! Genesis is Pedersen's protocol; a reshare is Desmedt and Jajodia's. Both use Feldman commitments in G1,
+//! encrypted sub-shares, and complaints that anyone can verify. The caller provides the broadcast channel:
+//! all members must pass the same dealings to the last step.
+//!
+//! | step | who | function |
+//! | --- | --- | --- |
+//! | register a single-use encryption key | receiver | [`Registration::create`] |
+//! | fix the parameters | everyone | [`Ceremony::new`] |
+//! | deal | dealer | [`Ceremony::create_dealing`] |
+//! | run the public checks | everyone | [`Ceremony::verify_dealings`] |
+//! | check the sub-shares | receiver | [`Ceremony::check_sub_shares`] |
+//! | judge a complaint | everyone | [`Ceremony::verify_complaint`] |
+//! | combine the qualified dealings | everyone | [`Ceremony::derive_public_sharing`], [`Ceremony::derive_share`] |
+//!
+//! # Invariants
+//! - D1: every signature, proof and encryption pad binds the ceremony identifier and its sender.
+//! - D2: a complaint discloses the Diffie-Hellman key of one ciphertext, whose dealer has proved that it
+//!   knows the ephemeral secret and therefore that key.
+//! - D3: a commitment `C` of nonzero degree is only checked to be on the curve, and stands for its projection
+//!   onto the subgroup. Every equation over commitments ignores the torsion component, and combined
+//!   commitments are projected. All other points are strictly checked.
+//! - D4: a reshare does not change the group public key.
+
+mod ceremony;
+mod complaint;
+mod dealing;
+mod derivation;
+mod encryption;
+mod registration;
+mod sharing;
+mod verification;
+
+pub use ceremony::{Ceremony, CeremonyError};
+pub use complaint::{Complaint, ComplaintError};
+pub use dealing::{Dealing, DealingContent, DealingError, GenesisTerm};
+pub use encryption::DecryptionKey;
+pub use registration::{Registration, verify_registrations};
+pub use sharing::{PublicSharing, SharingError};
+
+/// Size of a compressed G1 point in bytes.
+const POINT_SIZE: usize = 48;
+/// The committee sizes that a ceremony supports.
+const MEMBER_COUNT_RANGE: std::ops::RangeInclusive<usize> = 4..=1000;

@@ -1,0 +1,152 @@
+//! A ceremony in which the test holds every participant's secrets.
+
+use std::array::from_fn;
+use std::sync::Arc;
+
+use pelagic_crypto::g1::{G1Affine, G1Projective};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::schnorr::AuthenticationSecretKey;
+use pelagic_dkg::{Ceremony, Dealing, DealingContent, DealingError, DecryptionKey, PublicSharing};
+
+/// The default committee size. Its quorum is [`THRESHOLD`].
+pub const MEMBER_COUNT: u16 = 10;
+pub const THRESHOLD: usize = 7;
+
+/// The result of a ceremony.
+pub struct Outcome {
+    pub sharing: Arc<PublicSharing>,
+    pub shares: Vec<SecretScalar>,
+}
+
+pub struct Fixture {
+    pub ceremony: Ceremony,
+    pub dealer_keys: Vec<AuthenticationSecretKey>,
+    pub decryption_keys: Vec<DecryptionKey>,
+    pub source: Option<Outcome>,
+    pub rng: RandomGenerator,
+}
+
+impl Fixture {
+    pub fn new(member_count: u16, source: Option<Outcome>, mut rng: RandomGenerator) -> Self {
+        let dealer_keys: Vec<_> =
+            (0..member_count).map(|_| AuthenticationSecretKey::generate(&mut rng)).collect();
+        let decryption_keys: Vec<_> = (0..member_count).map(|_| DecryptionKey::generate(&mut rng)).collect();
+        let ceremony = Ceremony::new(
+            rng.generate_array(),
+            dealer_keys.iter().map(AuthenticationSecretKey::derive_public_key).collect(),
+            &decryption_keys.iter().map(|key| Some(key.get_encryption_key())).collect::<Vec<_>>(),
+            source.as_ref().map(|source| source.sharing.clone()),
+        );
+        Self { ceremony: ceremony.unwrap(), dealer_keys, decryption_keys, source, rng }
+    }
+
+    pub fn create_genesis() -> Self {
+        Self::new(MEMBER_COUNT, None, RandomGenerator::from_seed([1; 32]))
+    }
+
+    pub fn create_reshare() -> Self {
+        let mut genesis = Self::create_genesis();
+        let dealings = genesis.create_dealings(0..MEMBER_COUNT);
+        Self::new(MEMBER_COUNT, Some(genesis.derive_outcome(&dealings)), genesis.rng)
+    }
+
+    pub fn create_both_kinds() -> [Self; 2] {
+        [Self::create_genesis(), Self::create_reshare()]
+    }
+
+    /// Returns the same participants' ceremony under `ceremony_id`, after `edit` has changed the receivers' keys.
+    pub fn rebuild_ceremony(
+        &self,
+        ceremony_id: [u8; 32],
+        edit: impl FnOnce(&mut Vec<Option<[u8; 48]>>),
+    ) -> Result<Ceremony, pelagic_dkg::CeremonyError> {
+        let mut receiver_keys =
+            self.decryption_keys.iter().map(|key| Some(key.get_encryption_key())).collect();
+        edit(&mut receiver_keys);
+        let dealer_keys = self.dealer_keys.iter().map(AuthenticationSecretKey::derive_public_key).collect();
+        Ceremony::new(
+            ceremony_id,
+            dealer_keys,
+            &receiver_keys,
+            self.source.as_ref().map(|source| source.sharing.clone()),
+        )
+    }
+
+    pub fn create_dealing(&mut self, dealer: u16) -> Dealing {
+        let share = self.source.as_ref().map(|source| &source.shares[usize::from(dealer)]);
+        self.ceremony.create_dealing(dealer, &self.dealer_keys[usize::from(dealer)], share, &mut self.rng)
+    }
+
+    /// Returns honest dealings, as their receivers decode them.
+    pub fn create_dealings(&mut self, dealers: impl IntoIterator<Item = u16>) -> Vec<Dealing> {
+        let encodings: Vec<_> =
+            dealers.into_iter().map(|dealer| self.create_dealing(dealer).encode_expanded()).collect();
+        let encodings: Vec<_> = encodings.iter().map(Vec::as_slice).collect();
+        self.ceremony.verify_dealings(&encodings, &mut self.rng).into_iter().map(Result::unwrap).collect()
+    }
+
+    /// Verifies `bytes` alone and amid valid dealings, and asserts that both give one verdict.
+    pub fn verify_encoding(&mut self, bytes: &[u8]) -> Result<Dealing, DealingError> {
+        let valid_bytes = self.create_dealing(0).encode_compact();
+        let mut batch = [valid_bytes.as_slice(); 12];
+        batch[5] = bytes;
+        let mut verdicts = self.ceremony.verify_dealings(&batch, &mut self.rng);
+        let (batch_verdict, verdict) =
+            (verdicts.remove(5), self.ceremony.verify_dealings(&[bytes], &mut self.rng).remove(0));
+        assert!(verdicts.iter().all(Result::is_ok), "an invalid dealing affected the others");
+        assert_eq!(batch_verdict.as_ref().map(Dealing::get_hash), verdict.as_ref().map(Dealing::get_hash));
+        verdict
+    }
+
+    /// Signs `content` with its dealer's key and verifies it.
+    pub fn verify_content(&mut self, content: &DealingContent) -> Result<Dealing, DealingError> {
+        self.verify_encoding(&content.sign_and_encode(&self.dealer_keys[usize::from(content.dealer)]))
+    }
+
+    /// Verifies a dealing that `dealer` signed after `edit` changed it.
+    pub fn verify_edited(
+        &mut self,
+        dealer: u16,
+        edit: impl FnOnce(&mut DealingContent),
+    ) -> Result<Dealing, DealingError> {
+        let mut content = self.create_dealing(dealer).to_content();
+        edit(&mut content);
+        self.verify_content(&content)
+    }
+
+    /// Asserts that no receiver complains about `dealings`, and combines them.
+    pub fn derive_outcome(&mut self, dealings: &[Dealing]) -> Outcome {
+        let dealings: Vec<_> = dealings.iter().collect();
+        let sharing = Arc::new(self.ceremony.derive_public_sharing(&dealings).unwrap());
+        let shares = (0..).zip(&self.decryption_keys).map(|(receiver, key)| {
+            assert_eq!(self.ceremony.check_sub_shares(receiver, key, &dealings, &mut self.rng), []);
+            self.ceremony.derive_share(receiver, key, &dealings, &sharing).unwrap()
+        });
+        Outcome { shares: shares.collect(), sharing }
+    }
+}
+
+pub fn encode_identity() -> [u8; 48] {
+    from_fn(|index| if index == 0 { 0xc0 } else { 0 })
+}
+
+pub fn decode_point(encoding: &[u8; 48]) -> G1Projective {
+    G1Affine::from_compressed_unchecked(encoding).unwrap().into()
+}
+
+/// Adds the point `(0, 2)`, which has order 3.
+pub fn add_torsion(encoding: [u8; 48]) -> [u8; 48] {
+    let torsion_point = decode_point(&from_fn(|index| if index == 0 { 0x80 } else { 0 }));
+    (decode_point(&encoding) + torsion_point).to_affine().to_compressed()
+}
+
+/// Returns the identity, `(0, 2)` and `valid_key + (0, 2)`, each with the error that it causes as a key.
+pub fn list_invalid_keys(valid_key: [u8; 48]) -> [([u8; 48], pelagic_crypto::bls::PointError); 3] {
+    use pelagic_crypto::bls::PointError::{Identity, NotInSubgroup};
+    [
+        (encode_identity(), Identity),
+        (add_torsion(encode_identity()), NotInSubgroup),
+        (add_torsion(valid_key), NotInSubgroup),
+    ]
+}

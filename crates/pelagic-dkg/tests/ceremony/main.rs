@@ -1,0 +1,8 @@
+//! Whole ceremonies through the public interface, with honest and dishonest participants.
+
+mod complaints;
+mod dealings;
+mod decoders;
+mod fixture;
+mod lifecycle;
+mod registrations;
