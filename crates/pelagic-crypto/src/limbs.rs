@@ -87,20 +87,20 @@ pub(crate) const fn compute_power_of_two<const N: usize>(exponent: usize, modulu
     power
 }
 
-/// Returns `left * right / 2^(64 N)` modulo `modulus`. `right` need not be reduced.
+/// Returns `left * right / 2^(64 M)` modulo `modulus`. `right` need not be reduced.
 ///
 /// `factor` is `compute_montgomery_factor(modulus[0])`.
 #[inline(always)]
-pub(crate) const fn multiply_montgomery<const N: usize>(
+pub(crate) const fn multiply_montgomery<const N: usize, const M: usize>(
     left: &[u64; N],
-    right: &[u64; N],
+    right: &[u64; M],
     modulus: &[u64; N],
     factor: u64,
 ) -> [u64; N] {
     // The accumulator stays below 2 * modulus, so it needs no additional limb.
     let mut accumulator = [0u64; N];
     let mut row = 0;
-    while row < N {
+    while row < M {
         let mut product = left[0] as u128 * right[row] as u128 + accumulator[0] as u128;
         let quotient = (product as u64).wrapping_mul(factor) as u128;
         let mut reduction = quotient * modulus[0] as u128 + product as u64 as u128;

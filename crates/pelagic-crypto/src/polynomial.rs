@@ -3,7 +3,9 @@
 //! Member `index` is 0-based and its evaluation point is `index + 1`. A `u16` index therefore never maps to
 //! zero, where the secret is, and distinct indices never collide modulo the group order.
 
+use alloc::vec;
 use alloc::vec::Vec;
+use core::mem::replace;
 
 use crate::random::RandomGenerator;
 use crate::scalar::{Scalar, SecretScalar};
@@ -66,41 +68,40 @@ pub fn compute_evaluation_point(index: u16) -> Scalar {
 }
 
 /// Returns, in the order of `indices`, the weights that combine those members' shares into the secret.
+///
+/// The cost is proportional to the number of `indices` times the number of absent indices below the highest.
 pub fn compute_lagrange_coefficients(indices: &[u16]) -> Result<Vec<Scalar>, InterpolationError> {
-    if indices.is_empty() {
-        return Err(InterpolationError::NoIndices);
+    let point_count = usize::from(*indices.iter().max().ok_or(InterpolationError::NoIndices)?) + 1;
+    let mut is_present = vec![false; point_count];
+    if let Some(&index) = indices.iter().find(|&&index| replace(&mut is_present[usize::from(index)], true)) {
+        return Err(InterpolationError::DuplicateIndex(index));
     }
-    let mut sorted = indices.to_vec();
-    sorted.sort_unstable();
-    if let Some(pair) = sorted.windows(2).find(|pair| pair[0] == pair[1]) {
-        return Err(InterpolationError::DuplicateIndex(pair[0]));
+    // Among all points 1..=n, the coefficient of x is proportional to (-1)^x / (x! (n - x)!). Removing the
+    // point y multiplies it by y - x. The coefficients sum to one, which fixes the common factor, so the
+    // loops below may scale all of them alike.
+    let mut inverse_factorials = vec![Scalar::ONE; point_count + 1];
+    for point in (1..=point_count).rev() {
+        // Entries x and n - x together accumulate the same power of 2^64 for every x.
+        inverse_factorials[point - 1] = inverse_factorials[point].multiply_by_fraction(point as u64);
     }
-    // The weight of x_i is (product of all x_j) / (x_i * product of (x_j - x_i) for j != i).
-    let numerator = multiply_small_factors(sorted.iter().map(|&index| u64::from(index) + 1));
-    let denominators: Vec<Scalar> = indices
-        .iter()
-        .map(|&index| {
-            let magnitude = multiply_small_factors(sorted.iter().map(|&other| match other.abs_diff(index) {
-                0 => u64::from(index) + 1,
-                distance => u64::from(distance),
-            }));
-            if sorted.partition_point(|&other| other < index) % 2 == 0 { magnitude } else { -magnitude }
-        })
+    let absent_indices: Vec<i64> =
+        (0..).zip(is_present).filter(|entry| !entry.1).map(|entry| entry.0).collect();
+    let mut coefficients: Vec<Scalar> = (indices.iter().map(|&index| usize::from(index) + 1))
+        .map(|point| inverse_factorials[point] * inverse_factorials[point_count - point])
         .collect();
-    let inverses = Scalar::invert_batch(&denominators).expect("every factor is in 1..r");
-    Ok(inverses.into_iter().map(|inverse| inverse * numerator).collect())
-}
-
-/// Multiplies `factors` of at most 17 bits, packing as many as fit into each field multiplication.
-fn multiply_small_factors(factors: impl Iterator<Item = u64>) -> Scalar {
-    let mut product = Scalar::ONE;
-    let mut packed = 1u128;
-    for factor in factors {
-        if packed >> 111 != 0 {
-            product *= Scalar::from_u128(packed);
-            packed = 1;
+    let mut is_negative: Vec<bool> = indices.iter().map(|index| index % 2 == 1).collect();
+    let differences_per_word = 63 / (point_count.ilog2() as usize + 1);
+    for group in absent_indices.chunks(differences_per_word) {
+        for ((coefficient, is_negative), &index) in coefficients.iter_mut().zip(&mut is_negative).zip(indices)
+        {
+            let word: i64 = group.iter().map(|absent_index| absent_index - i64::from(index)).product();
+            *coefficient = coefficient.multiply_by_fraction(word.unsigned_abs());
+            *is_negative ^= word < 0;
         }
-        packed *= u128::from(factor);
     }
-    product * Scalar::from_u128(packed)
+    for (coefficient, _) in coefficients.iter_mut().zip(is_negative).filter(|entry| entry.1) {
+        *coefficient = -*coefficient;
+    }
+    let scale = coefficients.iter().copied().sum::<Scalar>().invert().expect("the common factor is nonzero");
+    Ok(coefficients.into_iter().map(|coefficient| coefficient * scale).collect())
 }

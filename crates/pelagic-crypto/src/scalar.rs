@@ -3,7 +3,6 @@
 //! [`Scalar`] holds public values and [`SecretScalar`] holds secrets. Both use the same constant-time
 //! arithmetic; only functions that end in `_vartime` and the comparison of public scalars branch on values.
 
-use alloc::vec::Vec;
 use core::fmt;
 use core::iter::{Product, Sum};
 use core::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
@@ -102,6 +101,12 @@ impl Scalar {
         *self * *self
     }
 
+    /// Returns `self * word / 2^64`, at a quarter of the cost of a full product.
+    #[inline]
+    pub(crate) fn multiply_by_fraction(&self, word: u64) -> Self {
+        Self(multiply_montgomery(&self.0, &[word], &GROUP_ORDER, MONTGOMERY_FACTOR))
+    }
+
     /// Raises to the little-endian `exponent`. Execution time depends on `exponent` only.
     pub fn raise_to_power_vartime(&self, exponent: &[u64]) -> Self {
         let bits = exponent.iter().rev().flat_map(|limb| (0..64).rev().map(move |bit| limb >> bit & 1 == 1));
@@ -113,22 +118,6 @@ impl Scalar {
     pub fn invert(&self) -> Option<Self> {
         const EXPONENT: [u64; 4] = subtract_limbs(&GROUP_ORDER, &[2, 0, 0, 0]).0;
         (!self.is_zero()).then(|| self.raise_to_power_vartime(&EXPONENT))
-    }
-
-    /// Inverts all `values` with one inversion. Returns `None` if any is zero.
-    pub fn invert_batch(values: &[Self]) -> Option<Vec<Self>> {
-        let mut product = Self::ONE;
-        let mut inverses = Vec::with_capacity(values.len());
-        for value in values {
-            inverses.push(product);
-            product *= value;
-        }
-        let mut inverse_product = product.invert()?;
-        for (inverse, value) in inverses.iter_mut().zip(values).rev() {
-            *inverse *= inverse_product;
-            inverse_product *= value;
-        }
-        Some(inverses)
     }
 }
 

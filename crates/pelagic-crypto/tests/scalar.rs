@@ -61,13 +61,6 @@ fn inversion_matches_big_integers() {
 }
 
 #[test]
-fn batch_inversion_rejects_zero() {
-    let values = [Scalar::from_u64(7), -Scalar::ONE, Scalar::from_u128(u128::MAX)];
-    assert_eq!(Scalar::invert_batch(&values).unwrap(), values.map(|value| value.invert().unwrap()));
-    assert_eq!(Scalar::invert_batch(&[values[0], Scalar::ZERO]), None);
-}
-
-#[test]
 fn decoding_rejects_values_from_the_group_order_on() {
     let order = compute_group_order();
     assert_eq!(Scalar::from_bytes(&encode_integer(&(&order - 1u8))), Some(-Scalar::ONE));

@@ -12,17 +12,20 @@ const TABLE_SIZE: usize = 1 << (WINDOW_BITS - 1);
 
 /// Returns `[low, high]` with `scalar = low + high * z^2`, in constant time. `scalar` must be below r.
 pub(crate) fn split_scalar(scalar: &[u64; 4]) -> [u128; 2] {
-    const DIVISOR: u128 = CURVE_PARAMETER as u128 * CURVE_PARAMETER as u128;
-    // Restoring division. The quotient bits replace the dividend bits as those are shifted out.
-    let mut remainder = u128::from(scalar[3]) << 64 | u128::from(scalar[2]);
-    let mut quotient = u128::from(scalar[1]) << 64 | u128::from(scalar[0]);
-    for _ in 0..128 {
-        let shifted = remainder << 1 | quotient >> 127;
-        let bit = remainder >> 127 | u128::from(!shifted.overflowing_sub(DIVISOR).1);
-        remainder = shifted.wrapping_sub(DIVISOR & core::hint::black_box(bit.wrapping_neg()));
-        quotient = quotient << 1 | bit;
+    // Barrett division. z^2 is a multiple of 2^32, so the remainder without its 32 low bits fits in a u128.
+    const DIVISOR: u128 = (CURVE_PARAMETER as u128).pow(2) >> 32;
+    /// 2^255 / z^2, rounded down.
+    const RECIPROCAL: u128 = 0xbe35_f678_f00f_d56e_b1fb_7291_7b67_f717;
+    let high = u128::from(scalar[3]) << 64 | u128::from(scalar[2]);
+    let low = u128::from(scalar[1]) << 64 | u128::from(scalar[0]);
+    let mut quotient = (high << 1 | low >> 127).carrying_mul(RECIPROCAL, 0).1;
+    let mut remainder = (high << 96 | low >> 32).wrapping_sub(quotient.wrapping_mul(DIVISOR));
+    // The estimate is too small by at most 2.
+    for _ in 0..2 {
+        let mask = core::hint::black_box(u128::from(remainder >= DIVISOR).wrapping_neg());
+        (remainder, quotient) = (remainder - (DIVISOR & mask), quotient + (mask & 1));
     }
-    [remainder, quotient]
+    [remainder << 32 | u128::from(low as u32), quotient]
 }
 
 /// Recodes both halves of `scalar` into little-endian digits in `-15..=16`.
@@ -103,4 +106,26 @@ fn select_multiple<F: Field<Mask = Choice>>(
     }
     selected.y = F::select(is_negative, &selected.y.negate(), &selected.y);
     selected
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::RandomGenerator;
+    use crate::scalar::Scalar;
+
+    #[test]
+    fn split_scalar_returns_the_exact_remainder_and_quotient() {
+        let (divisor, mut rng) = (u128::from(CURVE_PARAMETER).pow(2), RandomGenerator::from_seed([1; 32]));
+        let random_halves = (0..200).map(|_| u128::from_le_bytes(rng.generate_array()) % (divisor - 1));
+        let edge_cases = [0, 1, u128::from(u32::MAX), 1 << 127, divisor - 2];
+        let halves: alloc::vec::Vec<u128> = random_halves.chain(edge_cases).collect();
+        for &high in &halves {
+            for low in halves.iter().copied().chain([divisor - 1]) {
+                let scalar = Scalar::from_u128(low) + Scalar::from_u128(high) * Scalar::from_u128(divisor);
+                assert_eq!(split_scalar(&scalar.to_canonical_limbs()), [low, high]);
+            }
+        }
+        assert_eq!(split_scalar(&(-Scalar::ONE).to_canonical_limbs()), [0, divisor - 1]);
+    }
 }
