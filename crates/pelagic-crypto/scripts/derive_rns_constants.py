@@ -6,29 +6,35 @@ Usage: python3 scripts/derive_rns_constants.py | rustfmt --edition 2024 > src/fi
 """
 
 from collections.abc import Sequence
-from itertools import combinations
+from itertools import combinations, count
 from math import gcd, prod
 
 from derive_constants import P
 
 LANE_COUNT = 8
 MODULUS_BITS = 50
-CANDIDATES = range(2**MODULUS_BITS - 1, 2**MODULUS_BITS - 2**11, -2)
+CANDIDATES = range(2**MODULUS_BITS - 1, 2**MODULUS_BITS - 2**10, -2)
 
 
-def is_prime(candidate: int) -> bool:
-    """Runs the Miller-Rabin test, which these bases make exact, on a `candidate` that is 3 modulo 4."""
-    return all(pow(base, candidate // 2, candidate) in (1, candidate - 1) for base in (2, 3, 5, 7, 11, 13, 17, 19, 23))
+def compute_square_root(square: int, prime: int) -> int:
+    """Returns a square root of the quadratic residue `square`, by Cipolla's algorithm."""
+    shift = next(shift for shift in count() if pow(shift**2 - square, prime // 2, prime) == prime - 1)
+    nonresidue, real, imaginary = shift**2 - square, 1, 0
+    for bit in bin(prime // 2 + 1)[2:]:
+        real, imaginary = (real**2 + nonresidue * imaginary**2) % prime, 2 * real * imaginary % prime
+        if bit == "1":
+            real, imaginary = (real * shift + nonresidue * imaginary) % prime, (real + imaginary * shift) % prime
+    assert real**2 % prime == square
+    return real
 
 
 def choose_first_base() -> tuple[Sequence[int], list[int]]:
-    """Returns primes m_i and scales s_i with s_i^2 = -1 / (p M / m_i) modulo m_i."""
-    primes = [candidate for candidate in CANDIDATES if candidate % 4 == 3 and is_prime(candidate)]
+    """Returns probable primes m_i and scales s_i with s_i^2 = -1 / (p M / m_i) modulo m_i."""
+    primes = [candidate for candidate in CANDIDATES if pow(3, candidate - 1, candidate) == 1]
     for base in combinations(primes, LANE_COUNT):
-        squares = [pow(-P * prod(base) // modulus, -1, modulus) for modulus in base]
-        scales = [pow(square, (modulus + 1) // 4, modulus) for square, modulus in zip(squares, base)]
-        if all(scale**2 % modulus == square for scale, modulus, square in zip(scales, base, squares)):
-            return base, scales
+        squares = [(pow(-P * prod(base) // modulus, -1, modulus), modulus) for modulus in base]
+        if all(pow(square, modulus // 2, modulus) == 1 for square, modulus in squares):
+            return base, [compute_square_root(square, modulus) for square, modulus in squares]
     raise ValueError("no subset of CANDIDATES has square factors")
 
 
@@ -67,10 +73,6 @@ def main() -> None:
 
     quotient_rows = [[P * d * pow(m, -1, n) % n for n, d in second] for m in first_base]
     sum_rows = [[weight * pow(d * first_product, -1, n) % n for n, d in second] for weight in (1, 2**52)]
-    # The high halves of the first extension must fit an IFMA operand. A quotient residue is below 2^51 + 2^30.
-    for lane in range(LANE_COUNT):
-        high_bound = sum(row[lane] * (2**51 + 2**30) >> 52 for row in quotient_rows)
-        assert high_bound + sum(row[lane] for row in sum_rows) < 2**52
     result_weights = [*(second_product // n for n in second_base), -second_product]
     input_factor = first_product**2 * pow(2, -384, P) % P
     output_factor = 2 ** (384 + 64) * pow(first_product, -1, P)

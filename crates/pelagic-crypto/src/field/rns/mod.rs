@@ -57,51 +57,48 @@ impl LaneSum {
     }
 }
 
-/// The moduli of one base, each 2^50 minus an offset below 2^11.
-#[derive(Clone, Copy)]
-struct Base {
-    moduli: Vector,
-    offsets: Vector,
-}
+/// The moduli of the first (0) or second (1) base, each 2^50 minus an offset below 2^10.
+struct Base<const INDEX: usize>;
 
-const BASES: [Base; 2] = [Base::new(MODULI[0]), Base::new(MODULI[1])];
+impl<const INDEX: usize> Base<INDEX> {
+    const MODULI: Vector = Vector::from_array(MODULI[INDEX]);
+    const RESIDUES_OF_2_50: Vector = Self::compute_residues(1 << 50);
+    const RESIDUES_OF_2_52: Vector = Self::compute_residues(1 << 52);
 
-impl Base {
-    const fn new(moduli: [u64; 8]) -> Self {
-        let mut offsets = [0; 8];
+    const fn compute_residues(value: u64) -> Vector {
+        let mut residues = [0; 8];
         let mut lane = 0;
         while lane < 8 {
-            offsets[lane] = (1 << 50) - moduli[lane];
+            residues[lane] = value % MODULI[INDEX][lane];
             lane += 1;
         }
-        Self { moduli: Vector::from_array(moduli), offsets: Vector::from_array(offsets) }
+        Vector::from_array(residues)
     }
 
     /// Establishes R1 for `residues` of at most twice the modulus.
     #[inline(always)]
-    fn normalize(&self, residues: Vector) -> Vector {
-        residues.min(residues.subtract(self.moduli))
+    fn normalize(residues: Vector) -> Vector {
+        residues.min(residues.subtract(Self::MODULI))
     }
 
     #[inline(always)]
-    fn subtract(&self, left: Vector, right: Vector) -> Vector {
+    fn subtract(left: Vector, right: Vector) -> Vector {
         let difference = left.subtract(right);
-        difference.min(difference.add(self.moduli))
+        difference.min(difference.add(Self::MODULI))
     }
 
-    /// Returns residues of `value + carry * 2^50` that are below 2^50 + 2^27, for `carry` below 2^15.
+    /// Returns residues of `value` that are below 2^50 + 2^24.
     #[inline(always)]
-    fn fold(&self, value: Vector, carry: Vector) -> Vector {
-        let low_bits = value.and(Vector::splat((1 << 50) - 1));
-        low_bits.add_low_product(value.shift_right::<50>().add(carry), self.offsets)
+    fn fold(value: Vector) -> Vector {
+        value
+            .and(Vector::splat((1 << 50) - 1))
+            .add_low_product(value.shift_right::<50>(), Self::RESIDUES_OF_2_50)
     }
 
-    /// Returns residues of `sum` that are below 2^50 + 2^27, for `sum.high` below 2^52.
+    /// Returns residues of `sum` that are below 2^50 + 2^24, for halves of at most 15 * 2^52 and 15 * 2^48.
     #[inline(always)]
-    fn fold_sum(&self, sum: LaneSum) -> Vector {
-        let folded = LaneSum { low: sum.low, high: Vector::ZERO }
-            .add_product(sum.high, self.offsets.shift_left::<2>());
-        self.fold(folded.low, folded.high.shift_left::<2>())
+    fn fold_sum(sum: LaneSum) -> Vector {
+        Self::fold(sum.low.add(sum.high.multiply(Self::RESIDUES_OF_2_52)))
     }
 }
 
@@ -147,26 +144,29 @@ impl Field for Rns {
 
     #[inline(always)]
     fn add(&self, other: &Self) -> Self {
-        Self([BASES[0].normalize(self.0[0].add(other.0[0])), BASES[1].normalize(self.0[1].add(other.0[1]))])
+        Self([
+            Base::<0>::normalize(self.0[0].add(other.0[0])),
+            Base::<1>::normalize(self.0[1].add(other.0[1])),
+        ])
     }
 
     #[inline(always)]
     fn subtract(&self, other: &Self) -> Self {
-        Self([BASES[0].subtract(self.0[0], other.0[0]), BASES[1].subtract(self.0[1], other.0[1])])
+        Self([Base::<0>::subtract(self.0[0], other.0[0]), Base::<1>::subtract(self.0[1], other.0[1])])
     }
 
     #[inline(always)]
     fn negate(&self) -> Self {
-        Self([BASES[0].moduli.subtract(self.0[0]), BASES[1].moduli.subtract(self.0[1])])
+        Self([Base::<0>::MODULI.subtract(self.0[0]), Base::<1>::MODULI.subtract(self.0[1])])
     }
 
     #[inline(always)]
     fn multiply_small<const K: u32>(&self) -> Self {
-        let mut product = *self;
-        for (residues, base) in product.0.iter_mut().zip(&BASES) {
-            *residues = base.normalize(base.fold(residues.multiply(Vector::splat(K.into())), Vector::ZERO));
-        }
-        product
+        let factor = Vector::splat(K.into());
+        Self([
+            Base::<0>::normalize(Base::<0>::fold(self.0[0].multiply(factor))),
+            Base::<1>::normalize(Base::<1>::fold(self.0[1].multiply(factor))),
+        ])
     }
 
     #[inline(always)]

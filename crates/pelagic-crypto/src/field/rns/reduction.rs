@@ -1,7 +1,7 @@
 //! Montgomery reduction by two base extensions.
 
 use super::constants::{QUOTIENT_ROWS, RESULT_ROWS, SUM_ROWS};
-use super::{BASES, LaneSum, Rns, Vector};
+use super::{Base, LaneSum, Rns, Vector};
 use crate::field::Fp2;
 
 const fn extract_diagonals(rows: &[[u64; 8]]) -> [Vector; 8] {
@@ -48,21 +48,13 @@ pub(super) fn reduce_sums<const N: usize>(sums: &[[LaneSum; 2]; N]) -> [Rns; N] 
     let mut quotients = [Vector::ZERO; N];
     let mut extended = [LaneSum::ZERO; N];
     for index in 0..N {
-        let LaneSum { low, high } = sums[index][0];
-        let offsets = BASES[0].offsets;
-        let estimate = low.shift_right::<50>().add_high_product(high, offsets.shift_left::<4>());
-        quotients[index] = low
-            .add_low_product(high, offsets.shift_left::<2>())
-            .add_low_product(estimate, Vector::splat(1 << 52).subtract(BASES[0].moduli));
-        let LaneSum { low, high } = sums[index][1];
-        extended[index] = LaneSum::ZERO
-            .add_product(low, Vector::from_array(SUM_ROWS[0]))
-            .add_product(high.add(low.shift_right::<52>()), Vector::from_array(SUM_ROWS[1]));
+        quotients[index] = compute_quotient(sums[index][0]);
+        extended[index] = divide_sum(sums[index][1]);
     }
     extend_base(&mut extended, &quotients, &QUOTIENT_DIAGONALS);
     let mut results = [Vector::ZERO; N];
     for index in 0..N {
-        results[index] = BASES[1].fold_sum(extended[index]);
+        results[index] = Base::<1>::fold_sum(extended[index]);
     }
     let mut extended = [LaneSum::ZERO; N];
     extend_base(&mut extended, &results, &RESULT_DIAGONALS);
@@ -73,18 +65,17 @@ pub(super) fn reduce_sums<const N: usize>(sums: &[[LaneSum; 2]; N]) -> [Rns; N] 
         let overflow_count = total.add(Vector::splat(1 << 49)).add(total.rotate::<1>()).shift_right::<50>();
         extended[index].low =
             extended[index].low.add(overflow_count.multiply(Vector::from_array(RESULT_ROWS[8])));
-        elements[index] =
-            Rns([BASES[0].normalize(BASES[0].fold_sum(extended[index])), BASES[1].normalize(results[index])]);
+        elements[index] = Rns([
+            Base::<0>::normalize(Base::<0>::fold_sum(extended[index])),
+            Base::<1>::normalize(results[index]),
+        ]);
     }
     elements
 }
 
 #[inline(always)]
-fn compute_quotient(LaneSum { low, high }: LaneSum) -> Vector {
-    let offsets = BASES[0].offsets;
-    let estimate = low.shift_right::<50>().add_high_product(high, offsets.shift_left::<4>());
-    low.add_low_product(high, offsets.shift_left::<2>())
-        .add_low_product(estimate, Vector::splat(1 << 52).subtract(BASES[0].moduli))
+fn compute_quotient(sum: LaneSum) -> Vector {
+    Base::<0>::fold_sum(sum)
 }
 
 #[inline(always)]
@@ -114,8 +105,8 @@ pub(super) fn reduce_pairs(sums: &[[[LaneSum; 2]; 2]], elements: &mut [Fp2<Rns>]
     for (pair, element) in sums.iter().zip(elements.iter_mut()) {
         let mut extended = [divide_sum(pair[0][1]), divide_sum(pair[1][1])];
         add_rows(&mut extended, [&element.c0.0[0], &element.c1.0[0]], &QUOTIENT_ROWS);
-        element.c0.0[1] = BASES[1].normalize(BASES[1].fold_sum(extended[0]));
-        element.c1.0[1] = BASES[1].normalize(BASES[1].fold_sum(extended[1]));
+        element.c0.0[1] = Base::<1>::normalize(Base::<1>::fold_sum(extended[0]));
+        element.c1.0[1] = Base::<1>::normalize(Base::<1>::fold_sum(extended[1]));
     }
     for element in elements.iter_mut() {
         let mut extended = [LaneSum::ZERO; 2];
@@ -130,7 +121,7 @@ pub(super) fn reduce_pairs(sums: &[[[LaneSum; 2]; 2]], elements: &mut [Fp2<Rns>]
                 .low
                 .add(Vector::splat(total >> 50).multiply(Vector::from_array(RESULT_ROWS[8])));
         }
-        element.c0.0[0] = BASES[0].normalize(BASES[0].fold_sum(extended[0]));
-        element.c1.0[0] = BASES[0].normalize(BASES[0].fold_sum(extended[1]));
+        element.c0.0[0] = Base::<0>::normalize(Base::<0>::fold_sum(extended[0]));
+        element.c1.0[0] = Base::<0>::normalize(Base::<0>::fold_sum(extended[1]));
     }
 }
