@@ -98,13 +98,23 @@ impl<F: Field> Projective<F> {
     /// Returns `2 * self`.
     #[inline(always)]
     pub fn double(&self) -> Self {
+        self.double_repeatedly(1)
+    }
+
+    /// Returns `2^count * self`.
+    #[inline(always)]
+    pub fn double_repeatedly(&self, count: u32) -> Self {
         F::run_outlined(
             #[inline(always)]
             || {
-                let Self { x, y, z } = self;
-                let [zz, yy, xy, yz] =
-                    F::reduce([z.square_wide(), y.square_wide(), x.multiply_wide(y), y.multiply_wide(z)]);
-                Self::finish_doubling(&xy, &yy, &yz, &multiply_by_3b(&zz))
+                let mut point = *self;
+                for _ in 0..count {
+                    let Self { x, y, z } = &point;
+                    let [zz, yy, yz, xy] =
+                        F::reduce([z.square_wide(), y.square_wide(), y.multiply_wide(z), x.multiply_wide(y)]);
+                    point = Self::finish_doubling(&xy, &yy, &yz, &multiply_by_3b(&zz));
+                }
+                point
             },
         )
     }
@@ -112,12 +122,12 @@ impl<F: Field> Projective<F> {
     /// Doubles, given the coordinate products and `bzz` = 3 b z^2.
     #[inline(always)]
     pub(crate) fn finish_doubling(xy: &F, yy: &F, yz: &F, bzz: &F) -> Self {
-        let difference = yy.subtract(&bzz.multiply_small::<3>());
-        let eight_yy = yy.multiply_small::<8>();
-        let [z, x, y] = F::reduce([
-            eight_yy.multiply_wide(yz),
-            xy.double().multiply_wide(&difference),
-            F::sum_products([(&eight_yy, bzz), (&yy.add(bzz), &difference)]),
+        // y' = (yy + bzz) (yy - 3 bzz) + 8 yy bzz, regrouped for smaller weights.
+        let (three_bzz, difference) = (bzz.double_lazy().add_lazy(bzz), yy.subtract(bzz));
+        let [z, y, x] = F::reduce([
+            yy.double_lazy().double_lazy().multiply_wide(&yz.double_lazy()),
+            F::sum_products([(yy, &yy.add_lazy(&three_bzz)), (&three_bzz, &difference)]),
+            xy.double_lazy().multiply_wide(&difference.add_lazy(&bzz.negate().double_lazy())),
         ]);
         Self { x, y, z }
     }
@@ -161,8 +171,8 @@ impl<F: Field> Projective<F> {
     /// Adds, given the symmetric products of the operands' coordinates: `xy` is x1 y2 + x2 y1.
     #[inline(always)]
     fn finish_addition([xx, yy, zz, xy, yz, xz]: [F; 6]) -> Self {
-        let (bzz, bxz, three_xx) = (multiply_by_3b(&zz), multiply_by_3b(&xz), xx.multiply_small::<3>());
-        let (sum, difference) = (yy.add(&bzz), yy.subtract(&bzz));
+        let (bzz, bxz, three_xx) = (multiply_by_3b(&zz), multiply_by_3b(&xz), xx.double_lazy().add_lazy(&xx));
+        let (sum, difference) = (yy.add_lazy(&bzz), yy.subtract(&bzz));
         let [x, y, z] = F::reduce([
             F::sum_products([(&xy, &difference), (&yz.negate(), &bxz)]),
             F::sum_products([(&sum, &difference), (&three_xx, &bxz)]),
@@ -188,15 +198,13 @@ impl<F: Field> Projective<F> {
         F::run_outlined(
             #[inline(always)]
             || {
-                let Some(top_bit) = factor.checked_ilog2() else { return Self::IDENTITY };
+                let Some(mut bit) = factor.checked_ilog2() else { return Self::IDENTITY };
                 let mut product = *self;
-                for bit in (0..top_bit).rev() {
-                    product = product.double();
-                    if factor >> bit & 1 == 1 {
-                        product = product.add_point(self);
-                    }
+                while let Some(next_bit) = (factor & ((1 << bit) - 1)).checked_ilog2() {
+                    product = product.double_repeatedly(bit - next_bit).add_point(self);
+                    bit = next_bit;
                 }
-                product
+                product.double_repeatedly(bit)
             },
         )
     }

@@ -81,9 +81,7 @@ pub(crate) fn multiply_point<F: Field<Mask = Choice>, const IS_SECRET: bool>(
             product = product.add_point(&term);
         }
         if index > 0 {
-            for _ in 0..WINDOW_BITS {
-                product = product.double();
-            }
+            product = product.double_repeatedly(WINDOW_BITS as u32);
         }
     }
     product

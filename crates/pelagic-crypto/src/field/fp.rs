@@ -126,6 +126,11 @@ impl Field for Fp {
     }
 
     #[inline]
+    fn add_lazy(&self, other: &Self) -> Self {
+        Self(add_limbs(&self.0, &other.0).0)
+    }
+
+    #[inline]
     fn subtract(&self, other: &Self) -> Self {
         Self(subtract_modular(&self.0, &other.0, &MODULUS))
     }

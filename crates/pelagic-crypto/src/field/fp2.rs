@@ -109,8 +109,8 @@ impl<F: BaseField> Field for Fp2<F> {
 
     #[inline(always)]
     fn square_wide(&self) -> Self::Wide {
-        let (sum, difference) = (self.c0.add(&self.c1), self.c0.subtract(&self.c1));
-        [sum.multiply_wide(&difference), self.c0.double().multiply_wide(&self.c1)]
+        let (sum, difference) = (self.c0.add_lazy(&self.c1), self.c0.subtract(&self.c1));
+        [sum.multiply_wide(&difference), self.c0.double_lazy().multiply_wide(&self.c1)]
     }
 
     #[inline(always)]

@@ -7,12 +7,12 @@
 //! A backend need not reduce modulo p in linear operations, so generic code keeps these rules:
 //! - F1: a constant or the result of a reduction has magnitude 1. Addition and subtraction add
 //!   magnitudes, negation keeps them, and `multiply_small::<K>` multiplies them by `K`.
-//! - F2: an accumulator holds at most 15 base field products, and the products of their operands'
-//!   magnitudes sum to at most 2^13. An [`Fp2`] product counts twice.
+//! - F2: over the base field products in one sum, the products of the operands' magnitudes add up to at most
+//!   2^13, and the products of their weights to at most 15. Only `add_lazy` gives a weight other than 1.
 //! - F3: a value carried around a loop passes through a reduction in each iteration.
 //! - F4: a value is a sum of at most eight constants, reductions and results of `multiply_small`.
 //!
-//! [`Fp`] is always fully reduced, so only the product count of F2 applies to it.
+//! [`Fp`] is always fully reduced, so only the weights of F2 apply to it.
 //!
 //! # Inlining
 //! SIMD instructions compile only inside a function that enables their target features. Generic code is
@@ -79,6 +79,13 @@ pub trait Field: Copy {
         *self
     }
 
+    /// Returns `self + other` for use only in `add_lazy` or as an operand of an unreduced product.
+    /// Its weight, the sum of the operands' weights, must not exceed 4.
+    #[inline(always)]
+    fn add_lazy(&self, other: &Self) -> Self {
+        self.add(other)
+    }
+
     /// Returns `-self`.
     #[inline(always)]
     fn negate(&self) -> Self {
@@ -89,6 +96,12 @@ pub trait Field: Copy {
     #[inline(always)]
     fn double(&self) -> Self {
         self.add(self)
+    }
+
+    /// Returns `2 * self` under the conditions of [`Self::add_lazy`].
+    #[inline(always)]
+    fn double_lazy(&self) -> Self {
+        self.add_lazy(self)
     }
 
     /// Returns `K * self` for `K` in `1..=64`.
@@ -162,6 +175,12 @@ pub trait BaseField: Field {
         for (pair, element) in sums.iter().zip(elements) {
             [element.c0, element.c1] = Self::reduce(*pair);
         }
+    }
+
+    /// Adds `2 * term` to `sum` under the conditions of [`Field::accumulate_element`].
+    #[inline(always)]
+    fn accumulate_doubled(sum: &mut Self::Wide, term: &Self) {
+        Self::accumulate_element(sum, &term.double());
     }
 
     /// Loads `constant`, into every lane.

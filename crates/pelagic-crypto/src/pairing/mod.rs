@@ -99,13 +99,13 @@ fn run_miller_loop<F: Backend>(
     let mut product = Fp12::ONE;
     for (index, step) in iterate_steps().enumerate() {
         if step == Step::Doubling && index > 0 {
-            product = product.square();
+            product.square();
         }
         for (g1_point, lines) in &tables {
-            product = lines[index].multiply_value(g1_point, &product);
+            lines[index].multiply_value(g1_point, &mut product);
         }
         for (g1_point, generator) in &mut generators {
-            product = generator.compute_line(step).multiply_value(g1_point, &product);
+            generator.compute_line(step).multiply_value(g1_point, &mut product);
         }
     }
     product
@@ -128,7 +128,7 @@ struct PreparedLine<F> {
 impl<F: BaseField> Line<F> {
     /// Multiplies `product` by the line's value at `point`.
     #[inline(always)]
-    fn multiply_value(&self, point: &Projective<F>, product: &Fp12<F>) -> Fp12<F> {
+    fn multiply_value(&self, point: &Projective<F>, product: &mut Fp12<F>) {
         F::run_outlined(
             #[inline(always)]
             || {
@@ -151,7 +151,7 @@ impl<F: BaseField> Line<F> {
 impl<F: BaseField> PreparedLine<F> {
     /// Multiplies `product` by the line's value at `point`.
     #[inline(always)]
-    fn multiply_value(&self, point: &Projective<F>, product: &Fp12<F>) -> Fp12<F> {
+    fn multiply_value(&self, point: &Projective<F>, product: &mut Fp12<F>) {
         F::run_outlined(
             #[inline(always)]
             || {

@@ -151,6 +151,11 @@ impl Field for Rns {
     }
 
     #[inline(always)]
+    fn add_lazy(&self, other: &Self) -> Self {
+        Self([self.0[0].add(other.0[0]), self.0[1].add(other.0[1])])
+    }
+
+    #[inline(always)]
     fn subtract(&self, other: &Self) -> Self {
         Self([Base::<0>::subtract(self.0[0], other.0[0]), Base::<1>::subtract(self.0[1], other.0[1])])
     }
@@ -233,6 +238,11 @@ impl BaseField for Rns {
     fn reduce_pairs(sums: &[[Self::Wide; 2]], elements: &mut [Fp2<Self>]) {
         // SAFETY: see the module documentation.
         unsafe { reduction::reduce_pairs(sums, elements) }
+    }
+
+    #[inline(always)]
+    fn accumulate_doubled(sum: &mut Self::Wide, term: &Self) {
+        Self::accumulate_product(sum, term, &const { Self::convert_constant(&Fp::from_u64(2)) });
     }
 
     #[inline(always)]

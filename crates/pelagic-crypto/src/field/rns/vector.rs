@@ -56,12 +56,6 @@ impl Vector {
     }
 
     #[inline(always)]
-    pub fn shift_left<const BITS: u32>(self) -> Self {
-        // SAFETY: the CPU features are available.
-        Self(unsafe { _mm512_slli_epi64::<BITS>(self.0) })
-    }
-
-    #[inline(always)]
     pub fn shift_right<const BITS: u32>(self) -> Self {
         // SAFETY: the CPU features are available.
         Self(unsafe { _mm512_srli_epi64::<BITS>(self.0) })
