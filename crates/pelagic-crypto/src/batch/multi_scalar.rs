@@ -177,7 +177,7 @@ fn add_affine_pairs<L: Lanes>(
                 let left_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].left as usize].x));
                 let right_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].right as usize].x));
                 prefixes.push(product);
-                [product] = L::reduce([product.multiply_wide(&right_x.subtract(&left_x))]);
+                product = product.multiply(&right_x.subtract(&left_x));
             }
             if L::encode_mask(product.is_zero()) != 0 {
                 return None;
@@ -192,9 +192,9 @@ fn add_affine_pairs<L: Lanes>(
                 let left_y = L::from_packed(map_lanes(|lane| &left[lane].y));
                 let right_y = L::from_packed(map_lanes(|lane| &right[lane].y));
 
-                let [scaled_rise] = L::reduce([prefix.multiply_wide(&right_y.subtract(&left_y))]);
-                let [slope] = L::reduce([scaled_rise.multiply_wide(&inverse)]);
-                [inverse] = L::reduce([inverse.multiply_wide(&right_x.subtract(&left_x))]);
+                let scaled_rise = prefix.multiply(&right_y.subtract(&left_y));
+                let slope = scaled_rise.multiply(&inverse);
+                inverse = inverse.multiply(&right_x.subtract(&left_x));
                 let mut x = slope.square_wide();
                 L::accumulate_element(&mut x, &left_x.add(&right_x).negate());
                 let [x] = L::reduce([x]);

@@ -226,6 +226,11 @@ fn eliminate_limb(sum: &mut WideLimbs, row: usize) {
 #[inline(always)]
 fn reduce_montgomery(mut sum: WideLimbs) -> IfmaLanes {
     unroll!(row => eliminate_limb(&mut sum, row));
+    get_upper_half(&sum)
+}
+
+#[inline(always)]
+fn get_upper_half(sum: &WideLimbs) -> IfmaLanes {
     let mut limbs = [ZERO; LIMB_COUNT];
     unroll!(index => limbs[index] = sum[LIMB_COUNT + index]);
     IfmaLanes(limbs)
@@ -292,8 +297,26 @@ define_kernels! {
         reduce_montgomery(*sum)
     }
 
+    fn reduce_two_sums(sums: &[WideLimbs; 2], elements: &mut [IfmaLanes; 2]) {
+        let [mut first, mut second] = *sums;
+        unroll!(row => {
+            eliminate_limb(&mut first, row);
+            eliminate_limb(&mut second, row);
+        });
+        *elements = [get_upper_half(&first), get_upper_half(&second)];
+    }
+
     fn multiply_reduced(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
-        reduce_montgomery(add_product(WIDE_ZERO, left, right))
+        let (left, right, mut sum) = (prepare_operand(left), prepare_operand(right), WIDE_ZERO);
+        accumulate_row(&mut sum, 0, &left, right[0]);
+        // Each product row fills the latency of the preceding row's elimination.
+        unroll!(row => {
+            if let Some(&factor) = right.get(row + 1) {
+                accumulate_row(&mut sum, row + 1, &left, factor);
+            }
+            eliminate_limb(&mut sum, row);
+        });
+        get_upper_half(&sum)
     }
 
     fn square_reduced(value: &IfmaLanes) -> IfmaLanes {
@@ -388,10 +411,14 @@ impl Field for IfmaLanes {
 
     #[inline(always)]
     fn reduce<const N: usize>(sums: [WideLimbs; N]) -> [Self; N] {
-        core::array::from_fn(
-            #[inline(always)]
-            |index| reduce_sum(&sums[index]),
-        )
+        let mut elements = [Self::ZERO; N];
+        for (pair, outputs) in sums.as_chunks().0.iter().zip(elements.as_chunks_mut().0) {
+            reduce_two_sums(pair, outputs);
+        }
+        if N % 2 == 1 {
+            elements[N - 1] = reduce_sum(&sums[N - 1]);
+        }
+        elements
     }
 
     #[inline(always)]
