@@ -42,7 +42,7 @@ enum Group {
 
 pub fn run_comparison(options: &Options) -> ExitCode {
     println!(
-        "Instruction set: {:?}. n = {MEMBER_COUNT}, q = {QUORUM}, one thread.",
+        "Instruction set: {:?}. n = {MEMBER_COUNT}, q = {QUORUM}, CPU time on one thread.",
         detect_instruction_set()
     );
     println!("The ratio is a contender's median over the first contender's: above 1, Pelagic is faster.");

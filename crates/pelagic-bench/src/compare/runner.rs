@@ -1,7 +1,10 @@
 //! Times contenders in interleaved rounds and prints their medians, ranges and ratios.
+//!
+//! The clock is the CPU time of the process, which excludes preemption and includes any helper thread.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use cpu_time::ProcessTime;
 use pelagic_crypto::cpu::{InstructionSet, limit_instruction_set};
 
 /// A sample repeats its operation for at least this long.
@@ -29,7 +32,7 @@ impl<'data> Contender<'data> {
     /// Returns the mean duration of the operation, over batches that double until the sample is long enough.
     fn take_sample(&mut self) -> Duration {
         limit_instruction_set(self.instruction_set);
-        let (start, mut count) = (Instant::now(), 0);
+        let (start, mut count) = (ProcessTime::now(), 0);
         while start.elapsed() < MINIMUM_SAMPLE_DURATION {
             for _ in 0..count.max(1) {
                 (self.operation)(self.iteration);
