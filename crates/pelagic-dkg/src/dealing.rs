@@ -8,7 +8,7 @@
 //! The compact encoding determines the y coordinates, so each dealing has exactly one encoding of each kind.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_crypto::batch::{decode_points_unchecked, decompress_points_unchecked};
+use pelagic_crypto::batch::{decompress_points_unchecked, expand_points_unchecked};
 use pelagic_crypto::bls::{PointError, PublicKey};
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey, SIGNATURE_SIZE};
@@ -18,8 +18,6 @@ use pelagic_crypto::transcript::Transcript;
 use crate::POINT_SIZE;
 
 const VERSION: u8 = 1;
-const COMPRESSION_FLAG: u8 = 0x80;
-const SIGN_FLAG: u8 = 0x20;
 
 /// A dealing that passed every public check of its ceremony.
 #[derive(Clone)]
@@ -267,21 +265,8 @@ impl<'bytes> ParsedDealing<'bytes> {
         if self.y_coordinates.is_empty() {
             return decompress_points_unchecked(commitments).map_err(DealingError::InvalidCommitment);
         }
-        let encodings: Vec<_> = commitments.iter().zip(self.y_coordinates).map(join_coordinates).collect();
-        decode_points_unchecked(&encodings)
-            .ok()
-            .filter(|points| points.iter().map(G1Affine::to_compressed).eq(commitments.iter().copied()))
-            .ok_or(DealingError::InvalidExpansion)
+        expand_points_unchecked(commitments, self.y_coordinates).ok_or(DealingError::InvalidExpansion)
     }
-}
-
-/// Returns the uncompressed encoding of a compressed point with the given y coordinate.
-fn join_coordinates((compressed, y): (&[u8; POINT_SIZE], &[u8; POINT_SIZE])) -> [u8; 2 * POINT_SIZE] {
-    let mut encoding = [0; 2 * POINT_SIZE];
-    encoding[..POINT_SIZE].copy_from_slice(compressed);
-    encoding[POINT_SIZE..].copy_from_slice(y);
-    encoding[0] &= !(COMPRESSION_FLAG | SIGN_FLAG);
-    encoding
 }
 
 fn compute_signed_digest(content_hash: Sha256) -> [u8; 32] {

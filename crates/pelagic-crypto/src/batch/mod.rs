@@ -6,6 +6,7 @@
 
 mod decoding;
 mod evaluation;
+mod expansion;
 mod multi_scalar;
 mod schedule;
 
@@ -15,6 +16,7 @@ use alloc::vec::Vec;
 pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
 pub use decoding::{check_subgroup_membership, decode_points_unchecked, decompress_points_unchecked};
 pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};
+pub use expansion::expand_points_unchecked;
 use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
 pub(crate) use multi_scalar::{sum_points, sum_products};
 use zeroize::Zeroizing;

@@ -5,9 +5,9 @@ use subtle::Choice;
 use super::Affine;
 use crate::field::{Field, Fp, Fp2};
 
-const COMPRESSED_FLAG: u8 = 0x80;
+pub(crate) const COMPRESSED_FLAG: u8 = 0x80;
 const INFINITY_FLAG: u8 = 0x40;
-const SIGN_FLAG: u8 = 0x20;
+pub(crate) const SIGN_FLAG: u8 = 0x20;
 const FLAG_MASK: u8 = COMPRESSED_FLAG | INFINITY_FLAG | SIGN_FLAG;
 
 /// The reason why bytes do not decode to an acceptable point.

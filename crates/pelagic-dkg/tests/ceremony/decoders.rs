@@ -84,6 +84,28 @@ fn rejects_an_expansion_with_a_negated_y_coordinate() {
 }
 
 #[test]
+fn both_encodings_accept_the_same_flag_bits() {
+    let mut fixture = Fixture::create_genesis();
+    let mut content = fixture.create_dealing(1).to_content();
+    let mut accepted_count = 0;
+    for point in [content.commitments[1], encode_identity(), add_torsion(encode_identity())] {
+        content.commitments[1] = point;
+        let valid = fixture.verify_content(&content).unwrap();
+        let expansion = valid.encode_expanded().split_off(valid.encode_compact().len());
+        for flags in 0..8 {
+            content.commitments[1][0] = point[0] & 0x1f | flags << 5;
+            let compact = content.sign_and_encode(&fixture.dealer_keys[1]);
+            let expanded = [compact.as_slice(), &expansion].concat();
+            let is_valid =
+                fixture.verify_encoding(&compact).is_ok_and(|dealing| dealing.encode_expanded() == expanded);
+            assert_eq!(fixture.verify_encoding(&expanded).is_ok(), is_valid, "flags {flags:03b}");
+            accepted_count += usize::from(is_valid);
+        }
+    }
+    assert_eq!(accepted_count, 3);
+}
+
+#[test]
 fn identity_and_order_3_commitments_survive_both_encodings() {
     let mut fixture = Fixture::create_genesis();
     let points = [encode_identity(), add_torsion(encode_identity())];
