@@ -285,6 +285,32 @@ fn batch_verification_accepts_only_valid_batches() {
 }
 
 #[test]
+fn long_batch_verification_rejects_small_order_components() {
+    let key = PreparedPublicKey::new(&COMMITTEE.keys[0]);
+    let messages: Vec<[u8; 1]> = (0..140).map(|index| [index]).collect();
+    let signatures: Vec<UncheckedSignature> = (messages.iter())
+        .map(|message| sign_message(&COMMITTEE.shares[0], &HashedMessage::hash(message)).into())
+        .collect();
+    let valid: Vec<_> = messages
+        .iter()
+        .zip(&signatures)
+        .map(|(message, signature)| (&message[..], signature.to_bytes()))
+        .collect();
+    run_with_each_backend(|| {
+        let mut rng = create_generator();
+        assert!(verify_batch(&key, &valid, &mut rng));
+        // A check of the weighted sum alone would accept a third of these batches.
+        for position in (0..140).step_by(7) {
+            let mut items = valid.clone();
+            items[position].1 = add_offset(signatures[position], ORDER_THREE_POINT).to_bytes();
+            assert!(!verify_batch(&key, &items, &mut rng), "position {position}");
+            items[139].1 = add_offset(signatures[139], -ORDER_THREE_POINT).to_bytes();
+            assert!(!verify_batch(&key, &items, &mut rng), "positions {position} and 139");
+        }
+    });
+}
+
+#[test]
 fn batch_verification_covers_the_last_item_of_a_long_batch() {
     let (key, mut rng) = (PreparedPublicKey::new(&COMMITTEE.keys[0]), create_generator());
     let mut items = vec![(MESSAGE, COMMITTEE.partials[0].1.to_bytes()); 4100];

@@ -5,11 +5,13 @@ use alloc::vec::Vec;
 
 use subtle::Choice;
 
+use super::check_subgroup_membership;
 use super::schedule::{Addition, Schedule};
 use crate::constants::{G1_CUBE_ROOT, G2_CUBE_ROOT};
 use crate::curve::multiplication::split_scalar;
 use crate::curve::{Affine, Projective};
 use crate::field::{Field, Fp, Fp2, dispatch_backend};
+use crate::g1::{G1Affine, G1Projective};
 use crate::lanes::{
     BaseLanes, Lanes, add_affine_vartime, dispatch_lanes, fill_lanes, load_affine, map_lanes,
     pack_projective, store_projective, unpack_projective,
@@ -90,21 +92,66 @@ pub(super) fn build_schedule(scalars: &[Scalar]) -> Schedule {
 
 /// Multiplies `points` by the scalars of `schedule` and returns the sum.
 pub(super) fn run_schedule<F: GroupField>(schedule: &Schedule, points: &[Affine<F>]) -> Projective<F> {
-    dispatch_lanes!(L => {
-        let bit_sums = match run_affine_rounds::<F, F::Vector<L>>(schedule, points) {
-            Some(bit_sums) => bit_sums,
-            None => run_projective_rounds::<F, F::Vector<L>>(schedule, points),
-        };
-        // Each lane applies Horner's rule to one segment of the bit positions.
-        let shift = bit_sums.len().div_ceil(L::WIDTH);
-        let mut segments = Projective::<F::Vector<L>>::IDENTITY;
-        let identity = pack_projective(&segments)[0];
-        for offset in (0..shift).rev() {
-            let terms = map_lanes(|lane| bit_sums.get(lane * shift + offset).unwrap_or(&identity));
-            segments = segments.double().add_point(&unpack_projective(terms));
+    dispatch_lanes!(L => join_bit_sums::<F, F::Vector<L>>(&compute_bit_sums::<F, F::Vector<L>>(schedule, points)))
+}
+
+/// Returns the sum of `weights[i] * points[i]`, or `None` if any of the curve points is outside G1.
+///
+/// `weights` must be uniform and independent of `points`. Checking only the sum would miss a component of
+/// order 3 one time in three, so this checks each of the 129 bit sums. A point enters them with coefficients
+/// -1, 0 or 1 that determine its weight, and the curve has no point of order 2. Whatever the other points
+/// are, at most one of the 2^128 weights therefore cancels its component in all of them.
+pub(crate) fn sum_subgroup_products(points: &[G1Affine], weights: &[u128]) -> Option<G1Projective> {
+    assert_eq!(points.len(), weights.len(), "points and weights must have equal lengths");
+    let mut sum = G1Projective::IDENTITY;
+    for (points, weights) in points.chunks(MAX_SCHEDULED_POINTS).zip(weights.chunks(MAX_SCHEDULED_POINTS)) {
+        let schedule = Schedule::new(&weights.iter().flat_map(|&weight| [weight, 0]).collect::<Vec<_>>());
+        if points.len() <= schedule.bit_sums.len() {
+            if check_subgroup_membership(points).contains(&false) {
+                return None;
+            }
+            sum += run_schedule(&schedule, points);
+            continue;
         }
-        F::join_segments(&store_projective(&segments)[..L::WIDTH], shift)
-    })
+        sum += dispatch_lanes!(L => {
+            let bit_sums = compute_bit_sums::<Fp, L>(&schedule, points);
+            for chunk in bit_sums.chunks(L::WIDTH) {
+                if L::encode_mask(!unpack_projective::<L>(fill_lanes(chunk)).check_subgroup()) != 0 {
+                    return None;
+                }
+            }
+            Some(join_bit_sums::<Fp, L>(&bit_sums))
+        })?;
+    }
+    Some(sum)
+}
+
+/// Runs `schedule` and returns one point per bit position.
+#[inline(always)]
+fn compute_bit_sums<F: GroupField, L: Lanes<Element = F>>(
+    schedule: &Schedule,
+    points: &[Affine<F>],
+) -> Vec<Projective<L::Packed>> {
+    L::run_outlined(
+        #[inline(always)]
+        || match run_affine_rounds::<F, L>(schedule, points) {
+            Some(bit_sums) => bit_sums,
+            None => run_projective_rounds::<F, L>(schedule, points),
+        },
+    )
+}
+
+/// Returns the sum of `2^position * bit_sums[position]`. Each lane handles one segment of the positions.
+#[inline(always)]
+fn join_bit_sums<F: GroupField, L: Lanes<Element = F>>(bit_sums: &[Projective<L::Packed>]) -> Projective<F> {
+    let shift = bit_sums.len().div_ceil(L::WIDTH);
+    let mut segments = Projective::<L>::IDENTITY;
+    let identity = pack_projective(&segments)[0];
+    for offset in (0..shift).rev() {
+        let terms = map_lanes(|lane| bit_sums.get(lane * shift + offset).unwrap_or(&identity));
+        segments = segments.double().add_point(&unpack_projective(terms));
+    }
+    F::join_segments(&store_projective(&segments)[..L::WIDTH], shift)
 }
 
 /// Returns the contents of the input slots for each lane of `point`.

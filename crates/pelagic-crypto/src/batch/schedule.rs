@@ -65,13 +65,14 @@ impl Schedule {
         let mut schedule = Self { rounds: Vec::new(), slot_count: 2 * scalars.len(), bit_sums: Vec::new() };
         let bit_count =
             SCALAR_BITS - scalars.iter().fold(0, |union, scalar| union | scalar).leading_zeros() as usize;
+        let term_count = scalars.iter().filter(|&&scalar| scalar > 1).count();
         // One more bit absorbs the carry of the signed recoding.
-        let boundaries = choose_window_boundaries(scalars.len(), bit_count + 1);
+        let boundaries = choose_window_boundaries(term_count, bit_count + 1);
         let window_count = boundaries.len() - 1;
         let width = boundaries.windows(2).map(|pair| pair[1] - pair[0]).max().expect("there is a window");
 
         // Bucket `window << width | magnitude` sums the points whose digit is `magnitude` or its negation.
-        let mut members = Vec::with_capacity(scalars.len() * window_count);
+        let mut members = Vec::with_capacity(term_count * window_count + scalars.len());
         for (window, pair) in boundaries.windows(2).enumerate() {
             for (index, &scalar) in scalars.iter().enumerate() {
                 let digit = extract_signed_digit(scalar, pair[0], pair[1] - pair[0]);

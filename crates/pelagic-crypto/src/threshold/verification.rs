@@ -1,7 +1,7 @@
 //! Randomized batch verification.
 //!
-//! Each signature gets its own subgroup check, because a random combination misses a component of order 3
-//! one time in three. It then gets a secret weight out of 2^128, so errors cancel with probability 2^-128.
+//! Each signature gets a secret weight out of 2^128, so errors cancel with probability 2^-128. The weighted
+//! sum alone would miss a component of order 3 one time in three, so subgroup membership is checked apart.
 //! `rng` must be unpredictable to the signers.
 
 use alloc::vec::Vec;
@@ -9,6 +9,7 @@ use core::ops::Range;
 
 use crate::batch::{
     check_subgroup_membership, decompress_points_unchecked, map_elements_to_curve, sum_products,
+    sum_subgroup_products,
 };
 use crate::bls::{
     HashedMessage, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature, UncheckedSignature,
@@ -34,17 +35,16 @@ pub fn verify_batch(key: &PreparedPublicKey, items: &[(&[u8], [u8; 48])], rng: &
         }
         let encodings: Vec<[u8; 48]> = items.iter().map(|item| item.1).collect();
         let Ok(signatures) = decompress_points_unchecked(&encodings) else { return false };
-        if signatures.iter().any(G1Affine::is_identity)
-            || check_subgroup_membership(&signatures).contains(&false)
-        {
+        if signatures.iter().any(G1Affine::is_identity) {
             return false;
         }
+        let weights: Vec<u128> = items.iter().map(|_| u128::from_le_bytes(rng.generate_array())).collect();
+        let Some(signature) = sum_subgroup_products(&signatures, &weights) else { return false };
         let elements: Vec<_> = items.iter().map(|item| hash_to_field(item.0, SIGNATURE_TAG)).collect();
-        let weights = generate_weights(items.len(), rng);
+        let weights: Vec<Scalar> = weights.into_iter().map(Scalar::from_u128).collect();
         // Cofactor clearing is a homomorphism, so it applies once, to the sum.
-        let message =
-            HashedMessage(sum_products(&map_elements_to_curve(&elements), &weights).clear_cofactor());
-        key.verify_signature(&message, &Signature(sum_products(&signatures, &weights).to_affine()))
+        let message = sum_products(&map_elements_to_curve(&elements), &weights).clear_cofactor();
+        key.verify_signature(&HashedMessage(message), &Signature(signature.to_affine()))
     })
 }
 
