@@ -174,6 +174,19 @@ fn polynomial_evaluation_is_exact_for_any_curve_points() {
 }
 
 #[test]
+fn lone_polynomial_has_the_same_projection_as_in_a_batch() {
+    let mut rng = RandomGenerator::from_seed([12; 32]);
+    let points = [generate_mixed_points(&mut rng), generate_points(208, &mut rng)].concat();
+    for (coefficient_count, index) in [(63, 2), (64, 0), (65, u16::MAX), (267, 2), (267, 399)] {
+        let polynomial = &points[..coefficient_count];
+        let expected = project_to_subgroup(&evaluate_polynomials_vartime(&[polynomial; 2], index)[..1]);
+        run_with_each_backend(|| {
+            assert_eq!(project_to_subgroup(&evaluate_polynomials_vartime(&[polynomial], index)), expected);
+        });
+    }
+}
+
+#[test]
 fn subgroup_check_matches_blst() {
     let points = generate_mixed_points(&mut RandomGenerator::from_seed([7; 32]));
     let is_member = |point: &G1Affine| {

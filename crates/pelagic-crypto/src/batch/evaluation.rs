@@ -2,21 +2,46 @@
 
 use alloc::vec;
 use alloc::vec::Vec;
+use core::iter::successors;
 
-use super::count_columns;
+use super::{count_columns, sum_products};
 use crate::curve::Projective;
 use crate::g1::G1Affine;
 use crate::lanes::{
     BaseLanes, Lanes, MAX_WIDTH, add_affine_vartime, compute_mask_bits, dispatch_lanes, fill_lanes,
     load_affine, map_lanes, normalize_vectors, pack_projective, unpack_projective,
 };
+use crate::polynomial::compute_evaluation_point;
+use crate::scalar::Scalar;
+
+/// The coefficient count from which splitting a lone polynomial saves more than joining its segments costs.
+const MIN_SEGMENTED_LENGTH: usize = 64;
 
 /// Evaluates each of `polynomials` (lowest degree first) at the evaluation point of member `index`.
+///
+/// For coefficients outside G1, only the projections of the results are specified.
 ///
 /// # Panics
 /// If the polynomials differ in length.
 pub fn evaluate_polynomials_vartime(polynomials: &[&[G1Affine]], index: u16) -> Vec<G1Affine> {
     let coefficient_count = count_columns(polynomials);
+    match polynomials {
+        [polynomial] if coefficient_count >= MIN_SEGMENTED_LENGTH => {
+            // One polynomial would use one lane, so evaluate its segments side by side and then join them.
+            let segment_length = coefficient_count.div_ceil(MAX_WIDTH);
+            let segments: Vec<&[G1Affine]> = polynomial.chunks(segment_length).collect();
+            let step = compute_evaluation_point(index).raise_to_power_vartime(&[segment_length as u64]);
+            let powers: Vec<Scalar> =
+                successors(Some(Scalar::ONE), |power| Some(*power * step)).take(segments.len()).collect();
+            vec![sum_products(&apply_horner_rule(&segments, index), &powers).to_affine()]
+        }
+        _ => apply_horner_rule(polynomials, index),
+    }
+}
+
+/// Evaluates one polynomial per lane. None may be longer than the first.
+fn apply_horner_rule(polynomials: &[&[G1Affine]], index: u16) -> Vec<G1Affine> {
+    let coefficient_count = polynomials.first().map_or(0, |polynomial| polynomial.len());
     dispatch_lanes!(L => {
         let mut values = Vec::with_capacity(polynomials.len().div_ceil(L::WIDTH));
         for chunk in polynomials.chunks(L::WIDTH) {
@@ -24,7 +49,7 @@ pub fn evaluate_polynomials_vartime(polynomials: &[&[G1Affine]], index: u16) -> 
             let mut value = Projective::<L>::IDENTITY;
             for degree in (0..coefficient_count).rev() {
                 value = multiply_by_small_factors(&value, &[u32::from(index) + 1; _]);
-                value = add_affine_vartime(&value, map_lanes(|lane| &lanes[lane][degree]));
+                value = add_affine_vartime(&value, map_lanes(|lane| lanes[lane].get(degree).unwrap_or(&G1Affine::IDENTITY)));
             }
             values.push(value);
         }
