@@ -32,14 +32,13 @@ impl<F: BaseField> Fp12<F> {
                 let [b0, b1, b2, b3, b4, b5] = &other.0;
                 let (t1, t2) = (&b1.multiply_by_twist(), &b2.multiply_by_twist());
                 let [t3, t4, t5] = &other.wrap_upper_half();
-                let sums = [
-                    Fp2::sum_products([(a0, b0), (a1, t5), (a2, t4), (a3, t3), (a4, t2), (a5, t1)]),
-                    Fp2::sum_products([(a0, b1), (a1, b0), (a2, t5), (a3, t4), (a4, t3), (a5, t2)]),
-                    Fp2::sum_products([(a0, b2), (a1, b1), (a2, b0), (a3, t5), (a4, t4), (a5, t3)]),
-                    Fp2::sum_products([(a0, b3), (a1, b2), (a2, b1), (a3, b0), (a4, t5), (a5, t4)]),
-                    Fp2::sum_products([(a0, b4), (a1, b3), (a2, b2), (a3, b1), (a4, b0), (a5, t5)]),
-                    Fp2::sum_products([(a0, b5), (a1, b4), (a2, b3), (a3, b2), (a4, b1), (a5, b0)]),
-                ];
+                let mut sums =
+                    [Fp2::sum_products([(a0, b0), (a1, t5), (a2, t4), (a3, t3), (a4, t2), (a5, t1)]); 6];
+                sums[1] = Fp2::sum_products([(a0, b1), (a1, b0), (a2, t5), (a3, t4), (a4, t3), (a5, t2)]);
+                sums[2] = Fp2::sum_products([(a0, b2), (a1, b1), (a2, b0), (a3, t5), (a4, t4), (a5, t3)]);
+                sums[3] = Fp2::sum_products([(a0, b3), (a1, b2), (a2, b1), (a3, b0), (a4, t5), (a5, t4)]);
+                sums[4] = Fp2::sum_products([(a0, b4), (a1, b3), (a2, b2), (a3, b1), (a4, b0), (a5, t5)]);
+                sums[5] = Fp2::sum_products([(a0, b5), (a1, b4), (a2, b3), (a3, b2), (a4, b1), (a5, b0)]);
                 F::reduce_pairs(&sums, &mut self.0);
             },
         );
@@ -53,14 +52,13 @@ impl<F: BaseField> Fp12<F> {
             || {
                 let [a0, a1, a2, a3, a4, a5] = &self.0;
                 let [t3, t4, t5] = &self.wrap_upper_half();
-                let sums = [
-                    add_doubled_products(add_product(a0.square_wide(), a3, t3), &[(a1, t5), (a2, t4)]),
-                    sum_doubled_products([(a0, a1), (a2, t5), (a3, t4)]),
-                    add_doubled_products(add_product(a1.square_wide(), a4, t4), &[(a0, a2), (a3, t5)]),
-                    sum_doubled_products([(a0, a3), (a1, a2), (a4, t5)]),
-                    add_doubled_products(add_product(a2.square_wide(), a5, t5), &[(a0, a4), (a1, a3)]),
-                    sum_doubled_products([(a0, a5), (a1, a4), (a2, a3)]),
-                ];
+                let mut sums =
+                    [add_doubled_products(add_product(a0.square_wide(), a3, t3), &[(a1, t5), (a2, t4)]); 6];
+                sums[1] = sum_doubled_products([(a0, a1), (a2, t5), (a3, t4)]);
+                sums[2] = add_doubled_products(add_product(a1.square_wide(), a4, t4), &[(a0, a2), (a3, t5)]);
+                sums[3] = sum_doubled_products([(a0, a3), (a1, a2), (a4, t5)]);
+                sums[4] = add_doubled_products(add_product(a2.square_wide(), a5, t5), &[(a0, a4), (a1, a3)]);
+                sums[5] = sum_doubled_products([(a0, a5), (a1, a4), (a2, a3)]);
                 F::reduce_pairs(&sums, &mut self.0);
             },
         );
@@ -77,14 +75,12 @@ impl<F: BaseField> Fp12<F> {
     ) {
         let [a0, a1, a2, a3, a4, a5] = &self.0;
         let [t3, t4, t5] = &self.wrap_upper_half();
-        let sums = [
-            add_product(add_product(multiply_by_l3(t3), l0, a0), l2, t4),
-            add_product(add_product(multiply_by_l3(t4), l0, a1), l2, t5),
-            add_product(add_product(multiply_by_l3(t5), l0, a2), l2, a0),
-            add_product(add_product(multiply_by_l3(a0), l0, a3), l2, a1),
-            add_product(add_product(multiply_by_l3(a1), l0, a4), l2, a2),
-            add_product(add_product(multiply_by_l3(a2), l0, a5), l2, a3),
-        ];
+        let mut sums = [add_product(add_product(multiply_by_l3(t3), l0, a0), l2, t4); 6];
+        sums[1] = add_product(add_product(multiply_by_l3(t4), l0, a1), l2, t5);
+        sums[2] = add_product(add_product(multiply_by_l3(t5), l0, a2), l2, a0);
+        sums[3] = add_product(add_product(multiply_by_l3(a0), l0, a3), l2, a1);
+        sums[4] = add_product(add_product(multiply_by_l3(a1), l0, a4), l2, a2);
+        sums[5] = add_product(add_product(multiply_by_l3(a2), l0, a5), l2, a3);
         F::reduce_pairs(&sums, &mut self.0);
     }
 
@@ -137,14 +133,12 @@ impl<F: BaseField> Fp12<F> {
     #[inline(always)]
     fn square_tripled(&mut self) {
         let [a0, a1, a2, a3, a4, a5] = &self.0;
-        let sums = [
-            add_doubled_element(sum_twisted_squares(a0, a3), &a0.negate()),
-            add_doubled_element(sum_doubled_products([(a2, &a5.multiply_by_twist())]), a1),
-            add_doubled_element(sum_twisted_squares(a1, a4), &a2.negate()),
-            add_doubled_element(sum_doubled_products([(a0, a3)]), a3),
-            add_doubled_element(sum_twisted_squares(a2, a5), &a4.negate()),
-            add_doubled_element(sum_doubled_products([(a1, a4)]), a5),
-        ];
+        let mut sums = [add_doubled_element(sum_twisted_squares(a0, a3), &a0.negate()); 6];
+        sums[1] = add_doubled_element(sum_doubled_products([(a2, &a5.multiply_by_twist())]), a1);
+        sums[2] = add_doubled_element(sum_twisted_squares(a1, a4), &a2.negate());
+        sums[3] = add_doubled_element(sum_doubled_products([(a0, a3)]), a3);
+        sums[4] = add_doubled_element(sum_twisted_squares(a2, a5), &a4.negate());
+        sums[5] = add_doubled_element(sum_doubled_products([(a1, a4)]), a5);
         F::reduce_pairs(&sums, &mut self.0);
     }
 
