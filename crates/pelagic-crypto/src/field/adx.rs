@@ -105,6 +105,24 @@ pub(super) unsafe fn accumulate_product(sum: &mut WideLimbs, left: &Limbs, right
     }
 }
 
+/// Returns `left * right`.
+///
+/// # Safety
+/// The CPU must support ADX and BMI2.
+#[inline(always)]
+pub(super) unsafe fn multiply_wide(left: &Limbs, right: &Limbs) -> WideLimbs {
+    let mut product = MaybeUninit::<WideLimbs>::uninit();
+    // SAFETY: the code accesses only the three arrays, within their bounds, and writes all of `product`.
+    unsafe {
+        run_assembly!(product.as_mut_ptr(), left.as_ptr(), right.as_ptr();
+            "xor r8d, r8d; xor r9d, r9d; xor r10d, r10d; xor r11d, r11d; xor r12d, r12d; xor r13d, r13d",
+            for_each_row!(product_row),
+            for_window!(final store "rdi + 48"),
+        );
+        product.assume_init()
+    }
+}
+
 /// See `wide::reduce_sum`.
 ///
 /// # Safety

@@ -87,6 +87,19 @@ impl Fp {
 
 #[allow(unsafe_code)]
 #[inline(never)]
+fn multiply_wide(left: &Limbs, right: &Limbs) -> WideLimbs {
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
+        // SAFETY: the CPU supports ADX and BMI2.
+        return unsafe { super::adx::multiply_wide(left, right) };
+    }
+    let mut product = [0; 12];
+    wide::accumulate_product(&mut product, left, right);
+    product
+}
+
+#[allow(unsafe_code)]
+#[inline(never)]
 fn accumulate_product(sum: &mut WideLimbs, left: &Limbs, right: &Limbs) {
     #[cfg(target_arch = "x86_64")]
     if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
@@ -137,9 +150,7 @@ impl Field for Fp {
 
     #[inline(always)]
     fn multiply_wide(&self, other: &Self) -> WideLimbs {
-        let mut product = [0; 12];
-        accumulate_product(&mut product, &self.0, &other.0);
-        product
+        multiply_wide(&self.0, &other.0)
     }
 
     #[inline(always)]

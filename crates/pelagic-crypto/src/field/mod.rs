@@ -21,6 +21,8 @@
 
 #[cfg(target_arch = "x86_64")]
 mod adx;
+#[cfg(test)]
+mod bounds;
 mod fp;
 mod fp2;
 mod inversion;

@@ -65,6 +65,14 @@ fn compare_with_integers<F: Backend>() {
                 F::reduce([longest, longest, longest, longest, longest, largest])[5],
                 largest_value,
             );
+            let mut reduced = [Fp2::ZERO];
+            let heaviest = F::sum_products([
+                (&x.double_lazy().double_lazy(), &y.double_lazy().add_lazy(&y)),
+                (&x.double_lazy().add_lazy(&x), &y),
+            ]);
+            F::reduce_pairs(&[[heaviest, largest]], &mut reduced);
+            assert_congruent(reduced[0].c0, &a * &b * 15u8);
+            assert_congruent(reduced[0].c1, (&modulus - &a) * &b * 8192u16);
         }
         let x = F::from_fp(left);
         assert_eq!(x.invert().multiply(&x).to_fp(), if *left == Fp::ZERO { Fp::ZERO } else { Fp::ONE });

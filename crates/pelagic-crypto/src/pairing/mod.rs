@@ -64,9 +64,15 @@ pub fn is_pairing_product_one(
     prepared_pairs: &[(G1Projective, &PreparedG2)],
     unprepared_pairs: &[(G1Projective, G2Affine)],
 ) -> bool {
-    dispatch_backend!(F => {
-        run_miller_loop::<F>(prepared_pairs, unprepared_pairs).is_one_after_final_exponentiation().into()
-    })
+    dispatch_backend!(F => check_pairing_product::<F>(prepared_pairs, unprepared_pairs))
+}
+
+#[inline(always)]
+pub(crate) fn check_pairing_product<F: Backend>(
+    prepared_pairs: &[(G1Projective, &PreparedG2)],
+    unprepared_pairs: &[(G1Projective, G2Affine)],
+) -> bool {
+    run_miller_loop::<F>(prepared_pairs, unprepared_pairs).is_one_after_final_exponentiation().into()
 }
 
 /// A step of the Miller loop.

@@ -1,6 +1,6 @@
 //! The base field in a residue number system, with one element across sixteen AVX-512 IFMA lanes.
 //!
-//! A product costs 4 IFMA instructions and a reduction 45, which suits long sums of products. The approach
+//! A product costs 4 multiplications and a reduction 43, which suits long sums of products. The approach
 //! follows VROOM (ePrint 2026/393); the square-root scales are from Kawamura et al.'s Q-RNS.
 //!
 //! # Representation
@@ -10,9 +10,9 @@
 //! product, and those of a result, the coefficients of the Chinese remainder theorem.
 //!
 //! # Bounds
-//! - R1: a stored residue is at most its modulus, so the high halves of 15 products sum to less than 2^52.
-//! - R2: magnitude 1 means |X| < 23 p. A reduction of T returns T / M plus less than 16.1 p, and F2 keeps
-//!   |T| / M below 2^13 (23 p)^2 / M < 6.8 p.
+//! - R1: a residue is at most its modulus times its weight. By F2 the high halves of a sum are below 2^52.
+//! - R2: magnitude 1 means |X| < 10 p. A reduction of T returns T / M plus less than 8.1 p, and F2 keeps
+//!   |T| / M below 2^13 (10 p)^2 / M < 1.3 p.
 //!
 //! # Safety
 //! The methods of [`Rns`] execute AVX-512 instructions. The type is private to the crate, and only
@@ -35,6 +35,9 @@ use crate::limbs::subtract_modular;
 /// An element's residues in the first and the second base.
 #[derive(Clone, Copy)]
 pub(crate) struct Rns([Vector; 2]);
+
+/// A sum of products in the first and the second base.
+type Wide = [LaneSum; 2];
 
 /// Each lane holds `low + high * 2^52`.
 #[derive(Clone, Copy)]
@@ -130,7 +133,7 @@ fn run_with_ifma<R>(body: impl FnOnce() -> R) -> R {
 }
 
 impl Field for Rns {
-    type Wide = [LaneSum; 2];
+    type Wide = Wide;
     type Mask = Choice;
 
     const ZERO: Self = Self([Vector::ZERO; 2]);
@@ -188,7 +191,7 @@ impl Field for Rns {
 
     #[inline(always)]
     fn reduce<const N: usize>(sums: [Self::Wide; N]) -> [Self; N] {
-        reduction::reduce_sums(&sums)
+        reduction::reduce_in_registers(&sums)
     }
 
     #[inline(always)]
@@ -237,7 +240,7 @@ impl BaseField for Rns {
     #[inline(always)]
     fn reduce_pairs(sums: &[[Self::Wide; 2]], elements: &mut [Fp2<Self>]) {
         // SAFETY: see the module documentation.
-        unsafe { reduction::reduce_pairs(sums, elements) }
+        unsafe { reduction::reduce_in_memory(sums, elements) }
     }
 
     #[inline(always)]
@@ -257,10 +260,9 @@ impl Backend for Rns {
     /// Applies the Chinese remainder theorem modulo p, then one word of Montgomery reduction.
     #[inline(never)]
     fn to_fp(&self) -> Fp {
-        let residues = self.0[1].to_array();
-        let overflow_count = (residues.iter().sum::<u64>() + (1 << 49)) >> 50;
+        let factors = self.0[1].as_array().iter().copied().chain([reduction::count_overflows(&self.0[1])]);
         let mut sum = [0; 12];
-        for (row, factor) in OUTPUT_ROWS.iter().zip(residues.into_iter().chain([overflow_count])) {
+        for (row, factor) in OUTPUT_ROWS.iter().zip(factors) {
             sum[6] += wide::accumulate_row(&mut sum, 0, row, factor);
         }
         let quotient = sum[0].wrapping_mul(wide::MONTGOMERY_FACTOR);

@@ -28,12 +28,6 @@ impl Vector {
     }
 
     #[inline(always)]
-    pub const fn to_array(self) -> [u64; 8] {
-        // SAFETY: both types are 64 bytes without invalid bit patterns.
-        unsafe { transmute::<__m512i, [u64; 8]>(self.0) }
-    }
-
-    #[inline(always)]
     pub const fn as_array(&self) -> &[u64; 8] {
         // SAFETY: both types are 64 bytes without invalid bit patterns, and the vector has the larger alignment.
         unsafe { &*core::ptr::from_ref(self).cast() }

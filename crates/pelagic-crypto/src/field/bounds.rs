@@ -1,0 +1,166 @@
+//! Runs every generic formula on a backend that asserts the bounds F1 to F4.
+//!
+//! Random inputs cannot show these: the real backends overflow only for rare residues.
+
+use subtle::Choice;
+
+use super::{Backend, BaseField, Field, Fp, Fp2};
+use crate::curve::Projective;
+use crate::curve::multiplication::multiply_point;
+use crate::g1::G1Projective;
+use crate::g2::{G2Affine, G2Projective};
+use crate::hash_to_curve::map_to_curve;
+use crate::pairing::{PreparedG2, check_pairing_product};
+
+#[derive(Clone, Copy)]
+struct Bounded {
+    term_count: u32,
+    value: Fp,
+    magnitude: u32,
+    weight: u32,
+}
+
+#[derive(Clone, Copy)]
+struct BoundedSum {
+    value: Fp,
+    magnitude: u32,
+    weight: u32,
+    has_element: bool,
+}
+
+impl Bounded {
+    const fn new(value: Fp, magnitude: u32) -> Self {
+        Self { value, magnitude, weight: 1, term_count: if magnitude == 0 { 0 } else { 1 } }
+    }
+
+    fn get_normalized(&self) -> &Fp {
+        assert_eq!(self.weight, 1, "a lazy sum is valid only as an operand of a product");
+        &self.value
+    }
+}
+
+impl Field for Bounded {
+    type Wide = BoundedSum;
+    type Mask = Choice;
+
+    const ZERO: Self = Self::new(Fp::ZERO, 0);
+    const ONE: Self = Self::new(Fp::ONE, 1);
+
+    fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
+        body()
+    }
+
+    fn add(&self, other: &Self) -> Self {
+        assert!(self.weight == 1 && other.weight == 1, "an operand of add is a lazy sum");
+        Self { weight: 1, ..self.add_lazy(other) }
+    }
+
+    fn add_lazy(&self, other: &Self) -> Self {
+        let (weight, term_count) = (self.weight + other.weight, self.term_count + other.term_count);
+        assert!(weight <= 4 && term_count <= 8, "F4: weight {weight}, term_count {term_count}");
+        Self {
+            value: self.value.add(&other.value),
+            magnitude: self.magnitude + other.magnitude,
+            weight,
+            term_count,
+        }
+    }
+
+    fn multiply_small<const K: u32>(&self) -> Self {
+        Self::new(self.get_normalized().multiply_small::<K>(), self.magnitude.strict_mul(K))
+    }
+
+    fn subtract(&self, other: &Self) -> Self {
+        self.add(&Self { value: other.value.negate(), ..*other })
+    }
+
+    fn multiply_wide(&self, other: &Self) -> BoundedSum {
+        BoundedSum {
+            value: self.value.multiply(&other.value),
+            magnitude: self.magnitude.strict_mul(other.magnitude),
+            weight: self.weight * other.weight,
+            has_element: false,
+        }
+    }
+
+    fn accumulate_product(sum: &mut BoundedSum, left: &Self, right: &Self) {
+        let product = left.multiply_wide(right);
+        sum.value = sum.value.add(&product.value);
+        sum.magnitude = sum.magnitude.strict_add(product.magnitude);
+        sum.weight += product.weight;
+    }
+
+    fn accumulate_element(sum: &mut BoundedSum, term: &Self) {
+        assert!(!sum.has_element && term.weight == 1, "a sum takes one element, of weight 1");
+        sum.has_element = true;
+        Self::accumulate_product(sum, term, &Self::ONE);
+    }
+
+    fn reduce<const N: usize>(sums: [BoundedSum; N]) -> [Self; N] {
+        sums.map(|BoundedSum { value, magnitude, weight, .. }| {
+            assert!(magnitude <= 1 << 13 && weight <= 15, "F2: magnitude {magnitude}, weight {weight}");
+            Self::new(value, 1)
+        })
+    }
+
+    fn select(mask: Choice, if_true: &Self, if_false: &Self) -> Self {
+        let value = Fp::select(mask, if_true.get_normalized(), if_false.get_normalized());
+        let term_count = if_true.term_count.max(if_false.term_count);
+        Self { term_count, ..Self::new(value, if_true.magnitude.max(if_false.magnitude)) }
+    }
+
+    fn is_zero(&self) -> Choice {
+        self.to_fp().is_zero()
+    }
+
+    fn invert(&self) -> Self {
+        Self::new(self.to_fp().invert(), 1)
+    }
+}
+
+impl BaseField for Bounded {
+    fn from_fp(value: &Fp) -> Self {
+        Self::new(*value, 1)
+    }
+
+    fn is_odd(&self) -> Choice {
+        self.to_fp().is_odd()
+    }
+}
+
+impl Backend for Bounded {
+    const INDEX: usize = 0;
+
+    fn to_fp(&self) -> Fp {
+        assert!(self.magnitude <= 1 << 13, "F2: magnitude {}", self.magnitude);
+        *self.get_normalized()
+    }
+}
+
+/// Also runs the mixed addition, which the scalar multiplication does not use.
+fn multiply_and_add<F: Field<Mask = Choice>>(point: &Projective<F>) -> Projective<F> {
+    let product = multiply_point::<F, true>(point, &[u64::MAX, 5, 6, 7], &F::ONE);
+    product.add_affine_unchecked(&crate::curve::Affine { x: point.x, y: point.y })
+}
+
+#[test]
+fn curve_formulas_keep_the_bounds() {
+    assert!(bool::from(
+        multiply_and_add(&G1Projective::GENERATOR.lift_to_backend::<Bounded>()).check_subgroup()
+    ));
+    let g2_point: Projective<Fp2<Bounded>> = multiply_and_add(&G2Projective::GENERATOR.lift_to_backend());
+    assert!(bool::from(g2_point.check_subgroup()));
+}
+
+#[test]
+fn hashing_keeps_the_bounds() {
+    let point = map_to_curve(&[Bounded::ONE, Bounded::from_fp(&Fp::from_u64(2))]);
+    assert!(bool::from(point.multiply_by_cofactor().check_subgroup()));
+}
+
+#[test]
+fn pairing_keeps_the_bounds() {
+    let key = G2Projective::GENERATOR.double().to_affine();
+    let prepared_pair = (-G1Projective::GENERATOR.double(), &PreparedG2::new(&G2Affine::GENERATOR));
+    assert!(check_pairing_product::<Bounded>(&[prepared_pair], &[(G1Projective::GENERATOR, key)]));
+}
