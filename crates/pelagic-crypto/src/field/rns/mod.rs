@@ -127,7 +127,6 @@ impl Rns {
 }
 
 #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512ifma,bmi2")]
-#[inline(never)]
 fn run_with_ifma<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
@@ -139,7 +138,8 @@ impl Field for Rns {
     const ZERO: Self = Self([Vector::ZERO; 2]);
     const ONE: Self = Self::convert_constant(&Fp::ONE);
 
-    #[inline(always)]
+    // The compiler ignores `inline(never)` on a function with target features, so it stands on this one.
+    #[inline(never)]
     fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
         // SAFETY: see the module documentation.
         unsafe { run_with_ifma(body) }
