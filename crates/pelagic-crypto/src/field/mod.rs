@@ -240,62 +240,64 @@ macro_rules! dispatch_backend {
 pub(crate) use dispatch_backend;
 
 /// Raises each of `bases` to (p - 3) / 4. For a square x, the result is a square root of 1 / x.
-///
-/// Yao's right-to-left method keeps the multiplications off the chain of squarings, which bounds the latency.
 #[inline(always)]
 pub fn compute_inverse_square_roots<F: Field, const N: usize>(bases: &[F; N]) -> [F; N] {
     F::run_outlined(
         #[inline(always)]
         || {
-            // Bucket i collects the factors whose window has the value 2 i + 1.
-            let mut buckets: [Option<[F; N]>; 8] = [None; 8];
-            let mut powers = *bases;
-            // (p - 3) / 4 consists of bits 2..381 of p.
-            let mut next_window = 2;
-            for bit in 2..381 {
-                let window = wide::extract_bits(&Fp::MODULUS, bit, 4) as usize;
-                let previous = powers;
-                let mut sums = [powers[0].square_wide(); N];
-                for index in 1..N {
-                    sums[index] = powers[index].square_wide();
-                }
-                powers = F::reduce(sums);
-                if bit >= next_window && window % 2 == 1 {
-                    next_window = bit + 4;
-                    match &mut buckets[window / 2] {
-                        Some(bucket) => *bucket = multiply_elementwise(bucket, &previous),
-                        empty => *empty = Some(previous),
+            let squares = multiply_elementwise(bases, bases);
+            let mut odd_powers = [*bases; 16];
+            for index in 1..16 {
+                odd_powers[index] = multiply_elementwise(&odd_powers[index - 1], &squares);
+            }
+            let mut powers = odd_powers[usize::from(ROOT_WINDOWS[0].1)];
+            for &(squaring_count, table_index) in ROOT_WINDOWS[1..].iter().take_while(|window| window.0 > 0) {
+                for _ in 0..squaring_count {
+                    let mut sums = [powers[0].square_wide(); N];
+                    for index in 1..N {
+                        sums[index] = powers[index].square_wide();
                     }
+                    powers = F::reduce(sums);
+                }
+                if let Some(factors) = odd_powers.get(usize::from(table_index)) {
+                    powers = multiply_elementwise(&powers, factors);
                 }
             }
-            let get_bucket =
-                |index: usize| buckets[index].as_ref().expect("the exponent has every odd window");
-            let (mut suffix, mut weighted) = (*get_bucket(7), *get_bucket(7));
-            for index in (1..7).rev() {
-                suffix = multiply_elementwise(&suffix, get_bucket(index));
-                weighted = multiply_elementwise(&weighted, &suffix);
-            }
-            multiply_elementwise(
-                &multiply_elementwise(&weighted, &weighted),
-                &multiply_elementwise(&suffix, get_bucket(0)),
-            )
+            powers
         },
     )
 }
 
 #[inline(always)]
 fn multiply_elementwise<F: Field, const N: usize>(left: &[F; N], right: &[F; N]) -> [F; N] {
-    F::run_outlined(
-        #[inline(always)]
-        || {
-            let mut sums = [left[0].multiply_wide(&right[0]); N];
-            for index in 1..N {
-                sums[index] = left[index].multiply_wide(&right[index]);
-            }
-            F::reduce(sums)
-        },
-    )
+    let mut sums = [left[0].multiply_wide(&right[0]); N];
+    for index in 1..N {
+        sums[index] = left[index].multiply_wide(&right[index]);
+    }
+    F::reduce(sums)
 }
+
+/// Sliding 5-bit windows of (p - 3) / 4 as (squaring count, index of the odd power), padded with zeros.
+/// Trailing zero bits have the index `u8::MAX`.
+static ROOT_WINDOWS: [(u8, u8); 72] = {
+    let mut windows = [(0, 0); 72];
+    let (mut window_count, mut squaring_count) = (0, 0);
+    // (p - 3) / 4 consists of bits 2..381 of p.
+    let mut end = 381;
+    while end > 2 {
+        if wide::extract_bits(&Fp::MODULUS, end - 1, 1) == 0 {
+            (end, squaring_count) = (end - 1, squaring_count + 1);
+            continue;
+        }
+        let width = if end >= 7 { 5 } else { end - 2 };
+        let bits = wide::extract_bits(&Fp::MODULUS, end - width, width);
+        let width = width - bits.trailing_zeros() as usize;
+        windows[window_count] = (squaring_count + width as u8, (bits >> bits.trailing_zeros() >> 1) as u8);
+        (end, window_count, squaring_count) = (end - width, window_count + 1, 0);
+    }
+    windows[window_count] = (squaring_count, u8::MAX);
+    windows
+};
 
 /// Replaces each of the nonzero `values` with its inverse, using one inversion.
 #[inline(always)]
