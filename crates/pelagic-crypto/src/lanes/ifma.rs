@@ -263,9 +263,8 @@ fn compute_square(value: &IfmaLanes) -> WideLimbs {
 /// gains about 10% but multiplies the build time by six (journal/batch-lane-field.md).
 macro_rules! define_kernels {
     ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $output:ty)? $body:block)*) => {$(
-        #[inline(always)]
+        #[inline(never)]
         fn $name($($parameter: $type),*) $(-> $output)? {
-            #[inline(never)]
             #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512bw,avx512ifma,bmi2")]
             fn $name($($parameter: $type),*) $(-> $output)? $body
 
@@ -348,7 +347,6 @@ impl IfmaLanes {
     }
 }
 
-#[inline(never)]
 #[target_feature(enable = "avx512f,avx512dq,avx512vl,avx512bw,avx512ifma,bmi2")]
 fn run_with_ifma<R>(body: impl FnOnce() -> R) -> R {
     body()
@@ -361,7 +359,8 @@ impl Field for IfmaLanes {
     const ZERO: Self = Self([ZERO; LIMB_COUNT]);
     const ONE: Self = broadcast_power_of_two(416);
 
-    #[inline(always)]
+    // The compiler ignores `inline(never)` on a function with target features, so it goes on this wrapper.
+    #[inline(never)]
     fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
         // SAFETY: `IfmaLanes` is used only on a CPU with `InstructionSet::Ifma`.
         unsafe { run_with_ifma(body) }
