@@ -36,7 +36,7 @@ pub use ceremony::{Ceremony, CeremonyError};
 pub use complaint::{Complaint, ComplaintError};
 pub use dealing::{Dealing, DealingContent, DealingError, GenesisTerm};
 pub use encryption::DecryptionKey;
-pub use registration::{Registration, verify_registrations};
+pub use registration::Registration;
 pub use sharing::{PublicSharing, SharingError};
 
 /// Size of a compressed G1 point in bytes.

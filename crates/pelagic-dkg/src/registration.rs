@@ -38,14 +38,6 @@ impl Registration {
         registration
     }
 
-    /// Calls [`verify_registrations`].
-    pub fn verify_registrations(
-        registrations: &[([u8; 32], &Registration, &AuthenticationKey)],
-        rng: &mut RandomGenerator,
-    ) -> Vec<bool> {
-        verify_registrations(registrations, rng)
-    }
-
     /// Returns the digest that `signature` signs.
     pub fn compute_signed_digest(&self, context: &[u8; 32]) -> [u8; 32] {
         Transcript::new("PELAGIC-REGISTRATION-V1")
@@ -54,32 +46,33 @@ impl Registration {
             .append(self.possession_proof)
             .finalize()
     }
-}
 
-/// Returns whether each `(context, registration, owner_key)` is valid.
-pub fn verify_registrations(
-    registrations: &[([u8; 32], &Registration, &AuthenticationKey)],
-    rng: &mut RandomGenerator,
-) -> Vec<bool> {
-    let encodings: Vec<_> =
-        registrations.iter().map(|(_, registration, _)| registration.encryption_key).collect();
-    let encryption_keys = AuthenticationKey::decode_batch(&encodings);
-    let mut signed_messages = Vec::with_capacity(2 * registrations.len());
-    for ((context, registration, owner_key), encryption_key) in registrations.iter().zip(&encryption_keys) {
-        if let Ok(encryption_key) = encryption_key {
-            signed_messages.extend([
-                (*owner_key, registration.compute_signed_digest(context), &registration.signature),
-                (
-                    encryption_key,
-                    compute_possession_digest(context, owner_key),
-                    &registration.possession_proof,
-                ),
-            ]);
+    /// Returns whether each `(context, registration, owner_key)` is valid.
+    pub fn verify_registrations(
+        registrations: &[([u8; 32], &Registration, &AuthenticationKey)],
+        rng: &mut RandomGenerator,
+    ) -> Vec<bool> {
+        let encodings: Vec<_> =
+            registrations.iter().map(|(_, registration, _)| registration.encryption_key).collect();
+        let encryption_keys = AuthenticationKey::decode_batch(&encodings);
+        let mut signed_messages = Vec::with_capacity(2 * registrations.len());
+        for ((context, registration, owner_key), encryption_key) in registrations.iter().zip(&encryption_keys)
+        {
+            if let Ok(encryption_key) = encryption_key {
+                signed_messages.extend([
+                    (*owner_key, registration.compute_signed_digest(context), &registration.signature),
+                    (
+                        encryption_key,
+                        compute_possession_digest(context, owner_key),
+                        &registration.possession_proof,
+                    ),
+                ]);
+            }
         }
+        let verdicts = verify_signatures(&signed_messages, rng);
+        let mut verdict_pairs = verdicts.as_chunks().0.iter();
+        encryption_keys.iter().map(|key| key.is_ok() && verdict_pairs.next() == Some(&[true, true])).collect()
     }
-    let verdicts = verify_signatures(&signed_messages, rng);
-    let mut verdict_pairs = verdicts.as_chunks().0.iter();
-    encryption_keys.iter().map(|key| key.is_ok() && verdict_pairs.next() == Some(&[true, true])).collect()
 }
 
 fn compute_possession_digest(context: &[u8; 32], owner_key: &AuthenticationKey) -> [u8; 32] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey};
-use pelagic_dkg::{Ceremony, Dealing, DecryptionKey, PublicSharing, Registration, verify_registrations};
+use pelagic_dkg::{Ceremony, Dealing, DecryptionKey, PublicSharing, Registration};
 use rayon::prelude::*;
 
 use super::commonware_reshare::CommonwareReshare;
@@ -75,7 +75,7 @@ impl Messages {
             .zip(&self.keys)
             .map(|(registration, key)| (REGISTRATION_CONTEXT, registration, key))
             .collect();
-        assert!(!verify_registrations(&entries, rng).contains(&false));
+        assert!(!Registration::verify_registrations(&entries, rng).contains(&false));
         let receiver_keys: Vec<_> =
             self.registrations.iter().map(|registration| Some(registration.encryption_key)).collect();
         Ceremony::new(

@@ -2,9 +2,7 @@
 
 use pelagic_crypto::bls::{PointError, PublicKey};
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::{
-    Complaint, DealingContent, DealingError, PublicSharing, Registration, SharingError, verify_registrations,
-};
+use pelagic_dkg::{Complaint, DealingContent, DealingError, PublicSharing, Registration, SharingError};
 
 use crate::fixture::{Fixture, THRESHOLD, add_torsion, encode_identity};
 
@@ -184,8 +182,10 @@ fn rejects_mutated_registrations() {
             .unwrap();
     let mut is_accepted = |bytes: &[u8]| {
         borsh::from_slice(bytes).is_ok_and(|registration| {
-            verify_registrations(&[([1; 32], &registration, &dealer_keys[0].derive_public_key())], &mut rng)
-                [0]
+            Registration::verify_registrations(
+                &[([1; 32], &registration, &dealer_keys[0].derive_public_key())],
+                &mut rng,
+            )[0]
         })
     };
     assert!(is_accepted(&original));

@@ -1,6 +1,6 @@
 //! Registrations of encryption keys.
 
-use pelagic_dkg::{Registration, verify_registrations};
+use pelagic_dkg::Registration;
 
 use crate::fixture::{Fixture, list_invalid_keys};
 
@@ -38,9 +38,9 @@ fn accepts_only_a_key_that_its_owner_holds_and_signed_for_this_context() {
         .iter()
         .map(|(context, registration, owner, is_valid)| ((*context, registration, *owner), *is_valid))
         .unzip();
-    assert_eq!(verify_registrations(&batch, &mut rng), expected);
+    assert_eq!(Registration::verify_registrations(&batch, &mut rng), expected);
     for (entry, is_valid) in batch.into_iter().zip(expected) {
-        assert_eq!(verify_registrations(&[entry], &mut rng), [is_valid]);
+        assert_eq!(Registration::verify_registrations(&[entry], &mut rng), [is_valid]);
     }
-    assert_eq!(verify_registrations(&[(context, &valid, &owner); 20], &mut rng), [true; 20]);
+    assert_eq!(Registration::verify_registrations(&[(context, &valid, &owner); 20], &mut rng), [true; 20]);
 }
