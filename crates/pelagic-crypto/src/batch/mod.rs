@@ -18,7 +18,7 @@ pub use decoding::{check_subgroup_membership, decode_points_unchecked, decompres
 pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};
 pub use expansion::expand_points_unchecked;
 use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
-pub(crate) use multi_scalar::{sum_points, sum_products, sum_subgroup_products};
+pub(crate) use multi_scalar::{sum_products, sum_subgroup_products};
 use zeroize::Zeroizing;
 
 use crate::curve::{CURVE_PARAMETER, Projective};

@@ -1,4 +1,4 @@
-//! Sums and multi-scalar multiplications in G1 and G2. Execution time depends on all inputs.
+//! Multi-scalar multiplications in G1 and G2. Execution time depends on all inputs.
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -13,8 +13,8 @@ use crate::curve::{Affine, Projective};
 use crate::field::{Field, Fp, Fp2, dispatch_backend};
 use crate::g1::{G1Affine, G1Projective};
 use crate::lanes::{
-    BaseLanes, Lanes, add_affine_vartime, dispatch_lanes, fill_lanes, load_affine, map_lanes,
-    pack_projective, store_projective, unpack_projective,
+    BaseLanes, Lanes, dispatch_lanes, fill_lanes, load_affine, map_lanes, pack_projective, store_projective,
+    unpack_projective,
 };
 use crate::scalar::Scalar;
 
@@ -61,18 +61,6 @@ macro_rules! implement_group_field {
 
 implement_group_field!(Fp, L, G1_CUBE_ROOT.value);
 implement_group_field!(Fp2, Fp2<L>, Fp2 { c0: G2_CUBE_ROOT.value, c1: Fp::ZERO });
-
-/// Returns the sum of `points`.
-pub(crate) fn sum_points<F: GroupField>(points: &[&Affine<F>]) -> Projective<F> {
-    let identity = Affine::IDENTITY;
-    dispatch_lanes!(L => {
-        let mut sums = Projective::<F::Vector<L>>::IDENTITY;
-        for chunk in points.chunks(L::WIDTH) {
-            sums = add_affine_vartime(&sums, map_lanes(|lane| *chunk.get(lane).unwrap_or(&&identity)));
-        }
-        F::join_segments(&store_projective(&sums)[..L::WIDTH], 0)
-    })
-}
 
 /// Returns the sum of `scalars[i] * points[i]`.
 pub(crate) fn sum_products<F: GroupField>(points: &[Affine<F>], scalars: &[Scalar]) -> Projective<F> {

@@ -120,6 +120,18 @@ macro_rules! implement_group {
                 pairs.map(|(point, inverse)| point.scale_to_affine(&replace_zero(point, &Field::ZERO, inverse))).collect()
             }
 
+            /// Returns the sum of `points`. Execution time depends on which of them are the identity.
+            pub fn sum_affine_vartime(points: &[&Affine<$coordinate>]) -> Self {
+                dispatch_backend!(F => {
+                    let mut sum = Projective::<$lifted>::IDENTITY;
+                    for point in points.iter().filter(|point| point.y != <$coordinate>::ZERO) {
+                        let (x, y) = (lift_coordinate::<F>(&point.x), lift_coordinate::<F>(&point.y));
+                        sum = sum.add_affine_unchecked(&Affine { x, y });
+                    }
+                    Self::from_backend::<F>(&sum)
+                })
+            }
+
             fn scale_to_affine(&self, z_inverse: &$coordinate) -> Affine<$coordinate> {
                 Affine { x: self.x.multiply(z_inverse), y: self.y.multiply(z_inverse) }
             }

@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use crate::batch::{check_g2_membership, decompress_g2_points_unchecked, sum_points};
+use crate::batch::{check_g2_membership, decompress_g2_points_unchecked};
 use crate::bls::{PointError, PublicKey};
 use crate::g2::{G2Affine, G2Projective};
 
@@ -26,7 +26,8 @@ pub struct KeySet {
 impl KeySet {
     /// Assigns `keys[index]` to member `index`.
     pub fn new(keys: Vec<PublicKey>) -> Self {
-        let total = sum_points(&keys.iter().map(PublicKey::get_point).collect::<Vec<_>>());
+        let total =
+            G2Projective::sum_affine_vartime(&keys.iter().map(PublicKey::get_point).collect::<Vec<_>>());
         Self { keys, total }
     }
 
@@ -55,6 +56,10 @@ impl KeySet {
         let keys = self.keys.iter().enumerate();
         let absent_keys: Vec<&G2Affine> =
             keys.filter(|(index, _)| !is_set(*index)).map(|(_, key)| key.get_point()).collect();
-        (self.total - sum_points(&absent_keys)).to_affine().reject_identity().ok().map(PublicKey)
+        (self.total - G2Projective::sum_affine_vartime(&absent_keys))
+            .to_affine()
+            .reject_identity()
+            .ok()
+            .map(PublicKey)
     }
 }

@@ -11,9 +11,9 @@ use alloc::vec::Vec;
 pub use key_set::{KeySet, decode_public_keys};
 pub use verification::{find_invalid_signatures, verify_batch, verify_possessions};
 
-use crate::batch::{sum_points, sum_products};
+use crate::batch::sum_products;
 use crate::bls::{PointError, Signature, UncheckedSignature};
-use crate::g1::G1Affine;
+use crate::g1::{G1Affine, G1Projective};
 use crate::polynomial::compute_lagrange_coefficients;
 
 /// The reason why partial signatures do not combine.
@@ -38,7 +38,7 @@ pub enum CombineError {
 /// Returns the sum of `signatures`, or `None` if it is the identity or outside the subgroup.
 pub fn aggregate_signatures(signatures: &[UncheckedSignature]) -> Option<Signature> {
     let points: Vec<&G1Affine> = signatures.iter().map(UncheckedSignature::get_point).collect();
-    Signature::from_point(sum_points(&points).to_affine()).ok()
+    Signature::from_point(G1Projective::sum_affine_vartime(&points).to_affine()).ok()
 }
 
 /// Interpolates the group's signature from `(member index, partial signature)` pairs.
