@@ -17,6 +17,8 @@ pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
 pub use decoding::{check_subgroup_membership, decode_points_unchecked, decompress_points_unchecked};
 pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};
 pub use expansion::expand_points_unchecked;
+#[cfg(test)]
+pub(crate) use multi_scalar::add_along_chord;
 use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
 pub(crate) use multi_scalar::{sum_products, sum_subgroup_products};
 use zeroize::Zeroizing;

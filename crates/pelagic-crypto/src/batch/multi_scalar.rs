@@ -230,12 +230,7 @@ fn add_affine_pairs<L: Lanes>(
                 let scaled_rise = prefix.multiply(&right_y.subtract(&left_y));
                 let slope = scaled_rise.multiply(&inverse);
                 inverse = inverse.multiply(&right_x.subtract(&left_x));
-                let mut x = slope.square_wide();
-                L::accumulate_element(&mut x, &left_x.add(&right_x).negate());
-                let [x] = L::reduce([x]);
-                let mut y = slope.multiply_wide(&left_x.subtract(&x));
-                L::accumulate_element(&mut y, &left_y.negate());
-                let [y] = L::reduce([y]);
+                let Affine { x, y } = add_along_chord(&left_x, &left_y, &right_x, &slope);
 
                 // Padding lanes repeat the last addition, so they store the same sum again.
                 let (x, y) = (x.to_packed(), y.to_packed());
@@ -246,6 +241,19 @@ fn add_affine_pairs<L: Lanes>(
             Some(())
         },
     )
+}
+
+/// Returns the sum of two points, given the `slope` of the line through them.
+#[inline(always)]
+pub(crate) fn add_along_chord<F: Field>(left_x: &F, left_y: &F, right_x: &F, slope: &F) -> Affine<F> {
+    // Subtracting before the reduction keeps the magnitudes at 1 over any number of rounds.
+    let mut x = slope.square_wide();
+    F::accumulate_element(&mut x, &left_x.add(right_x).negate());
+    let [x] = F::reduce([x]);
+    let mut y = slope.multiply_wide(&left_x.subtract(&x));
+    F::accumulate_element(&mut y, &left_y.negate());
+    let [y] = F::reduce([y]);
+    Affine { x, y }
 }
 
 /// Runs `schedule` with the complete formulas, at twice the cost, and returns its bit sums.

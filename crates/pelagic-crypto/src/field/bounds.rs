@@ -5,8 +5,9 @@
 use subtle::Choice;
 
 use super::{Backend, BaseField, Field, Fp, Fp2};
-use crate::curve::Projective;
+use crate::batch::add_along_chord;
 use crate::curve::multiplication::multiply_point;
+use crate::curve::{Affine, Projective};
 use crate::g1::G1Projective;
 use crate::g2::{G2Affine, G2Projective};
 use crate::hash_to_curve::map_to_curve;
@@ -140,7 +141,7 @@ impl Backend for Bounded {
 /// Also runs the mixed addition, which the scalar multiplication does not use.
 fn multiply_and_add<F: Field<Mask = Choice>>(point: &Projective<F>) -> Projective<F> {
     let product = multiply_point::<F, true>(point, &[u64::MAX, 5, 6, 7], &F::ONE);
-    product.add_affine_unchecked(&crate::curve::Affine { x: point.x, y: point.y })
+    product.add_affine_unchecked(&Affine { x: point.x, y: point.y })
 }
 
 #[test]
@@ -150,6 +151,17 @@ fn curve_formulas_keep_the_bounds() {
     ));
     let g2_point: Projective<Fp2<Bounded>> = multiply_and_add(&G2Projective::GENERATOR.lift_to_backend());
     assert!(bool::from(g2_point.check_subgroup()));
+}
+
+#[test]
+fn batch_formulas_keep_the_bounds() {
+    let Projective { x, y, .. } = G2Projective::GENERATOR.lift_to_backend::<Bounded>();
+    let root = Affine::evaluate_curve(&x).compute_root_candidate();
+    assert!(bool::from(root.is_equal(&y) | root.is_equal(&y.negate())));
+    let slope = x.square().multiply_small::<3>().multiply(&y.double().invert());
+    let sum = add_along_chord(&x, &y, &x, &slope);
+    assert_eq!(G2Projective::from_backend(&sum.to_projective()), G2Projective::GENERATOR.double());
+    assert_eq!([sum.x.c0, sum.x.c1, sum.y.c0, sum.y.c1].map(|part| part.magnitude), [1; 4]);
 }
 
 #[test]

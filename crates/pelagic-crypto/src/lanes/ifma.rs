@@ -11,7 +11,7 @@
 //! - Limbs: a reduced sum of 15 products has limbs below 232 * 2^52, and `multiply_small` returns limbs
 //!   below 65 * 2^52. Eight of these may be added (rule F4) before a limb could reach 2^63.
 //!
-//! Unit tests and debug builds assert both bounds on every operand.
+//! `field::bounds` checks the rules for every formula, and debug builds assert them on every operand.
 
 use core::arch::x86_64::*;
 
