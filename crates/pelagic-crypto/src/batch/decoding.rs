@@ -13,6 +13,9 @@ use crate::lanes::{
 };
 use crate::limbs::{decode_limbs, subtract_limbs};
 
+/// One subgroup check in lanes takes as long as this many single-point checks.
+const MIN_VECTORIZED_CHECK_COUNT: usize = 5;
+
 /// Decodes uncompressed curve points, which may be outside the subgroup or the identity.
 pub fn decode_points_unchecked(encodings: &[[u8; 96]]) -> Result<Vec<G1Affine>, PointError> {
     let mut points = Vec::with_capacity(encodings.len());
@@ -48,6 +51,10 @@ pub(crate) fn decompress_g2_points_unchecked(encodings: &[[u8; 96]]) -> Result<V
 pub fn check_subgroup_membership(points: &[G1Affine]) -> Vec<bool> {
     let mut results = Vec::with_capacity(points.len());
     dispatch_lanes!(L => for chunk in points.chunks(L::WIDTH) {
+        if chunk.len() < MIN_VECTORIZED_CHECK_COUNT {
+            results.extend(chunk.iter().map(|point| point.is_in_subgroup()));
+            continue;
+        }
         let mask = load_affine::<L>(fill_lanes(chunk)).to_projective().check_subgroup();
         append_mask::<L>(&mut results, mask, chunk.len());
     });
@@ -58,6 +65,10 @@ pub fn check_subgroup_membership(points: &[G1Affine]) -> Vec<bool> {
 pub(crate) fn check_g2_membership(points: &[G2Affine]) -> Vec<bool> {
     let mut results = Vec::with_capacity(points.len());
     dispatch_lanes!(L => for chunk in points.chunks(L::WIDTH) {
+        if chunk.len() < MIN_VECTORIZED_CHECK_COUNT {
+            results.extend(chunk.iter().map(|point| point.is_in_subgroup()));
+            continue;
+        }
         let mask = load_affine::<Fp2<L>>(fill_lanes(chunk)).to_projective().check_subgroup();
         append_mask::<L>(&mut results, mask, chunk.len());
     });
