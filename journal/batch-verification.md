@@ -42,6 +42,6 @@ One constant sets both the leaf size and the density (one in that many):
 | 16 | 14.3 ms | 45 ms | 66 ms | 74 ms |
 | 25 | 14.9 ms | 61 ms | 59 ms | 57 ms |
 
-The worst runs of the last two columns were 97 to 108 ms for every constant. Few invalid partials are the
-likelier case, and their senders are quarantined afterwards. With none invalid the search takes 5.3 ms, half
-of it the 400 individual subgroup checks that exact attribution needs.
+The worst runs of the last two columns were 97 to 108 ms for every constant (118 ms in another series). Few
+invalid partials are the likelier case, and their senders are quarantined afterwards. With none invalid the
+search takes 5.3 ms, half of it the 400 individual subgroup checks that exact attribution needs.
