@@ -14,7 +14,9 @@ R = Z**4 - Z**2 + 1
 COFACTOR = (Z - 1) ** 2 // 3
 P = COFACTOR * R + Z
 ISOGENOUS_A = 0x144698A3B8E9433D693A02C96D4982B0EA985383EE66A8D8E8981AEFD881AC98936F8DA0E0F97F5CF428082D584C1D
-ISOGENOUS_B = 0x12E2908D11688030018B12E8753EEE3B2016C1F0F24F4070A0B9C14FCEF35EF55A23215A316CEAA5D1CC48E98E172BE0
+ISOGENOUS_B = (
+    0x12E2908D11688030018B12E8753EEE3B2016C1F0F24F4070A0B9C14FCEF35EF55A23215A316CEAA5D1CC48E98E172BE0
+)
 
 Fp2 = tuple[int, int]
 Point = tuple[Fp2, Fp2] | None
@@ -104,7 +106,9 @@ def multiply_polynomials(*factors: Polynomial) -> Polynomial:
     """Multiplies polynomials whose coefficients are in ascending order."""
     product = [1]
     for factor in factors:
-        product = reduce(add_polynomials, ([0] * i + [c * x for x in product] for i, c in enumerate(factor)), [0])
+        product = reduce(
+            add_polynomials, ([0] * i + [c * x for x in product] for i, c in enumerate(factor)), [0]
+        )
     return product
 
 
@@ -121,7 +125,9 @@ def differentiate_polynomial(polynomial: Polynomial) -> Polynomial:
 def derive_isogeny() -> tuple[Polynomial, Polynomial, Polynomial]:
     """Returns (n, m, h) of the 11-isogeny (x, y) -> (n / h^2, y * m / h^3), by Velu's formulas."""
     points = iterate_points(ISOGENOUS_A, ISOGENOUS_B)
-    generator = next(filter(None, (multiply_point(point, COFACTOR * R // 11, ISOGENOUS_A) for point in points)))
+    generator = next(
+        filter(None, (multiply_point(point, COFACTOR * R // 11, ISOGENOUS_A) for point in points))
+    )
     kernel = [point for index in range(1, 6) if (point := multiply_point(generator, index, ISOGENOUS_A))]
     factors = [[-x[0], 1] for x, _ in kernel]
     kernel_polynomial = multiply_polynomials(*factors)
@@ -168,7 +174,9 @@ def main() -> None:
     print_constant("G1_CUBE_ROOT", "The beta with (beta x, -y) = z^2 (x, y) in G1.", [derive_cube_root(g1)])
     print_constant("G2_CUBE_ROOT", "The beta with (beta x, -y) = z^2 (x, y) in G2.", [derive_cube_root(g2)])
     print_constant("PSI", "c0 and c1 of the x and y factors of the twisted Frobenius map.", psi)
-    print_constant("FROBENIUS", "c0 and c1 of w^(k (p - 1)) for k in 0..6.", [c for f in frobenius for c in f])
+    print_constant(
+        "FROBENIUS", "c0 and c1 of w^(k (p - 1)) for k in 0..6.", [c for f in frobenius for c in f]
+    )
     print_constant("ONE_THIRD", "The inverse of 3.", [pow(3, -1, P)])
     print_constant("ISOGENOUS_A", "A' of the isogenous curve.", [ISOGENOUS_A])
     print_constant("ISOGENOUS_B", "B' of the isogenous curve.", [ISOGENOUS_B])

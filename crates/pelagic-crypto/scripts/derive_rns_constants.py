@@ -23,7 +23,10 @@ def compute_square_root(square: int, prime: int) -> int:
     for bit in bin(prime // 2 + 1)[2:]:
         real, imaginary = (real**2 + nonresidue * imaginary**2) % prime, 2 * real * imaginary % prime
         if bit == "1":
-            real, imaginary = (real * shift + nonresidue * imaginary) % prime, (real + imaginary * shift) % prime
+            real, imaginary = (
+                (real * shift + nonresidue * imaginary) % prime,
+                (real + imaginary * shift) % prime,
+            )
     assert real**2 % prime == square
     return real
 
@@ -94,7 +97,10 @@ def main() -> None:
         "[[[u64; 8]; 2]; 8]",
         "Row k is 2^(48 k) (M^2 / 2^384 modulo p) in both bases, with the scales of a product.",
         [
-            [[(input_factor << 48 * index) * scale**2 % modulus for modulus, scale in base] for base in (first, second)]
+            [
+                [(input_factor << 48 * index) * scale**2 % modulus for modulus, scale in base]
+                for base in (first, second)
+            ]
             for index in range(LANE_COUNT)
         ],
     )

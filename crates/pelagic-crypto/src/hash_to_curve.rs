@@ -13,10 +13,7 @@ use crate::sha256::Sha256;
 /// # Panics
 /// If `domain_tag` is longer than 255 bytes.
 pub fn hash_to_g1(message: &[u8], domain_tag: &[u8]) -> G1Projective {
-    map_elements_to_g1(&hash_to_field(message, domain_tag))
-}
-
-pub(crate) fn map_elements_to_g1([first, second]: &[Fp; 2]) -> G1Projective {
+    let [first, second] = &hash_to_field(message, domain_tag);
     dispatch_backend!(F => {
         let point = map_to_curve(&[F::from_fp(first), F::from_fp(second)]);
         G1Projective::from_backend(&point.multiply_by_cofactor())

@@ -42,7 +42,8 @@ macro_rules! implement_group {
 
             /// Encodes x and y.
             pub fn to_uncompressed(&self) -> [u8; 2 * $size] {
-                encoding::encode_uncompressed::<_, $size>(self).as_flattened().try_into().expect("two coordinates")
+                let halves = encoding::encode_uncompressed::<_, $size>(self);
+                halves.as_flattened().try_into().expect("two coordinates")
             }
 
             /// Tests whether this is the point at infinity.
@@ -86,13 +87,15 @@ macro_rules! implement_group {
             /// Converts to the representation of the backend `F`.
             #[inline(always)]
             pub(crate) fn lift_to_backend<F: Backend>(&self) -> Projective<$lifted> {
-                Projective { x: lift_coordinate(&self.x), y: lift_coordinate(&self.y), z: lift_coordinate(&self.z) }
+                let Self { x, y, z } = self;
+                Projective { x: lift_coordinate(x), y: lift_coordinate(y), z: lift_coordinate(z) }
             }
 
             /// Converts from the representation of the backend `F`.
             #[inline(always)]
             pub(crate) fn from_backend<F: Backend>(point: &Projective<$lifted>) -> Self {
-                Self { x: lower_coordinate(&point.x), y: lower_coordinate(&point.y), z: lower_coordinate(&point.z) }
+                let Projective { x, y, z } = point;
+                Self { x: lower_coordinate(x), y: lower_coordinate(y), z: lower_coordinate(z) }
             }
 
             /// Tests whether this is the point at infinity.
@@ -112,12 +115,13 @@ macro_rules! implement_group {
 
             /// Converts `points` to affine coordinates with one inversion, in constant time.
             pub fn normalize_batch(points: &[Self]) -> Vec<Affine<$coordinate>> {
-                let replace_zero = |point: &Self, replacement, value| Field::select(point.z.is_zero(), replacement, &value);
-                let mut inverses: Vec<$coordinate> =
-                    points.iter().map(|point| replace_zero(point, &Field::ONE, point.z)).collect();
+                let replace_zero = |point: &Self| Field::select(point.z.is_zero(), &Field::ONE, &point.z);
+                let mut inverses: Vec<$coordinate> = points.iter().map(replace_zero).collect();
                 invert_batch(&mut inverses);
-                let pairs = points.iter().zip(inverses);
-                pairs.map(|(point, inverse)| point.scale_to_affine(&replace_zero(point, &Field::ZERO, inverse))).collect()
+                let normalize = |(point, inverse): (&Self, $coordinate)| {
+                    point.scale_to_affine(&Field::select(point.z.is_zero(), &Field::ZERO, &inverse))
+                };
+                points.iter().zip(inverses).map(normalize).collect()
             }
 
             /// Returns the sum of `points`. Execution time depends on which of them are the identity.
@@ -143,7 +147,7 @@ macro_rules! implement_group {
 
             /// Multiplies a subgroup point by `scalar`. Execution time depends on `scalar`.
             ///
-            /// For any other curve point, the result is correct up to a point whose order divides the cofactor.
+            /// Outside the subgroup, the result is correct up to a point whose order divides the cofactor.
             pub fn multiply_public_vartime(&self, scalar: &Scalar) -> Self {
                 self.multiply_limbs::<false>(&scalar.to_canonical_limbs())
             }

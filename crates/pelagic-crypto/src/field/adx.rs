@@ -19,16 +19,24 @@ macro_rules! for_each_limb {
     (store $address:literal; $($register:literal $offset:literal)*) => {
         concat!($("mov [", $address, " + ", $offset, "], ", $register, "\n",)*)
     };
-    ($first:literal $rest:literal $address:literal; $lowest:literal $zero:literal $($register:literal $offset:literal)*) => {
-        concat!($first, " ", $lowest, ", [", $address, "]\n", $($rest, " ", $register, ", [", $address, " + ", $offset, "]\n",)*)
+    ($first:literal $rest:literal $address:literal;
+     $lowest:literal $zero:literal $($register:literal $offset:literal)*) => {
+        concat!(
+            $first, " ", $lowest, ", [", $address, "]\n",
+            $($rest, " ", $register, ", [", $address, " + ", $offset, "]\n",)*
+        )
     };
 }
 
 /// `for_each_limb` on the window before the first row (`initial`) or after the sixth (`final`).
 #[rustfmt::skip]
 macro_rules! for_window {
-    (initial $($operation:tt)*) => { for_each_limb!($($operation)*; "r8" 0 "r9" 8 "r10" 16 "r11" 24 "r12" 32 "r13" 40) };
-    (final $($operation:tt)*) => { for_each_limb!($($operation)*; "r14" 0 "r8" 8 "r9" 16 "r10" 24 "r11" 32 "r12" 40) };
+    (initial $($operation:tt)*) => {
+        for_each_limb!($($operation)*; "r8" 0 "r9" 8 "r10" 16 "r11" 24 "r12" 32 "r13" 40)
+    };
+    (final $($operation:tt)*) => {
+        for_each_limb!($($operation)*; "r14" 0 "r8" 8 "r9" 16 "r10" 24 "r11" 32 "r12" 40)
+    };
 }
 
 /// Adds rdx times the limbs at rsi to the window, whose highest register starts at zero.
@@ -50,7 +58,11 @@ macro_rules! accumulate_row {
 #[rustfmt::skip]
 macro_rules! product_row {
     ($offset:literal $t0:literal $($window:literal)*) => {
-        concat!("mov rdx, [rcx + ", $offset, "]\n", accumulate_row!($t0 $($window)*), "mov [rdi + ", $offset, "], ", $t0, "\n")
+        concat!(
+            "mov rdx, [rcx + ", $offset, "]\n",
+            accumulate_row!($t0 $($window)*),
+            "mov [rdi + ", $offset, "], ", $t0, "\n",
+        )
     };
 }
 

@@ -12,7 +12,7 @@
 //! - F3: a value carried around a loop passes through a reduction in each iteration.
 //! - F4: a value is a sum of at most eight constants, reductions and results of `multiply_small`.
 //!
-//! [`Fp`] is always fully reduced, so only the weights of F2 apply to it.
+//! [`Fp`] is fully reduced except after `add_lazy`, so only the weights of F2 apply to it.
 //!
 //! # Inlining
 //! SIMD instructions compile only inside a function that enables their target features. Generic code is

@@ -88,7 +88,7 @@ fn iterate_steps() -> impl Iterator<Item = Step> {
     })
 }
 
-/// Returns the Miller function for |z|. The sign of z inverts the result, which a comparison with one ignores.
+/// Returns the Miller function for |z|. The sign of z would only invert the result.
 #[inline(always)]
 fn run_miller_loop<F: Backend>(
     prepared_pairs: &[(G1Projective, &PreparedG2)],

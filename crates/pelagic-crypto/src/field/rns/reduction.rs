@@ -69,7 +69,7 @@ pub(super) fn reduce_in_memory(sums: &[[Wide; 2]], elements: &mut [Fp2<Rns>]) {
 pub(super) fn count_overflows(residues: &Vector) -> u64 {
     let mut total = 1 << 49;
     for residue in residues.as_array() {
-        // SAFETY: `residue` is a reference. The volatile read keeps the optimizer from vectorizing the sum.
+        // SAFETY: `residue` is a reference. The volatile read prevents vectorization of the sum.
         total += unsafe { core::ptr::read_volatile(residue) };
     }
     total >> 50

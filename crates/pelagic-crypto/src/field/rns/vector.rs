@@ -29,7 +29,7 @@ impl Vector {
 
     #[inline(always)]
     pub const fn as_array(&self) -> &[u64; 8] {
-        // SAFETY: both types are 64 bytes without invalid bit patterns, and the vector has the larger alignment.
+        // SAFETY: both types are 64 bytes without invalid bit patterns, and `Self` is more aligned.
         unsafe { &*core::ptr::from_ref(self).cast() }
     }
 
