@@ -64,7 +64,8 @@ pub(crate) async fn serve_range(
         Some(heights) => heights.end() - from + 1,
         None => state.check_ready().map(|()| 0)?,
     };
-    let body = RangeBody::new(Arc::clone(state.get_history()?), from, count, format)?;
+    let body =
+        RangeBody::new(Arc::clone(state.get_history()?), Arc::clone(&state.page_cache), from, count, format)?;
     // A short range grows later.
     let cache_control = if count == limit { IMMUTABLE } else { NO_STORE };
     Ok(mark_negotiated(build_response(format.get_content_type(), cache_control, Either::Right(body))))

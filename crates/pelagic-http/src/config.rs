@@ -27,6 +27,8 @@ pub struct ServerConfig {
     pub requests_per_second_per_address: NonZeroU32,
     /// Networks without per-address limits, such as that of a reverse proxy with its own limits.
     pub exempt_networks: Vec<IpNet>,
+    /// The memory for encoded pages of range responses.
+    pub range_cache_bytes: usize,
     /// How long `latest` waits for `min_height`.
     pub min_height_timeout: Duration,
     /// How long a connection may take to send its next request header.
@@ -40,7 +42,12 @@ pub struct ServerConfig {
 impl ServerConfig {
     /// Returns the settings for a validator: one low-priority thread and few connections.
     pub fn for_node() -> Self {
-        Self { niceness_increment: 5, max_connections: 1024, ..Self::for_relay(NonZeroUsize::MIN) }
+        Self {
+            niceness_increment: 5,
+            max_connections: 1024,
+            range_cache_bytes: 0,
+            ..Self::for_relay(NonZeroUsize::MIN)
+        }
     }
 
     /// Returns the settings for a relay with `thread_count` threads of each kind.
@@ -52,6 +59,7 @@ impl ServerConfig {
             max_connections_per_address: 256,
             requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
             exempt_networks: LOOPBACK_NETWORKS.to_vec(),
+            range_cache_bytes: 32 << 20,
             min_height_timeout: Duration::from_secs(2),
             header_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(15),

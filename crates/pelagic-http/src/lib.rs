@@ -12,6 +12,7 @@
 //! - A5: publishing a height wakes no thread unless a client is waiting for it.
 
 mod assets;
+mod batch;
 mod certificates;
 mod config;
 mod connection;
@@ -19,6 +20,7 @@ mod error;
 mod host;
 mod limits;
 mod metrics;
+mod page_cache;
 mod range_body;
 mod request;
 mod response;

@@ -8,6 +8,7 @@ use tokio::sync::{Mutex, watch};
 
 use crate::limits::Limiter;
 use crate::metrics::Counters;
+use crate::page_cache::PageCache;
 use crate::stream::Broadcaster;
 use crate::{ApiError, Host, ServerConfig};
 
@@ -25,6 +26,7 @@ pub(crate) struct State {
     pub(crate) host: Arc<dyn Host>,
     pub(crate) history: OnceLock<Arc<History>>,
     pub(crate) progress: watch::Sender<Progress>,
+    pub(crate) page_cache: Arc<PageCache>,
     pub(crate) limiter: Arc<Limiter>,
     pub(crate) broadcaster: Broadcaster,
     pub(crate) counters: Counters,
@@ -38,6 +40,7 @@ impl State {
             host,
             history: OnceLock::new(),
             progress: watch::Sender::default(),
+            page_cache: Arc::new(PageCache::new(config.range_cache_bytes)),
             limiter: Arc::new(Limiter::new(&config)),
             broadcaster: Broadcaster::new(config.thread_count),
             counters: Counters::default(),

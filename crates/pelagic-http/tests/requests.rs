@@ -146,8 +146,9 @@ fn serves_ranges_and_caches_only_full_ones() {
     let cases = [
         ("from=1", 1, 100, true),
         ("from=7&limit=1", 7, 1, true),
-        ("from=1&limit=50", 1, 50, true),
-        ("limit=51&from=1", 1, 51, true),
+        ("from=1&limit=128", 1, 128, true),
+        ("limit=2&from=128", 128, 2, true),
+        ("from=500&limit=530", 500, 530, true),
         ("from=2&limit=18446744073709551615", 2, 1000, true),
         ("from=1191&limit=10", 1191, 10, true),
         ("from=1191&limit=11", 1191, 10, false),

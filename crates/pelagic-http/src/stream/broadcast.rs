@@ -13,9 +13,9 @@ use parking_lot::Mutex;
 use pelagic_history::HistoryError;
 use tokio::runtime::Handle;
 
-use super::Subscriber;
 use super::catch_up::catch_up_subscriber;
-use super::events::{EventBatch, HEARTBEAT, MAX_BATCH_SIZE};
+use super::{HEARTBEAT, MAX_BATCH_SIZE, Subscriber};
+use crate::batch::{Batch, Encoding};
 use crate::state::State;
 
 /// Another thread starts once every thread has this many subscribers, which take about 1 ms per height.
@@ -95,7 +95,7 @@ fn spawn_thread(state: Arc<State>) -> io::Result<ThreadHandle> {
         subscriber_count: Arc::clone(&subscriber_count),
         subscribers: Vec::new(),
         final_height: None,
-        batch: EventBatch::default(),
+        batch: Batch::default(),
     };
     let thread = thread::Builder::new().name("http-broadcast".into()).spawn(move || worker.run(&receiver))?;
     Ok(ThreadHandle { sender, subscriber_count, thread })
@@ -107,7 +107,7 @@ struct Worker {
     subscribers: Vec<(Subscriber, Handle)>,
     /// The last height of `batch`, as of the latest broadcast.
     final_height: Option<u64>,
-    batch: EventBatch,
+    batch: Batch,
 }
 
 /// What becomes of a live subscriber after a write.
@@ -146,7 +146,7 @@ impl Worker {
                 // Without a batch, each subscriber that is behind leaves to catch up.
                 self.batch = self.read_batch().unwrap_or_else(|error| {
                     tracing::error!(%error, "cannot read the heights to broadcast");
-                    EventBatch::default()
+                    Batch::default()
                 });
             }
             if has_advanced || last_broadcast.elapsed() >= heartbeat_interval {
@@ -160,16 +160,16 @@ impl Worker {
     }
 
     /// Encodes the most recent stored heights up to `final_height`, once they are durable (A1).
-    fn read_batch(&self) -> Result<EventBatch, HistoryError> {
+    fn read_batch(&self) -> Result<Batch, HistoryError> {
         let (Some(history), Some(last)) = (self.state.history.get(), self.final_height) else {
-            return Ok(EventBatch::default());
+            return Ok(Batch::default());
         };
-        let Some(stored) = history.find_range(last) else { return Ok(EventBatch::default()) };
+        let Some(stored) = history.find_range(last) else { return Ok(Batch::default()) };
         let heights = last.saturating_sub(MAX_BATCH_SIZE - 1).max(*stored.start())..=last;
         if history.needs_sync(&heights) {
             history.sync()?;
         }
-        EventBatch::read(history, heights)
+        Batch::read(history, heights, Encoding::Event)
     }
 
     /// Brings the subscribers from `first_index` on up to date. With `sends_heartbeat`, those that
@@ -179,11 +179,11 @@ impl Worker {
         let mut index = first_index;
         while let Some((subscriber, _)) = self.subscribers.get_mut(index) {
             let is_behind = |subscriber: &Subscriber| Some(subscriber.next_height) <= self.final_height;
-            let disposition = match self.batch.get_events(subscriber.next_height) {
+            let disposition = match self.batch.get_slice(subscriber.next_height, MAX_BATCH_SIZE) {
                 Some((events, event_count)) => {
                     subscriber.next_height += event_count;
                     delivery_count += event_count;
-                    write_bytes(subscriber, events, |unsent| self.batch.share_events(unsent))
+                    write_bytes(subscriber, events, |unsent| self.batch.share_slice(unsent))
                 }
                 None if is_behind(subscriber) || !sends_heartbeat => Disposition::Keep,
                 None if has_peer_closed(subscriber) => Disposition::Disconnect,

@@ -9,8 +9,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Subscriber;
-use super::events::{EventBatch, MAX_BATCH_SIZE};
+use super::{MAX_BATCH_SIZE, Subscriber};
+use crate::batch::{Batch, Encoding};
 use crate::state::State;
 
 const BACKFILL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +29,8 @@ pub(super) async fn catch_up_subscriber(
     drop(unsent);
     while Some(next_height) <= state.get_progress().final_height {
         let batch = timeout(state.config.write_timeout, wait_for_batch(&state, next_height)).await?;
-        let (events, event_count) = batch.get_events(next_height).expect("the batch starts at `next_height`");
+        let (events, event_count) =
+            batch.get_slice(next_height, MAX_BATCH_SIZE).expect("the batch starts at `next_height`");
         write_bytes(&state, &mut socket, events).await?;
         state.counters.deliveries.add(event_count);
         next_height += event_count;
@@ -40,12 +41,12 @@ pub(super) async fn catch_up_subscriber(
 }
 
 /// Returns a batch that starts at the final height `from`. If that is missing, it waits for backfill.
-async fn wait_for_batch(state: &State, from: u64) -> EventBatch {
+async fn wait_for_batch(state: &State, from: u64) -> Batch {
     loop {
         if let (Ok(Some(heights)), Ok(history)) =
             (state.prepare_range(from, MAX_BATCH_SIZE).await, state.get_history())
-            && let Ok(batch) = EventBatch::read(history, heights)
-            && batch.get_events(from).is_some()
+            && let Ok(batch) = Batch::read(history, heights, Encoding::Event)
+            && batch.get_slice(from, MAX_BATCH_SIZE).is_some()
         {
             return batch;
         }

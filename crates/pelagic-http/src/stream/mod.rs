@@ -9,7 +9,6 @@
 
 mod broadcast;
 mod catch_up;
-mod events;
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +23,10 @@ use crate::limits::ConnectionPermit;
 use crate::response::{ApiResponse, NO_STORE, build_full_response, encode_closing_head};
 use crate::state::State;
 
+/// A comment, which clients ignore.
+const HEARTBEAT: &[u8] = b":\n\n";
+/// The most events in one write, which then fits an empty send buffer.
+const MAX_BATCH_SIZE: u64 = 16;
 /// Bounds the kernel memory that a subscriber holds by not reading. Linux doubles it.
 const SEND_BUFFER_SIZE: usize = 32 * 1024;
 
@@ -67,7 +70,7 @@ pub(crate) fn start_stream(
     SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_SIZE)?;
     let mut preamble = encode_closing_head(&build_stream_response());
     // Proxies and some clients deliver the headers only with the first bytes of the body.
-    preamble.extend_from_slice(events::HEARTBEAT);
+    preamble.extend_from_slice(HEARTBEAT);
     let subscriber = Subscriber { socket: socket.into_std()?, next_height, permit };
     tokio::spawn(catch_up::catch_up_subscriber(state, subscriber, preamble.into()));
     Ok(())

@@ -1,0 +1,77 @@
+//! Encodes consecutive certificates once, into a buffer whose slices many clients share.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use pelagic_history::{History, HistoryError};
+
+use crate::response::write_certificate_json;
+
+/// How each certificate of a [`Batch`] is written.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Encoding {
+    Binary,
+    /// A comma, then the JSON form.
+    JsonElement,
+    /// A server-sent event.
+    Event,
+}
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    first_height: u64,
+    /// The offset in `bytes` of each height.
+    offsets: Vec<usize>,
+    bytes: Bytes,
+}
+
+impl Batch {
+    /// Encodes `heights`, up to the first one that is missing.
+    pub(crate) fn read(
+        history: &History,
+        heights: RangeInclusive<u64>,
+        encoding: Encoding,
+    ) -> Result<Self, HistoryError> {
+        let (first_height, height_count) = (*heights.start(), heights.count());
+        let (mut offsets, mut bytes) = (Vec::with_capacity(height_count), Vec::new());
+        history.visit_range(first_height, height_count, |encoded| {
+            if offsets.len() == 1 {
+                // The certificates of a chain have nearly the same length in every encoding.
+                bytes.reserve_exact(bytes.len() * height_count);
+            }
+            let height = first_height + offsets.len() as u64;
+            offsets.push(bytes.len());
+            match encoding {
+                Encoding::Binary => bytes.extend_from_slice(encoded),
+                Encoding::JsonElement => {
+                    bytes.push(b',');
+                    write_certificate_json(encoded, history.get_anchor(), &mut bytes);
+                }
+                Encoding::Event => {
+                    bytes.extend_from_slice(format!("id: {height}\ndata: ").as_bytes());
+                    write_certificate_json(encoded, history.get_anchor(), &mut bytes);
+                    bytes.extend_from_slice(b"\n\n");
+                }
+            }
+        })?;
+        Ok(Self { first_height, offsets, bytes: bytes.into() })
+    }
+
+    /// Returns up to `limit` certificates from `height` on, and their count, if the batch has `height`.
+    pub(crate) fn get_slice(&self, height: u64, limit: u64) -> Option<(&[u8], u64)> {
+        let index = usize::try_from(height.checked_sub(self.first_height)?).ok()?;
+        let start = *self.offsets.get(index)?;
+        let count = limit.min((self.offsets.len() - index) as u64);
+        let end = self.offsets.get(index + count as usize).map_or(self.bytes.len(), |&offset| offset);
+        Some((&self.bytes[start..end], count))
+    }
+
+    /// Returns a shared handle to `slice`, which is part of this batch.
+    pub(crate) fn share_slice(&self, slice: &[u8]) -> Bytes {
+        self.bytes.slice_ref(slice)
+    }
+
+    pub(crate) fn get_size(&self) -> usize {
+        self.bytes.len()
+    }
+}
