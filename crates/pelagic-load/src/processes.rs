@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 
-/// A child that is interrupted and awaited when dropped.
+/// A child that is terminated and awaited when dropped.
 pub struct ChildProcess(Child);
 
 impl ChildProcess {
@@ -43,7 +43,7 @@ impl ChildProcess {
 impl Drop for ChildProcess {
     fn drop(&mut self) {
         if let Ok(None) = self.0.try_wait() {
-            let _ = kill_process(Pid::from_child(&self.0), Signal::INT);
+            let _ = kill_process(Pid::from_child(&self.0), Signal::TERM);
             let _ = self.0.wait();
         }
     }

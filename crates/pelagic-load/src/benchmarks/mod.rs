@@ -3,4 +3,5 @@
 pub mod backfill;
 pub mod history;
 pub mod reads;
+mod source;
 pub mod tree;

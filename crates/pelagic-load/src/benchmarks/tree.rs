@@ -3,17 +3,15 @@
 use std::fs;
 use std::net::IpAddr;
 use std::num::NonZeroU64;
-use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, Result};
-use pelagic_certificate::TrustAnchor;
+use anyhow::Result;
 use pelagic_test_support::fetch_metric;
 use procfs::Current;
-use serde_json::Value;
 
+use super::source::Source;
 use crate::clients::{Plan, Workload, compute_time_until, run_plan};
-use crate::processes::{ChildProcess, RelayProcess, Usage, fetch_json, find_pelagic_binary, measure_usage};
+use crate::processes::{RelayProcess, Usage, find_pelagic_binary, measure_usage};
 
 const UPPER_RELAY_COUNT: u16 = 2;
 /// The devnet's ports start this far above the relays'.
@@ -24,6 +22,9 @@ pub struct TreeOptions {
     /// The size of the devnet
     #[arg(long, default_value_t = 400)]
     validators: u16,
+    /// Instead of a devnet, sign certificates of a committee of 400 with one key, to measure relays alone
+    #[arg(long, conflicts_with = "validators")]
+    synthetic: bool,
     /// Subscribers per relay of the lower tier
     #[arg(long, default_value = "17000")]
     subscribers_per_relay: NonZeroU64,
@@ -48,10 +49,17 @@ struct Sample {
 
 pub fn run_benchmark(options: &TreeOptions) -> Result<()> {
     let directory = tempfile::tempdir()?;
-    let devnet_directory = directory.path().join("devnet");
-    let (_devnet, description) = start_devnet(options, &devnet_directory)?;
-    let node_url = description["nodes"][0]["client_url"].as_str().context("devnet.json has no client_url")?;
-    let anchor_path = devnet_directory.join("anchor.json");
+    let source = if options.synthetic {
+        Source::start_synthetic()
+    } else {
+        Source::start_devnet(
+            &directory.path().join("devnet"),
+            options.validators,
+            options.base_port + DEVNET_PORT_OFFSET,
+        )?
+    };
+    let anchor_path = directory.path().join("anchor.json");
+    fs::write(&anchor_path, source.anchor.to_json())?;
     let start_tier = |indices: std::ops::Range<u16>, upstream_urls: &[String]| -> Result<Vec<_>> {
         let start_relay = |index| {
             let mut command = Command::new(find_pelagic_binary()?);
@@ -71,19 +79,17 @@ pub fn run_benchmark(options: &TreeOptions) -> Result<()> {
         |relays: &[RelayProcess]| relays.iter().map(|relay| relay.url.clone()).collect::<Vec<_>>();
     let lower_count =
         options.workload.subscribers.div_ceil(options.subscribers_per_relay.get()).max(1) as u16;
-    let upper_relays = start_tier(0..UPPER_RELAY_COUNT, &[node_url.to_owned()])?;
+    let upper_relays = start_tier(0..UPPER_RELAY_COUNT, std::slice::from_ref(&source.url))?;
     let lower_relays =
         start_tier(UPPER_RELAY_COUNT..UPPER_RELAY_COUNT + lower_count, &list_urls(&upper_relays))?;
 
     let plan = Plan {
-        anchor: TrustAnchor::parse(&fs::read(&anchor_path)?)?,
+        anchor: source.anchor.clone(),
         urls: list_urls(&lower_relays),
-        reference_url: node_url.to_owned(),
+        reference_url: source.url.clone(),
         source_addresses: (1..=250).map(|index| IpAddr::from([127, 0, 1, index])).collect(),
-        genesis_time_ms: description["genesis_time_ms"].as_i64().context("genesis_time_ms is invalid")?,
-        round_interval_ms: description["round_interval_ms"]
-            .as_i64()
-            .context("round_interval_ms is invalid")?,
+        genesis_time_ms: source.genesis_time_ms,
+        round_interval_ms: source.round_interval_ms,
         start_time_ms: options.workload.compute_start_time_ms(),
         workload: options.workload.clone(),
     };
@@ -95,31 +101,10 @@ pub fn run_benchmark(options: &TreeOptions) -> Result<()> {
         (run_plan(&plan), sampler.join().expect("the relays answer"))
     });
     let report = report?;
-    println!(
-        "{} validators, {UPPER_RELAY_COUNT} upper relays, {lower_count} lower relays",
-        options.validators
-    );
+    println!("relays: {UPPER_RELAY_COUNT} upper, {lower_count} lower");
     print!("{report}");
     print_usage(&options.workload, &idle, &start?, &end?);
     report.check_success()
-}
-
-/// Starts a devnet, and returns it with its `devnet.json` once its first node serves a certificate.
-fn start_devnet(options: &TreeOptions, directory: &Path) -> Result<(ChildProcess, Value)> {
-    let mut command = Command::new(find_pelagic_binary()?);
-    command.arg("devnet").arg("--directory").arg(directory).args(["--epoch-length", "43200"]);
-    command.args(["--validators", &options.validators.to_string()]);
-    command.args(["--base-port", &(options.base_port + DEVNET_PORT_OFFSET).to_string()]);
-    let log_path = directory.with_extension("log");
-    let mut devnet = ChildProcess::spawn(&mut command, &log_path)?;
-    let description = devnet.wait_for(&log_path, || {
-        let description: Value =
-            serde_json::from_slice(&fs::read(directory.join("devnet.json")).ok()?).ok()?;
-        description["genesis_time_ms"].as_i64()?;
-        fetch_json(description["nodes"][0]["client_url"].as_str()?, "/v1/certificates/latest").ok()?;
-        Some(description)
-    })?;
-    Ok((devnet, description))
 }
 
 /// Samples `relays` at `time`, in Unix microseconds.

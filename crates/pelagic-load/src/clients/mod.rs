@@ -12,7 +12,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use pelagic_certificate::TrustAnchor;
-pub use plan::{Plan, Workload, compute_time_until};
+pub use plan::{Plan, Workload, compute_time_until, get_unix_microseconds};
 pub use worker::run_worker;
 
 use crate::processes::fetch_json;
