@@ -8,11 +8,13 @@ import { randomBytes } from "node:crypto";
 import { setMaxListeners } from "node:events";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { type FinalCertificate, PelagicClient } from "pelagic-client";
 import { type Block, CertifierLink } from "./certifier-link.ts";
 
 /** Every this many heights, the validators receive two competing blocks. */
 const FORK_INTERVAL = 10;
+const STARTUP_RETRY_DELAY_MS = 500;
 
 interface Manifest {
   readonly round_interval_ms: number;
@@ -100,10 +102,23 @@ async function submitNextRoster(epoch: bigint): Promise<void> {
   console.log(`submitted the roster of epoch ${epoch + 1n}`);
 }
 
-// Resume after the certified history, which is empty on a new devnet.
-if ((await client.getRange(client.anchor.firstHeight, 1)).length > 0) {
-  finalBlock = convertCertificate(await client.getLatest());
+/** Returns the highest final block, or undefined on a new chain, once the validator is active. */
+async function fetchFinalBlock(): Promise<Block | undefined> {
+  for (;;) {
+    const status = await fetch(`${endpoints[0]}/v1/status`)
+      .then((response) => response.json() as Promise<{ state: string; final_height: unknown }>)
+      .catch(() => undefined);
+    if (status?.state === "active") {
+      if (status.final_height === null) return undefined;
+      // `watch` starts at the latest certificate, and retries until one is served.
+      for await (const certificate of client.watch()) return convertCertificate(certificate);
+    }
+    console.log(`waiting for ${endpoints[0]}, which is ${status?.state ?? "unreachable"}`);
+    await setTimeout(STARTUP_RETRY_DELAY_MS);
+  }
 }
+
+finalBlock = await fetchFinalBlock();
 const from = finalBlock ? BigInt(finalBlock.height + 1) : client.anchor.firstHeight;
 const lastHeight = from + BigInt(heightCountText) - 1n;
 const timer = setInterval(produceBlock, manifest.round_interval_ms);
