@@ -65,7 +65,7 @@ impl History {
             for gap in checkpoint.gaps(&extent) {
                 index.stored.remove(gap.clone());
                 // The previous process may have left these records in the page cache only.
-                records.scan_records(gap)?.into_iter().for_each(|range| index.add_range(range));
+                records.find_valid_runs(gap)?.into_iter().for_each(|range| index.add_range(range));
             }
         }
         Ok(Self {
@@ -156,12 +156,12 @@ impl History {
         let mut visited_count = 0;
         let mut corrupt_heights = Vec::new();
         records.read_records(from..=last, |height, certificate| match certificate {
-            Some(certificate) if corrupt_heights.is_empty() => {
+            Ok(certificate) if corrupt_heights.is_empty() => {
                 visit(certificate);
                 visited_count += 1;
             }
-            Some(_) => {}
-            None => corrupt_heights.push(height),
+            Ok(_) => {}
+            Err(_) => corrupt_heights.push(height),
         })?;
         for height in corrupt_heights {
             self.discard_corrupt_record(records, height)?;
@@ -208,6 +208,25 @@ impl History {
         self.index.read().corrupt_record_count
     }
 
+    /// Reads the whole file, and returns the heights whose records are invalid, other than those that
+    /// were never written or that power loss left incomplete. Insertions wait for it.
+    pub fn find_damaged_heights(&self) -> Result<Vec<u64>, HistoryError> {
+        let _write_guard = self.write_lock.lock();
+        let mut heights = Vec::new();
+        if let Some(records) = self.records.get()
+            && let Some(extent) = records.get_extent()?
+        {
+            records.scan_records(extent, |height, certificate| {
+                if certificate.is_err_and(|record| {
+                    self.find_range(height).is_some() || !records.is_unwritten(height, record)
+                }) {
+                    heights.push(height);
+                }
+            })?;
+        }
+        Ok(heights)
+    }
+
     /// Returns the H4 error if an `fsync` has failed, on any thread.
     pub fn check_sync_state(&self) -> Result<(), HistoryError> {
         if self.index.read().has_sync_failed {
@@ -242,7 +261,7 @@ impl History {
         // Another thread may have discarded and rewritten the record since the caller read it.
         let _write_guard = self.write_lock.lock();
         let mut is_corrupt = false;
-        records.read_records(height..=height, |_, certificate| is_corrupt = certificate.is_none())?;
+        records.read_records(height..=height, |_, certificate| is_corrupt = certificate.is_err())?;
         if is_corrupt && self.find_range(height).is_some() {
             tracing::warn!(height, "history record is corrupt; the height is now missing");
             let mut index = self.index.write();

@@ -16,6 +16,8 @@ use crate::HistoryError;
 use crate::error::IoContext;
 
 const CHECKSUM_SIZE: usize = 4;
+/// The unit that a disk writes atomically. No record is longer.
+const SECTOR_SIZE: u64 = 512;
 const SCAN_BATCH_SIZE: u64 = 256;
 const CERTIFICATE_SIZES: RangeInclusive<usize> =
     compute_final_size(MIN_COMMITTEE_SIZE)..=compute_final_size(MAX_COMMITTEE_SIZE);
@@ -85,11 +87,11 @@ impl RecordFile {
         self.file.write_all_at(&buffer, offset).add_context("write", &self.path)
     }
 
-    /// Calls `visit` with each of `heights` and its certificate, or `None` if the record is invalid.
+    /// Calls `visit` with each of `heights` and its certificate or, if that is invalid, its raw record.
     pub(crate) fn read_records(
         &self,
         heights: RangeInclusive<u64>,
-        mut visit: impl FnMut(u64, Option<&[u8]>),
+        mut visit: impl FnMut(u64, Result<&[u8], &[u8]>),
     ) -> Result<(), HistoryError> {
         let offset = self.compute_offset(*heights.start())?;
         let mut buffer = vec![0; (heights.end() - heights.start() + 1) as usize * self.get_record_size()];
@@ -106,17 +108,38 @@ impl RecordFile {
             let (certificate, checksum) = record.split_at(self.certificate_size);
             let is_valid =
                 certificate[0] == VERSION && checksum == self.compute_checksum(height, certificate);
-            visit(height, is_valid.then_some(certificate));
+            visit(height, is_valid.then_some(certificate).ok_or(record));
         }
         Ok(())
     }
 
-    /// Returns the runs of valid records among `heights`. It skips the file's holes.
-    pub(crate) fn scan_records(
+    /// Returns the runs of valid records among `heights`.
+    pub(crate) fn find_valid_runs(
         &self,
         heights: RangeInclusive<u64>,
     ) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
         let mut runs: Vec<RangeInclusive<u64>> = Vec::new();
+        self.scan_records(heights, |height, certificate| match (certificate, runs.last_mut()) {
+            (Err(_), _) => {}
+            (Ok(_), Some(run)) if *run.end() == height - 1 => *run = *run.start()..=height,
+            (Ok(_), _) => runs.push(height..=height),
+        })?;
+        Ok(runs)
+    }
+
+    /// Returns whether power loss can explain the invalid `record`: its part of some sector is all zeros.
+    pub(crate) fn is_unwritten(&self, height: u64, record: &[u8]) -> bool {
+        let offset = self.compute_offset(height).expect("the record was read at this offset");
+        let (head, tail) = record.split_at(record.len().min((SECTOR_SIZE - offset % SECTOR_SIZE) as usize));
+        [head, tail].iter().any(|part| !part.is_empty() && part.iter().all(|&byte| byte == 0))
+    }
+
+    /// Like [`Self::read_records`], in bounded memory. It may skip the heights in the file's holes.
+    pub(crate) fn scan_records(
+        &self,
+        heights: RangeInclusive<u64>,
+        mut visit: impl FnMut(u64, Result<&[u8], &[u8]>),
+    ) -> Result<(), HistoryError> {
         let mut next_height = Some(*heights.start());
         while let Some(height) = next_height {
             let first = match rustix::fs::seek(&self.file, SeekFrom::Data(self.compute_offset(height)?)) {
@@ -127,14 +150,10 @@ impl RecordFile {
                 break;
             }
             let last = first.saturating_add(SCAN_BATCH_SIZE - 1).min(*heights.end());
-            self.read_records(first..=last, |height, certificate| match (certificate, runs.last_mut()) {
-                (None, _) => {}
-                (Some(_), Some(run)) if *run.end() == height - 1 => *run = *run.start()..=height,
-                (Some(_), _) => runs.push(height..=height),
-            })?;
+            self.read_records(first..=last, &mut visit)?;
             next_height = last.checked_add(1);
         }
-        Ok(runs)
+        Ok(())
     }
 
     /// Returns the heights whose records lie wholly inside the file, if there are any.

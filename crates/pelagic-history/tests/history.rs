@@ -108,10 +108,23 @@ fn survives_loss_of_any_unsynced_pages() {
         }
         let history = fixture.open_history();
         let missing: BTreeSet<_> = history.get_gaps(written_count).into_iter().flatten().collect();
+        assert!(history.find_damaged_heights().unwrap().is_empty());
         assert_eq!(missing, lost_heights, "H3, lost_mask {lost_mask:b}");
     }
     let history = fixture.open_with_ranges(&[(synced_count + 1, written_count)]);
     assert_eq!(history.read_range(1, usize::MAX).unwrap(), fixture.encode_range(1, written_count));
+}
+
+#[test]
+fn reports_damage_outside_the_checkpoint() {
+    let fixture = Fixture::new();
+    drop(fixture.open_with_ranges(&[(1, 5), (900, 900)]));
+    for height in [2, 900] {
+        fixture.open_records().write_all_at(b"damage", (height - 1) * RECORD_SIZE + 40).unwrap();
+    }
+    let history = fixture.open_history();
+    assert_eq!(history.get_ranges(), [1..=1, 3..=5]);
+    assert_eq!(history.find_damaged_heights().unwrap(), [2, 900]);
 }
 
 #[test]
