@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
@@ -37,9 +38,9 @@ pub fn run_worker() -> Result<()> {
     reference_plan.workload.subscribers = 1;
     let [subscribers, readers, reference] = std::thread::scope(|scope| {
         let threads = [
-            scope.spawn(|| run_thread(&plan, height, run_subscribers)),
-            scope.spawn(|| run_thread(&plan, height, run_readers)),
-            scope.spawn(|| run_thread(&reference_plan, height, run_subscribers)),
+            scope.spawn(|| run_thread(&plan, height, create_polling_runtime()?, run_subscribers)),
+            scope.spawn(|| run_thread(&plan, height, create_runtime()?, run_readers)),
+            scope.spawn(|| run_thread(&reference_plan, height, create_runtime()?, run_subscribers)),
         ];
         threads.map(|thread| thread.join().expect("client threads do not panic"))
     });
@@ -67,13 +68,26 @@ pub fn run_worker() -> Result<()> {
 fn run_thread(
     plan: &Plan,
     latest_height: u64,
+    runtime: Runtime,
     run_clients: impl AsyncFnOnce(Rc<Context>),
 ) -> Result<ThreadResult> {
     let context = Rc::new(Context::new(plan.clone(), latest_height)?);
     let duration = compute_time_until(plan.get_window().end) + GRACE_PERIOD;
     let clients = async { timeout(duration, run_clients(Rc::clone(&context))).await };
-    let has_finished = LocalSet::new().block_on(&create_runtime()?, clients).is_ok();
+    let has_finished = LocalSet::new().block_on(&runtime, clients).is_ok();
     Ok(ThreadResult { report: context.report.take(), deliveries: context.deliveries.take(), has_finished })
+}
+
+/// Returns a runtime that collects events for 1 ms at a time, which it adds to the measured latency.
+///
+/// On loopback the sender pays for waking a blocked receiver, which a remote subscriber never costs it.
+fn create_polling_runtime() -> Result<Runtime> {
+    let collect_events = || std::thread::sleep(Duration::from_millis(1));
+    Ok(Builder::new_current_thread()
+        .enable_all()
+        .max_io_events_per_tick(16_384)
+        .on_thread_park(collect_events)
+        .build()?)
 }
 
 /// Connects the subscribers over the first half of the warm-up, and waits for them to finish.
