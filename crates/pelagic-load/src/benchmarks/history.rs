@@ -1,4 +1,4 @@
-//! The history store against redb: one large history, and 400 processes that append together.
+//! The history store: one large history, and 400 processes that append together.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -6,14 +6,11 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use pelagic_certificate::FinalCertificate;
-use pelagic_history::History;
+use pelagic_history::{History, RoundLocation};
 use pelagic_test_support::TestChain;
-use redb::{Database, Durability, ReadableDatabase, TableDefinition};
 
 use crate::processes::measure_usage;
 
-const TABLE: TableDefinition<u64, &[u8]> = TableDefinition::new("certificates");
 const LOOKUP_COUNT: usize = 20_000;
 const APPEND_COUNT: u64 = 40;
 
@@ -22,9 +19,6 @@ pub struct HistoryOptions {
     /// The number of stored heights, each of a committee of 400
     #[arg(long, default_value_t = 10_000_000)]
     heights: u64,
-    /// The store to measure
-    #[arg(long, value_enum, default_value_t = Engine::Records)]
-    engine: Engine,
     /// Instead of one large store, run this many processes that each append and sync together
     #[arg(long)]
     processes: Option<u32>,
@@ -36,68 +30,10 @@ pub struct HistoryOptions {
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Engine {
-    Records,
-    Redb,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Phase {
     Fill,
     Read,
     Append,
-}
-
-enum Store {
-    Records(Box<History>),
-    Redb(Database),
-}
-
-impl Store {
-    fn open(engine: Engine, directory: &Path, chain: &TestChain) -> Result<Self> {
-        fs::create_dir_all(directory)?;
-        Ok(match engine {
-            Engine::Records => Self::Records(Box::new(History::open(directory, &chain.anchor)?)),
-            Engine::Redb => Self::Redb(
-                Database::builder().set_cache_size(4 << 20).create(directory.join("history.redb"))?,
-            ),
-        })
-    }
-
-    fn insert(&self, certificates: &[FinalCertificate], is_durable: bool) -> Result<()> {
-        match self {
-            Self::Records(history) => {
-                history.insert(certificates)?;
-                if is_durable {
-                    history.sync()?;
-                }
-            }
-            Self::Redb(database) => {
-                let mut transaction = database.begin_write()?;
-                transaction.set_durability(if is_durable {
-                    Durability::Immediate
-                } else {
-                    Durability::None
-                })?;
-                let mut table = transaction.open_table(TABLE)?;
-                for certificate in certificates {
-                    table.insert(certificate.body.height, &certificate.encode()[..])?;
-                }
-                drop(table);
-                transaction.commit()?;
-            }
-        }
-        Ok(())
-    }
-
-    fn read_height(&self, height: u64) -> Result<Option<Vec<u8>>> {
-        Ok(match self {
-            Self::Records(history) => history.read_range(height, 1)?.pop(),
-            Self::Redb(database) => {
-                database.begin_read()?.open_table(TABLE)?.get(height)?.map(|value| value.value().to_vec())
-            }
-        })
-    }
 }
 
 pub fn run_benchmark(options: &HistoryOptions) -> Result<()> {
@@ -106,7 +42,7 @@ pub fn run_benchmark(options: &HistoryOptions) -> Result<()> {
         return match phase {
             Phase::Fill => fill_store(options, directory, &chain),
             Phase::Read => read_store(options, directory, &chain),
-            Phase::Append => append_heights(options, directory, &chain),
+            Phase::Append => append_heights(directory, &chain),
         };
     }
     let directory = tempfile::tempdir()?;
@@ -143,11 +79,12 @@ pub fn run_benchmark(options: &HistoryOptions) -> Result<()> {
 
 /// Fills the store, and exits without closing it, as a crash would.
 fn fill_store(options: &HistoryOptions, directory: &Path, chain: &TestChain) -> Result<()> {
-    let (store, start) = (Store::open(options.engine, directory, chain)?, Instant::now());
+    let (store, start) = (History::open(directory, &chain.anchor)?, Instant::now());
     for first in (1..=options.heights).step_by(20_000) {
-        store.insert(&chain.build_unsigned_range(first..=options.heights.min(first + 19_999)), true)?;
+        store.insert(&chain.build_unsigned_range(first..=options.heights.min(first + 19_999)))?;
+        store.sync()?;
     }
-    println!("{:?}: filled {} heights in {:.1?}", options.engine, options.heights, start.elapsed());
+    println!("filled {} heights in {:.1?}", options.heights, start.elapsed());
     std::process::exit(0)
 }
 
@@ -160,7 +97,7 @@ fn read_store(options: &HistoryOptions, directory: &Path, chain: &TestChain) -> 
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     }
     let start = Instant::now();
-    let store = Store::open(options.engine, directory, chain)?;
+    let store = History::open(directory, &chain.anchor)?;
     println!(
         "start after a crash: {:.2?}; {} bytes on disk per height",
         start.elapsed(),
@@ -169,7 +106,7 @@ fn read_store(options: &HistoryOptions, directory: &Path, chain: &TestChain) -> 
     let (mut height_latencies, mut round_latencies) = (Vec::new(), Vec::new());
     for _ in 0..LOOKUP_COUNT {
         let (height, start) = (fastrand::u64(1..=options.heights), Instant::now());
-        let encoded = store.read_height(height)?.context("a height is missing")?;
+        let encoded = store.read_range(height, 1)?.pop().context("a height is missing")?;
         height_latencies.push(start.elapsed().as_secs_f64() * 1e3);
         ensure!(
             encoded == chain.build_unsigned_range(height..=height)[0].encode(),
@@ -177,26 +114,22 @@ fn read_store(options: &HistoryOptions, directory: &Path, chain: &TestChain) -> 
         );
     }
     print_quantiles("cold lookup by height (ms)", height_latencies);
-    if let Store::Records(history) = &store {
-        for _ in 0..LOOKUP_COUNT / 10 {
-            let (height, start) = (fastrand::u64(1..=options.heights), Instant::now());
-            let location = history.find_round(TestChain::compute_round(height), options.heights)?;
-            round_latencies.push(start.elapsed().as_secs_f64() * 1e3);
-            ensure!(
-                location == pelagic_history::RoundLocation::Found { height },
-                "height {height} is not found"
-            );
-        }
-        print_quantiles("cold lookup by round (ms)", round_latencies);
+    for _ in 0..LOOKUP_COUNT / 10 {
+        let (height, start) = (fastrand::u64(1..=options.heights), Instant::now());
+        let location = store.find_round(TestChain::compute_round(height), options.heights)?;
+        round_latencies.push(start.elapsed().as_secs_f64() * 1e3);
+        ensure!(location == RoundLocation::Found { height }, "height {height} is not found");
     }
+    print_quantiles("cold lookup by round (ms)", round_latencies);
     println!("resident memory: {:.1} MiB", measure_resident_mebibytes()?);
     Ok(())
 }
 
 /// Appends one height every 250 ms, at the same instants as the other processes.
-fn append_heights(options: &HistoryOptions, directory: &Path, chain: &TestChain) -> Result<()> {
-    let store = Store::open(options.engine, directory, chain)?;
-    store.insert(&chain.build_unsigned_range(1..=5000), true)?;
+fn append_heights(directory: &Path, chain: &TestChain) -> Result<()> {
+    let store = History::open(directory, &chain.anchor)?;
+    store.insert(&chain.build_unsigned_range(1..=5000))?;
+    store.sync()?;
     std::thread::sleep(Duration::from_secs(8));
     let count_written_bytes = || anyhow::Ok(procfs::process::Process::myself()?.io()?.wchar);
     let initial_bytes = count_written_bytes()?;
@@ -206,7 +139,10 @@ fn append_heights(options: &HistoryOptions, directory: &Path, chain: &TestChain)
         let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         std::thread::sleep(Duration::from_millis(250 - now_ms % 250));
         let (is_durable, start) = (now_ms / 250 % 2 == 1, Instant::now());
-        store.insert(&certificates, is_durable)?;
+        store.insert(&certificates)?;
+        if is_durable {
+            store.sync()?;
+        }
         latencies[usize::from(is_durable)].push(start.elapsed().as_secs_f64() * 1e3);
     }
     let written_kibibytes = (count_written_bytes()? - initial_bytes) as f64 / APPEND_COUNT as f64 / 1024.0;
