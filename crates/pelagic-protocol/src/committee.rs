@@ -1,0 +1,212 @@
+//! A validated, ordered set of validators.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use pelagic_certificate::compute_quorum;
+use pelagic_crypto::bls::{PublicKey, Signature};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::schnorr::AuthenticationKey;
+use pelagic_crypto::sha256::Sha256;
+use pelagic_crypto::threshold::{KeySet, decode_public_keys, verify_possessions};
+
+use crate::bytes::{Bytes, Hash, PeerId, encode_value};
+use crate::identity::PublicIdentity;
+
+const SIZE_RANGE: RangeInclusive<usize> = 4..=1000;
+const MAX_ADDRESS_LENGTH: usize = 260;
+
+/// Why a list of identities is not a committee, or cannot succeed another.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum CommitteeError {
+    #[error("member_count {member_count} is outside the range 4 to 1000")]
+    SizeOutOfRange { member_count: usize },
+    #[error("members {first_index} and {index} have a duplicate {field}")]
+    Duplicate { field: &'static str, first_index: u16, index: u16 },
+    #[error("{field} of member {index} is not a valid point of the prime-order subgroup")]
+    InvalidKey { field: &'static str, index: u16 },
+    #[error("address {address:?} of member {index} is not of the form host:port")]
+    InvalidAddress { address: String, index: u16 },
+    #[error("proof_of_possession of member {index} is invalid")]
+    InvalidProofOfPossession { index: u16 },
+    #[error("member_count {member_count} differs from the committee size {expected}")]
+    WrongSize { member_count: u16, expected: u16 },
+    #[error("the roster replaces {replaced_count} members, above the churn limit {limit}")]
+    ExcessiveChurn { replaced_count: u16, limit: u16 },
+}
+
+/// The members of one epoch, in index order.
+pub struct Committee {
+    members: Vec<PublicIdentity>,
+    indices: BTreeMap<PeerId, u16>,
+    vote_keys: KeySet,
+    authentication_keys: Vec<AuthenticationKey>,
+    root: Hash,
+}
+
+impl Committee {
+    /// Validates `members`, proofs of possession included. Takes tens of milliseconds at 400 members.
+    pub fn new(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
+        let committee = Self::new_unchecked(members)?;
+        let mut proofs = Vec::new();
+        for (index, member) in (0..).zip(&committee.members) {
+            let proof = Signature::from_bytes(&member.proof_of_possession.0)
+                .map_err(|_| CommitteeError::InvalidProofOfPossession { index })?;
+            proofs.push((*committee.vote_keys.get_key(index), proof));
+        }
+        // The root commits to every proof, so batch weights derived from it are unpredictable.
+        if !verify_possessions(&proofs, &mut RandomGenerator::from_seed(committee.root.0)) {
+            let invalid = (0..).zip(&proofs).find(|(_, (key, proof))| !key.verify_possession(proof));
+            let (index, _) = invalid.expect("a failed batch contains an invalid proof");
+            return Err(CommitteeError::InvalidProofOfPossession { index });
+        }
+        Ok(committee)
+    }
+
+    /// Like [`Self::new`] without the proofs of possession. The caller must authenticate the root.
+    pub(crate) fn new_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
+        if !SIZE_RANGE.contains(&members.len()) {
+            return Err(CommitteeError::SizeOutOfRange { member_count: members.len() });
+        }
+        let indices = index_members(&members, "transport_key", |member| member.transport_key)?;
+        index_members(&members, "vote_key", |member| member.vote_key)?;
+        index_members(&members, "authentication_key", |member| member.authentication_key)?;
+        if let Some((index, member)) =
+            (0..).zip(&members).find(|(_, member)| !is_valid_address(&member.address))
+        {
+            return Err(CommitteeError::InvalidAddress {
+                address: member.address.chars().take(MAX_ADDRESS_LENGTH).collect(),
+                index,
+            });
+        }
+        let encodings: Vec<_> = members.iter().map(|member| member.vote_key.0).collect();
+        let vote_keys = decode_public_keys(&encodings).map_err(|_| {
+            let index =
+                encodings.iter().take_while(|encoding| PublicKey::from_bytes(encoding).is_ok()).count()
+                    as u16;
+            CommitteeError::InvalidKey { field: "vote_key", index }
+        })?;
+        let encodings: Vec<_> = members.iter().map(|member| member.authentication_key.0).collect();
+        let authentication_keys = (0..)
+            .zip(AuthenticationKey::decode_batch(&encodings))
+            .map(|(index, key)| {
+                key.map_err(|_| CommitteeError::InvalidKey { field: "authentication_key", index })
+            })
+            .collect::<Result<_, _>>()?;
+        let root = compute_committee_root(&members);
+        Ok(Self { members, indices, vote_keys: KeySet::new(vote_keys), authentication_keys, root })
+    }
+
+    /// Checks that `successor` has this size and replaces at most 10% of the members, rounded up.
+    pub fn check_successor(&self, successor: &Self) -> Result<(), CommitteeError> {
+        if successor.get_size() != self.get_size() {
+            return Err(CommitteeError::WrongSize {
+                member_count: successor.get_size(),
+                expected: self.get_size(),
+            });
+        }
+        let is_retained = |member: &&PublicIdentity| {
+            self.find_index(&member.transport_key).is_some_and(|index| {
+                let current = &self.members[usize::from(index)];
+                current.vote_key == member.vote_key && current.authentication_key == member.authentication_key
+            })
+        };
+        let replaced_count = self.get_size() - successor.members.iter().filter(is_retained).count() as u16;
+        let limit = self.get_size().div_ceil(10);
+        if replaced_count > limit {
+            return Err(CommitteeError::ExcessiveChurn { replaced_count, limit });
+        }
+        Ok(())
+    }
+
+    /// Returns the members in index order.
+    pub fn get_members(&self) -> &[PublicIdentity] {
+        &self.members
+    }
+
+    /// Returns the `committee_root` of certificates.
+    pub fn get_root(&self) -> Hash {
+        self.root
+    }
+
+    /// Returns `n`.
+    pub fn get_size(&self) -> u16 {
+        self.members.len() as u16
+    }
+
+    /// Returns `q = n - f`.
+    pub fn get_quorum(&self) -> usize {
+        usize::from(compute_quorum(self.get_size()))
+    }
+
+    /// Returns `f + 1`, the smallest set that includes an honest member.
+    pub fn get_weak_quorum(&self) -> usize {
+        self.members.len() - self.get_quorum() + 1
+    }
+
+    /// Returns the index of the member whose transport key is `peer`.
+    pub fn find_index(&self, peer: &PeerId) -> Option<u16> {
+        self.indices.get(peer).copied()
+    }
+
+    /// Returns the transport key of member `index`, which must be below `n`.
+    pub fn get_peer(&self, index: u16) -> PeerId {
+        self.members[usize::from(index)].transport_key
+    }
+
+    pub(crate) fn iterate_peers(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.members.iter().map(|member| member.transport_key)
+    }
+
+    pub(crate) fn get_vote_keys(&self) -> &KeySet {
+        &self.vote_keys
+    }
+
+    /// Returns the authentication keys in index order.
+    pub fn get_authentication_keys(&self) -> &[AuthenticationKey] {
+        &self.authentication_keys
+    }
+}
+
+/// Computes the RFC 6962 Merkle root whose leaf `i` is the big-endian index followed by the encoded identity.
+pub fn compute_committee_root(members: &[PublicIdentity]) -> Hash {
+    let mut level: Vec<[u8; 32]> = (0u16..)
+        .zip(members)
+        .map(|(index, member)| {
+            Sha256::new().chain([0]).chain(index.to_be_bytes()).chain(encode_value(member)).finalize()
+        })
+        .collect();
+    while level.len() > 1 {
+        let hash_pair = |pair: &[[u8; 32]]| match pair {
+            [left, right] => Sha256::new().chain([1]).chain(left).chain(right).finalize(),
+            _ => pair[0],
+        };
+        level = level.chunks(2).map(hash_pair).collect();
+    }
+    level.first().map_or(Hash::ZERO, |root| Bytes(*root))
+}
+
+/// Returns whether `address` has the form `host:port` with a nonzero port.
+pub fn is_valid_address(address: &str) -> bool {
+    address.len() <= MAX_ADDRESS_LENGTH
+        && address.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty()
+                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
+                && port.parse::<u16>().is_ok_and(|port| port != 0)
+        })
+}
+
+fn index_members<K: Ord>(
+    members: &[PublicIdentity],
+    field: &'static str,
+    get_key: impl Fn(&PublicIdentity) -> K,
+) -> Result<BTreeMap<K, u16>, CommitteeError> {
+    let mut indices = BTreeMap::new();
+    for (index, member) in (0..).zip(members) {
+        if let Some(first_index) = indices.insert(get_key(member), index) {
+            return Err(CommitteeError::Duplicate { field, first_index, index });
+        }
+    }
+    Ok(indices)
+}

@@ -1,0 +1,157 @@
+//! The genesis file, and the epoch schedule and deadlines that follow from it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::Hash;
+use crate::committee::{Committee, CommitteeError};
+use crate::identity::PublicIdentity;
+
+/// The format version of the genesis file.
+pub const GENESIS_VERSION: u32 = 1;
+
+/// Bounds `first_height` and `epoch_length`, so that schedule arithmetic cannot overflow in a chain's life.
+const MAX_HEIGHT_PARAMETER: u64 = 1 << 53;
+const MAX_DURATION_MS: u64 = 86_400_000;
+const MAX_HANDOFF_LEAD_MS: u64 = 1_800_000;
+
+/// The contents of a genesis file. Every validator of a chain uses the same one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisFile {
+    /// [`GENESIS_VERSION`].
+    pub version: u32,
+    /// 1 to 64 bytes.
+    pub chain_id: String,
+    /// The lowest height that is certified. At least 1.
+    pub first_height: u64,
+    /// Heights per epoch.
+    pub epoch_length: u64,
+    /// The chain's slot duration. Only the ceremony deadlines depend on it.
+    pub round_interval_ms: u64,
+    /// How long a ceremony phase waits for the remaining participants once a quorum has been heard.
+    /// The default is 1/32 of an epoch, between 0.5 s and 120 s.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub phase_window_ms: Option<u64>,
+    /// The first committee.
+    pub members: Vec<PublicIdentity>,
+}
+
+/// Why a genesis file is invalid.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum GenesisError {
+    #[error("genesis version {version} is unsupported; expected {GENESIS_VERSION}")]
+    UnsupportedVersion { version: u32 },
+    #[error("{parameter} is {value}, outside the range 1 to {maximum}")]
+    OutOfRange { parameter: &'static str, value: u64, maximum: u64 },
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+}
+
+/// A validated genesis file.
+pub struct Genesis {
+    /// Identifies the chain in every peer signature and in the transport handshake.
+    pub hash: Hash,
+    /// See [`GenesisFile::chain_id`].
+    pub chain_id: String,
+    /// Epoch boundaries and ceremony deadlines.
+    pub schedule: Schedule,
+    /// The first committee.
+    pub committee: Arc<Committee>,
+}
+
+/// Epoch boundaries and ceremony deadlines.
+///
+/// Control log 0 runs the genesis ceremony; log `e + 1` is kept by the committee of epoch `e`.
+#[derive(Debug, Clone, Copy)]
+pub struct Schedule {
+    /// See [`GenesisFile::first_height`].
+    pub first_height: u64,
+    /// See [`GenesisFile::epoch_length`].
+    pub epoch_length: u64,
+    /// See [`GenesisFile::round_interval_ms`].
+    pub round_interval: Duration,
+    /// See [`GenesisFile::phase_window_ms`].
+    pub phase_window: Duration,
+    /// How many heights before the epoch boundary a handoff may open.
+    pub handoff_lead: u64,
+}
+
+/// The lowest unfinalized heights at which each way to end an epoch becomes valid.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct HandoffDeadlines {
+    pub supplied_roster: u64,
+    pub default_roster: u64,
+    pub carry_over: u64,
+}
+
+impl Genesis {
+    /// Validates `file`.
+    pub fn new(file: GenesisFile) -> Result<Self, GenesisError> {
+        if file.version != GENESIS_VERSION {
+            return Err(GenesisError::UnsupportedVersion { version: file.version });
+        }
+        let epoch_duration_ms = file.epoch_length.saturating_mul(file.round_interval_ms);
+        let phase_window_ms = file.phase_window_ms.unwrap_or((epoch_duration_ms / 32).clamp(500, 120_000));
+        for (parameter, value, maximum) in [
+            ("the byte length of chain_id", file.chain_id.len() as u64, 64),
+            ("first_height", file.first_height, MAX_HEIGHT_PARAMETER),
+            ("epoch_length", file.epoch_length, MAX_HEIGHT_PARAMETER),
+            ("round_interval_ms", file.round_interval_ms, MAX_DURATION_MS),
+            ("phase_window_ms", phase_window_ms, MAX_DURATION_MS),
+        ] {
+            if !(1..=maximum).contains(&value) {
+                return Err(GenesisError::OutOfRange { parameter, value, maximum });
+            }
+        }
+        let committee = Arc::new(Committee::new(file.members)?);
+        let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
+        let hash =
+            Hash::compute_tagged("PELAGIC-GENESIS-V1", &(&file.chain_id, parameters, committee.get_root()));
+        let schedule = Schedule {
+            first_height: file.first_height,
+            epoch_length: file.epoch_length,
+            round_interval: Duration::from_millis(file.round_interval_ms),
+            phase_window: Duration::from_millis(phase_window_ms),
+            handoff_lead: file
+                .epoch_length
+                .div_ceil(2)
+                .min(MAX_HANDOFF_LEAD_MS.div_ceil(file.round_interval_ms)),
+        };
+        Ok(Self { hash, chain_id: file.chain_id, schedule, committee })
+    }
+}
+
+impl Schedule {
+    /// Returns the epoch of `height`; heights below `first_height` count as epoch 0.
+    pub fn compute_epoch(&self, height: u64) -> u64 {
+        height.saturating_sub(self.first_height) / self.epoch_length
+    }
+
+    /// Returns the lowest height of `epoch`.
+    pub fn compute_first_height(&self, epoch: u64) -> u64 {
+        self.first_height.saturating_add(epoch.saturating_mul(self.epoch_length))
+    }
+
+    /// Returns the highest height of `epoch`.
+    pub fn compute_handoff_height(&self, epoch: u64) -> u64 {
+        self.compute_first_height(epoch.saturating_add(1)) - 1
+    }
+
+    /// Returns the control log of the committee that certifies `height`.
+    pub fn compute_log(&self, height: u64) -> u64 {
+        self.compute_epoch(height).saturating_add(1)
+    }
+
+    pub(crate) fn compute_deadlines(&self, epoch: u64) -> HandoffDeadlines {
+        let boundary = self.compute_first_height(epoch + 1);
+        HandoffDeadlines {
+            supplied_roster: boundary - self.handoff_lead,
+            default_roster: boundary - (self.handoff_lead * 3).div_ceil(4),
+            carry_over: boundary - self.handoff_lead.div_ceil(16).max(2).min(self.handoff_lead),
+        }
+    }
+}

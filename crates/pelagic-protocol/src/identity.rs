@@ -1,0 +1,64 @@
+//! A validator's long-lived keys and its public identity.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_crypto::bls::{PublicKey, prove_possession};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::schnorr::AuthenticationSecretKey;
+use pelagic_crypto::x25519::X25519SecretKey;
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{Bytes, PeerId};
+
+/// The secret keys that `keygen` creates. None of them decrypts a ceremony transcript.
+pub struct IdentityKeys {
+    /// Signs votes, timeouts, demotions and control log entries.
+    pub vote_key: SecretScalar,
+    /// Authenticates peer connections.
+    pub transport_key: X25519SecretKey,
+    /// Signs dealings and encryption key registrations.
+    pub authentication_key: AuthenticationSecretKey,
+}
+
+/// What a validator publishes, and what rosters and the genesis file list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicIdentity {
+    /// The peer listener, as `host:port`.
+    pub address: String,
+    /// Compressed G2 point.
+    pub vote_key: Bytes<96>,
+    /// Proof of possession of `vote_key`.
+    pub proof_of_possession: Bytes<48>,
+    /// X25519 public key.
+    pub transport_key: PeerId,
+    /// Compressed G1 point.
+    pub authentication_key: Bytes<48>,
+}
+
+impl IdentityKeys {
+    /// Generates independent keys from `rng`.
+    pub fn generate(rng: &mut RandomGenerator) -> Self {
+        Self {
+            vote_key: SecretScalar::generate(rng),
+            transport_key: X25519SecretKey::generate(rng),
+            authentication_key: AuthenticationSecretKey::generate(rng),
+        }
+    }
+
+    /// Returns the transport public key.
+    pub fn derive_peer_id(&self) -> PeerId {
+        Bytes(self.transport_key.derive_public_key())
+    }
+
+    /// Returns the public identity of a validator that listens for peers on `address`.
+    pub fn derive_public_identity(&self, address: String) -> PublicIdentity {
+        PublicIdentity {
+            address,
+            vote_key: Bytes(PublicKey::from_secret(&self.vote_key).to_bytes()),
+            proof_of_possession: Bytes(prove_possession(&self.vote_key).to_bytes()),
+            transport_key: self.derive_peer_id(),
+            authentication_key: Bytes(self.authentication_key.derive_public_key().to_bytes()),
+        }
+    }
+}

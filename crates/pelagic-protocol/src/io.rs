@@ -1,0 +1,226 @@
+//! The inputs and effects of [`crate::Validator`].
+//!
+//! A driver delivers any number of inputs, then calls `poll_effect` until it returns `None`, and
+//! executes the effects in order. It calls `poll_effect` again at `get_deadline` at the latest.
+//! Time is the [`Duration`] since an arbitrary origin on a monotonic clock.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_certificate::{FinalCertificate, TrustAnchor};
+use serde::{Deserialize, Serialize};
+
+use crate::bytes::{Hash, PeerId};
+use crate::committee::{Committee, CommitteeError};
+use crate::genesis::Genesis;
+use crate::identity::IdentityKeys;
+use crate::job::{Job, JobOutput};
+
+/// Everything that a validator starts from, besides its [`crate::Store`].
+pub struct Startup {
+    /// The chain's genesis.
+    pub genesis: Arc<Genesis>,
+    /// This validator's keys.
+    pub keys: Arc<IdentityKeys>,
+    /// The trust anchor kept beside the keys; `None` until [`Effect::SaveAnchor`].
+    pub anchor: Option<TrustAnchor>,
+    /// The durable journal records, in order.
+    pub journal_records: Vec<Vec<u8>>,
+    /// The heights that the history holds, ascending.
+    pub history_ranges: Vec<RangeInclusive<u64>>,
+    /// Whether to keep every dealing of recent ceremonies. Some members do so regardless.
+    pub retain_transcripts: bool,
+    /// Fresh entropy; it must differ at every start.
+    pub seed: [u8; 32],
+}
+
+/// A block that the chain node has validated.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Block {
+    /// Contiguous from the genesis `first_height`.
+    pub height: u64,
+    /// The chain's slot; it increases with `height`.
+    pub round: u64,
+    /// The block's hash, which must commit to `parent_hash`.
+    pub block_hash: Hash,
+    /// The `block_hash` at `height - 1`.
+    pub parent_hash: Hash,
+}
+
+/// A class of traffic with its own sockets and thread.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Votes, quorums, partial signatures, certificates and receipts.
+    Certification,
+    /// Ceremonies, recovery and history.
+    Background,
+}
+
+impl Lane {
+    /// Returns the size limit of one message in bytes.
+    pub const fn get_message_limit(self) -> usize {
+        match self {
+            Self::Certification => 4 << 10,
+            Self::Background => 1 << 20,
+        }
+    }
+}
+
+/// An event for the validator.
+pub enum Input {
+    /// A message from an authenticated peer.
+    Message {
+        /// The sender.
+        peer: PeerId,
+        /// The lane that carried it.
+        lane: Lane,
+        /// The encoded [`crate::message::Message`].
+        payload: Vec<u8>,
+    },
+    /// A connection was established, in either direction. Seeds and guests count.
+    PeerConnected {
+        /// The remote end.
+        peer: PeerId,
+        /// The connection's lane.
+        lane: Lane,
+    },
+    /// The Certification lane to this peer was reset or refused. It only speeds up failover.
+    PeerUnreachable(PeerId),
+    /// Every [`JournalWrite`] up to this sequence number is durable.
+    Persisted(u64),
+    /// The result of [`Job::run`].
+    JobCompleted(JobOutput),
+    /// An encoded, unverified final certificate from a relay.
+    FinalCertificate(Vec<u8>),
+    /// An unauthenticated committee from a relay, used only if a certificate names its root.
+    CommitteeHint(Arc<Committee>),
+    /// These heights turned out to be missing or corrupt in the history; fetch them again.
+    HistoryLost(RangeInclusive<u64>),
+}
+
+/// An action for the driver.
+pub enum Effect {
+    /// Sends `payload` to each recipient, connecting on demand. Delivery is best-effort.
+    /// The validator has already withheld whatever must wait for [`Input::Persisted`].
+    Send {
+        /// Never includes this validator. May include seeds and guests that are connected.
+        recipients: Vec<PeerId>,
+        /// The lane to use.
+        lane: Lane,
+        /// The encoded [`crate::message::Message`].
+        payload: Arc<[u8]>,
+    },
+    /// Makes records durable, then answers with [`Input::Persisted`]. Writes complete in order.
+    WriteJournal(JournalWrite),
+    /// Runs the job at low priority, then answers with [`Input::JobCompleted`].
+    /// The jobs of one [`Job::get_queue`] run one at a time, in order.
+    RunJob(Job),
+    /// Inserts into the history, without fsync, before any later effect is executed.
+    StoreHistory(Vec<FinalCertificate>),
+    /// Serves heights up to this one to clients. Until the first such effect, the node is catching up.
+    PublishHeight(u64),
+    /// Replaces the set of admitted peers and their addresses.
+    SetPeers(Vec<(PeerId, String)>),
+    /// Stores the trust anchor durably beside the identity keys. Emitted when `Startup::anchor` was `None`.
+    SaveAnchor(TrustAnchor),
+    /// Logs and counts an event.
+    Report(Event),
+}
+
+/// One group commit.
+pub struct JournalWrite {
+    /// Increases from 1 at every start.
+    pub sequence: u64,
+    /// Encoded [`crate::record::Record`]s.
+    pub records: Vec<Vec<u8>>,
+    /// Whether the history must be fsynced before this write.
+    pub sync_history: bool,
+    /// Whether `records` atomically replace the whole journal. Requested after about 64 KiB of appends.
+    pub replace: bool,
+}
+
+/// Something that operators want to see in logs or metrics.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the field names are self-describing")]
+pub enum Event {
+    /// A height that this validator voted for became final. The three durations are consecutive.
+    HeightFinal { height: u64, vote_step: Duration, sign_step: Duration, store_step: Duration },
+    /// Recovery finished, and the validator votes.
+    Recovered,
+    /// The collectors changed.
+    TermAdvanced { term: u64 },
+    /// An agreement instance left a view.
+    ViewAdvanced { view: u32 },
+    /// A second certificate for the same block exists.
+    Variant { height: u64 },
+    /// This collector found an invalid signature from a member.
+    Quarantined { index: u16 },
+    /// A peer sent a malformed or invalid message.
+    InvalidMessage { peer: PeerId, reason: String },
+    /// A control log entry was decided; `kind` is `open`, `close`, `qualify`, `activate`, `seal` or `carry_over`.
+    EntryDecided { log: u64, index: u32, kind: &'static str },
+    /// A ceremony was activated, `duration` after this validator saw it open.
+    CeremonyCompleted { duration: Duration },
+    /// The handoff was unfinished, so `epoch` keeps the previous members and shares. Raise an alert.
+    CarriedOver { epoch: u64 },
+    /// A dealer was disqualified by a valid complaint.
+    DealerDisqualified { dealer: u16, complainer: u16 },
+    /// A share became durable.
+    ShareStored { transcript_root: Hash },
+    /// A share or decryption key was erased.
+    SecretErased { name: String },
+}
+
+/// Why a block was refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum BlockError {
+    #[error("height {height} is below first_height {first_height}")]
+    BelowFirstHeight { height: u64, first_height: u64 },
+    #[error("round {round} does not exceed the parent's round {parent_round}")]
+    RoundNotIncreasing { round: u64, parent_round: u64 },
+    #[error("block_hash {block_hash} was submitted at height {height} with another round or parent_hash")]
+    Conflict { height: u64, block_hash: Hash },
+    #[error("height {height} already has the limit of {limit} candidate blocks")]
+    TooManyCandidates { height: u64, limit: usize },
+    /// Retryable.
+    #[error("{limit} lower blocks are awaiting finality; retry later")]
+    BacklogFull { limit: usize },
+}
+
+/// Why a roster was refused.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum RosterError {
+    #[error(transparent)]
+    Invalid(#[from] CommitteeError),
+    #[error("the committee of epoch {epoch} is already fixed, with other members")]
+    AlreadyFixed { epoch: u64 },
+    /// Retryable.
+    #[error("the committee preceding epoch {epoch} is not sealed or not yet known here; retry later")]
+    PredecessorUnknown { epoch: u64 },
+}
+
+/// Why a validator cannot start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StartError {
+    #[error("the data directory is unreadable or corrupt: {0}")]
+    Storage(#[from] std::io::Error),
+    #[error("{field} of the trust anchor does not match the genesis file or the data directory")]
+    AnchorMismatch { field: &'static str },
+}

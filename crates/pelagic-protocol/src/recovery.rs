@@ -1,0 +1,267 @@
+//! Polls: the one that a validator must complete before it votes, and the heartbeat that repairs missed messages.
+//!
+//! # Invariants
+//! - R1: a validator signs nothing until `q` members of every sitting committee have answered a fresh nonce, and it
+//!   has caught up with what they reported.
+//! - R2: it serves no `latest` until the highest certificate that they reported is final.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use pelagic_certificate::Certificate;
+
+use crate::bytes::{Bytes, PeerId};
+use crate::ceremony::MAX_CLAIMED_SHARINGS;
+use crate::io::{Effect, Event};
+use crate::message::{Message, Misbehavior, PeerStatus};
+use crate::statement::Statement;
+use crate::validator::Validator;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(700);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONTACT_COUNT: usize = 32;
+const MAX_OUTSTANDING_HEARTBEATS: usize = 4;
+
+pub(crate) struct Recovery {
+    pub is_recovered: bool,
+    nonce: Bytes<16>,
+    /// The log position and term that each peer has reported.
+    replies: BTreeMap<PeerId, ((u64, u32), u64)>,
+    poll_at: Duration,
+    /// The height of the highest verified certificate reported.
+    required_height: u64,
+    published_height: Option<u64>,
+    /// Connected peers outside the known committees, such as seeds.
+    contacts: VecDeque<PeerId>,
+    /// The peers that answered most recently.
+    responders: VecDeque<PeerId>,
+    heartbeats: VecDeque<(Bytes<16>, PeerId, Duration)>,
+    pub heartbeat_at: Duration,
+}
+
+fn push_bounded<T: PartialEq>(queue: &mut VecDeque<T>, item: T, limit: usize) {
+    queue.retain(|other| *other != item);
+    queue.push_front(item);
+    queue.truncate(limit);
+}
+
+impl Recovery {
+    pub fn new(nonce: Bytes<16>, now: Duration) -> Self {
+        Self {
+            is_recovered: false,
+            nonce,
+            replies: BTreeMap::new(),
+            poll_at: now,
+            required_height: 0,
+            published_height: None,
+            contacts: VecDeque::new(),
+            responders: VecDeque::new(),
+            heartbeats: VecDeque::new(),
+            heartbeat_at: now + HEARTBEAT_INTERVAL,
+        }
+    }
+}
+
+impl Validator {
+    pub(crate) fn restart_recovery(&mut self) {
+        let recovery = &mut self.recovery;
+        (recovery.is_recovered, recovery.nonce, recovery.poll_at) =
+            (false, Bytes(self.rng.generate_array()), self.now);
+        recovery.replies.clear();
+    }
+
+    pub(crate) fn add_contact(&mut self, peer: PeerId) {
+        if !self.recovery.is_recovered && !self.admitted.contains_key(&peer) {
+            push_bounded(&mut self.recovery.contacts, peer, MAX_CONTACT_COUNT);
+            self.outbox
+                .send_message([peer], Message::Poll { nonce: self.recovery.nonce, is_recovering: true });
+        }
+    }
+
+    /// Returns a peer to fetch from: usually one that has answered recently.
+    pub(crate) fn choose_source(&mut self) -> Option<PeerId> {
+        let (draw, responders) = (self.rng.generate_u64() as usize, &self.recovery.responders);
+        if responders.is_empty() || draw.is_multiple_of(8) {
+            self.choose_member()
+        } else {
+            Some(responders[draw / 8 % responders.len()])
+        }
+    }
+
+    fn choose_member(&mut self) -> Option<PeerId> {
+        let (draw, committee) = (self.rng.generate_u64(), &self.epochs[&self.get_sitting_log()].committee);
+        let index = (draw % u64::from(committee.get_size())) as u16;
+        [index, (index + 1) % committee.get_size()]
+            .map(|index| committee.get_peer(index))
+            .into_iter()
+            .find(|peer| *peer != self.own_peer)
+    }
+
+    pub(crate) fn handle_poll(&mut self, peer: PeerId, nonce: Bytes<16>, is_recovering: bool) {
+        let highest_variant = self
+            .heights
+            .certificates
+            .keys()
+            .next_back()
+            .and_then(|height| self.heights.get_first_variant(*height));
+        let status = PeerStatus {
+            nonce,
+            final_certificate: self.heights.highest_final.as_ref().map(|certificate| certificate.encode()),
+            certificate: highest_variant.map(Certificate::encode),
+            log_position: self.control.get_position(),
+            decision: self.control.last_decision.clone(),
+            term: self.terms.term,
+            term_proof: self.terms.proof.clone(),
+            sharings: self.secrets.list_sharings(),
+        };
+        self.outbox.send_message([peer], Message::Status(Box::new(status)));
+        if is_recovering && self.admitted.contains_key(&peer) {
+            self.send_own_registration(peer);
+        }
+    }
+
+    pub(crate) fn handle_status(&mut self, peer: PeerId, mut status: PeerStatus) -> Result<(), Misbehavior> {
+        let heartbeats = &mut self.recovery.heartbeats;
+        if let Some(position) =
+            heartbeats.iter().position(|(nonce, target, _)| (*nonce, *target) == (status.nonce, peer))
+        {
+            let (_, _, sent_at) = heartbeats.remove(position).expect("`position` was found");
+            self.terms.pace.record_round_trip(self.now - sent_at);
+        } else if status.nonce != self.recovery.nonce {
+            return Ok(());
+        }
+        if let Some(encoded) = &status.final_certificate {
+            self.handle_final(peer, encoded)?;
+        }
+        if let Some(encoded) = &status.certificate {
+            self.handle_certificate(peer, encoded, false)?;
+            let certificate = Certificate::decode(encoded)?;
+            let is_higher =
+                certificate.body.height > self.recovery.required_height.max(self.heights.final_height);
+            if !self.recovery.is_recovered
+                && is_higher
+                && self.verify_certificate(peer, &certificate)?.is_some()
+            {
+                self.recovery.required_height = certificate.body.height;
+            }
+        }
+        if let Some(decision) = status.decision {
+            self.handle_decision(peer, decision)?;
+        }
+        self.control.record_claim(status.log_position, peer);
+        if let Some(proof) =
+            status.term_proof.filter(|proof| matches!(proof.statement, Statement::Demotion { .. }))
+        {
+            self.handle_aggregate(peer, proof)?;
+        }
+        push_bounded(&mut self.recovery.responders, peer, MAX_CONTACT_COUNT);
+        if self.admitted.contains_key(&peer) {
+            status.sharings.truncate(MAX_CLAIMED_SHARINGS);
+            self.ceremonies.holders.insert(peer, status.sharings);
+            if !self.recovery.is_recovered && status.nonce == self.recovery.nonce {
+                self.recovery.replies.insert(peer, (status.log_position, status.term));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether a quorum of the committee of `log` has shown that it is still there.
+    pub(crate) fn is_committee_confirmed(&self, log: u64) -> bool {
+        let has_replied = |peer: &PeerId| *peer == self.own_peer || self.recovery.replies.contains_key(peer);
+        let committee = &self.epochs[&log].committee;
+        self.recovery.is_recovered
+            || (self.recovery.replies.len() + 1 >= committee.get_quorum()
+                && committee.iterate_peers().filter(has_replied).count() >= committee.get_quorum())
+    }
+
+    pub(crate) fn is_log_behind_poll(&self) -> bool {
+        !self.recovery.is_recovered
+            && self.find_credible_claim(|(position, _)| *position) > Some(self.control.get_position())
+    }
+
+    /// Returns the highest value that `f + 1` members of the current committee have reported at least.
+    fn find_credible_claim<T: Ord + Copy>(&self, select: impl Fn(&((u64, u32), u64)) -> T) -> Option<T> {
+        let committee = &self.get_current_epoch().committee;
+        let mut claims: Vec<T> = committee
+            .iterate_peers()
+            .filter_map(|peer| self.recovery.replies.get(&peer))
+            .map(select)
+            .collect();
+        claims.sort_unstable();
+        claims.iter().rev().nth(committee.get_weak_quorum() - 1).copied()
+    }
+
+    pub(crate) fn advance_recovery(&mut self) {
+        if self.recovery.is_recovered {
+            return;
+        }
+        let highest_final = self.heights.get_highest_final_height();
+        let is_current = self.heights.final_height == highest_final
+            && self
+                .heights
+                .highest_final
+                .as_ref()
+                .is_none_or(|certificate| certificate.body.epoch < self.control.log)
+            && !self.control.has_pending_decisions();
+        if is_current
+            && self.epochs.range(self.get_sitting_log()..).all(|(log, _)| self.is_committee_confirmed(*log))
+            && !self.is_log_behind_poll()
+        {
+            return self.finish_recovery();
+        }
+        if self.is_reached(self.recovery.poll_at) {
+            self.recovery.poll_at = self.now + POLL_INTERVAL;
+            self.schedule_control(POLL_INTERVAL);
+            let peers = self.admitted.keys().chain(&self.recovery.contacts).copied();
+            let unanswered: Vec<PeerId> = peers
+                .filter(|peer| *peer != self.own_peer && !self.recovery.replies.contains_key(peer))
+                .collect();
+            self.outbox
+                .send_message(unanswered, Message::Poll { nonce: self.recovery.nonce, is_recovering: true });
+        }
+    }
+
+    fn finish_recovery(&mut self) {
+        self.enter_term(self.find_credible_claim(|(_, term)| *term).unwrap_or(0), None);
+        self.recovery.is_recovered = true;
+        self.recovery.replies.clear();
+        self.outbox.report_event(Event::Recovered);
+        self.prune_instances();
+        self.greet_collectors(self.get_sitting_log());
+        self.resend_unfinished();
+    }
+
+    /// Tells the driver the highest height to serve, once R2 allows.
+    pub(crate) fn publish_height(&mut self) {
+        let (height, recovery) = (self.heights.final_height, &mut self.recovery);
+        // At a handoff height, only the next committee can say whether a higher one is final.
+        let is_next_committee_known = self.genesis.schedule.compute_log(height + 1) <= self.control.log;
+        let may_serve = recovery.published_height.is_some()
+            || (recovery.is_recovered && height >= recovery.required_height && is_next_committee_known);
+        if may_serve && self.heights.get_last_final().is_some() && recovery.published_height < Some(height) {
+            recovery.published_height = Some(height);
+            self.outbox.push_effect(Effect::PublishHeight(height));
+        }
+    }
+
+    pub(crate) fn advance_heartbeat(&mut self) {
+        if self.now >= self.recovery.heartbeat_at {
+            self.recovery.heartbeat_at =
+                self.now + HEARTBEAT_INTERVAL / if self.terms.pace.needs_round_trips() { 4 } else { 1 };
+            self.send_heartbeat();
+            self.repeat_demotion();
+            self.objects.evict_idle(self.now);
+            self.muted.retain(|_, until| self.now < *until);
+            self.schedule_control(Duration::ZERO);
+        }
+    }
+
+    /// Polls one random member, which measures a round trip and reveals missed results.
+    pub(crate) fn send_heartbeat(&mut self) {
+        if let Some(peer) = self.choose_member() {
+            let nonce = Bytes(self.rng.generate_array());
+            push_bounded(&mut self.recovery.heartbeats, (nonce, peer, self.now), MAX_OUTSTANDING_HEARTBEATS);
+            self.outbox.send_message([peer], Message::Poll { nonce, is_recovering: false });
+        }
+    }
+}

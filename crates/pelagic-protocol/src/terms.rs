@@ -1,0 +1,225 @@
+//! Terms select the collectors and the leader. They affect liveness only.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pelagic_crypto::random::RandomGenerator;
+
+use crate::bytes::{Hash, PeerId};
+use crate::genesis::Genesis;
+use crate::io::Event;
+use crate::message::Message;
+use crate::pace::Pace;
+use crate::record::Record;
+use crate::statement::{Multisignature, Statement};
+use crate::validator::Validator;
+
+/// A primary and three backups.
+const COLLECTOR_COUNT: usize = 4;
+
+pub(crate) struct Terms {
+    pub term: u64,
+    pub proof: Option<Multisignature>,
+    /// Whether the primary has missed a deadline, so that signatures go to the backups too.
+    pub is_suspicious: bool,
+    pub pace: Pace,
+    /// Member indices; term `t` starts at position `t mod n`. The order outlives handoffs.
+    order: Vec<u16>,
+    unreachable: BTreeSet<PeerId>,
+    /// Whether `f + 1` validators are known to want the next term.
+    has_joined: bool,
+    demotion_count: u32,
+    started_at: Duration,
+    /// Terms entered since a height last made progress.
+    failed_count: u32,
+}
+
+/// Returns the member indices in the order in which they become the primary collector.
+pub fn compute_collector_order(genesis: &Genesis) -> Vec<u16> {
+    let mut rng = RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-COLLECTORS-V1", &genesis.hash).0);
+    let mut keyed: Vec<(u64, u16)> =
+        (0..genesis.committee.get_size()).map(|index| (rng.generate_u64(), index)).collect();
+    keyed.sort_unstable();
+    keyed.into_iter().map(|(_, index)| index).collect()
+}
+
+impl Terms {
+    pub fn new(genesis: &Genesis, now: Duration) -> Self {
+        Self {
+            term: 0,
+            proof: None,
+            is_suspicious: false,
+            pace: Pace::default(),
+            order: compute_collector_order(genesis),
+            unreachable: BTreeSet::new(),
+            has_joined: false,
+            demotion_count: 0,
+            started_at: now,
+            failed_count: 0,
+        }
+    }
+
+    pub fn get_primary_index(&self) -> u16 {
+        self.order[(self.term % self.order.len() as u64) as usize]
+    }
+
+    pub fn mark_reachable(&mut self, peer: &PeerId) {
+        self.unreachable.remove(peer);
+    }
+
+    pub fn record_progress(&mut self) {
+        self.failed_count = 0;
+    }
+
+    pub fn build_record(&self) -> Record {
+        Record::Term { term: self.term, proof: self.proof.clone().map(Box::new) }
+    }
+
+    fn iterate_order(&self, term: u64, count: usize) -> impl Iterator<Item = u16> + '_ {
+        let start = (term % self.order.len() as u64) as usize;
+        self.order[start..].iter().chain(&self.order[..start]).copied().take(count)
+    }
+}
+
+impl Validator {
+    /// Returns 0 if `peer` is the primary of the committee of `log`, and 1 to 3 for a backup.
+    pub(crate) fn find_collector_rank(&self, log: u64, peer: &PeerId) -> Option<usize> {
+        let committee = &self.epochs.get(&log)?.committee;
+        self.terms
+            .iterate_order(self.terms.term, COLLECTOR_COUNT)
+            .position(|index| committee.get_peer(index) == *peer)
+    }
+
+    pub(crate) fn list_primary(&self, log: u64) -> Vec<PeerId> {
+        self.list_successive_members(log, self.terms.term, 1)
+    }
+
+    /// Returns the recipients of a signature: the primary, with the backups on a retry or under suspicion.
+    pub(crate) fn list_collectors(&self, log: u64, is_retry: bool) -> Vec<PeerId> {
+        let count = if is_retry || self.terms.is_suspicious { COLLECTOR_COUNT } else { 1 };
+        self.list_successive_members(log, self.terms.term, count)
+    }
+
+    /// Returns the recipients of a timeout or demotion. The set grows with `attempt`, to everyone as a last resort.
+    pub(crate) fn list_aggregators(&self, log: u64, term: u64, attempt: u32) -> Vec<PeerId> {
+        self.list_successive_members(log, term, COLLECTOR_COUNT << (attempt.min(2) + (attempt / 32).min(6)))
+    }
+
+    fn list_successive_members(&self, log: u64, term: u64, count: usize) -> Vec<PeerId> {
+        let Some(epoch) = self.epochs.get(&log) else { return Vec::new() };
+        self.terms.iterate_order(term, count).map(|index| epoch.committee.get_peer(index)).collect()
+    }
+
+    /// Signs a demotion of the current primary of the committee of `log`.
+    pub(crate) fn demote_primary(&mut self, log: u64) {
+        let (term, attempt) = (self.terms.term, self.terms.demotion_count);
+        self.terms.demotion_count += 1;
+        // Without a timeout the collectors are alive, and the set of aggregators need not grow.
+        let attempt = if self.terms.is_suspicious || self.terms.has_joined { attempt } else { 0 };
+        self.send_statement(
+            self.list_aggregators(log, term.saturating_add(1), attempt),
+            Statement::Demotion { log, term },
+            true,
+        );
+    }
+
+    /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
+    pub(crate) fn suspect_primary(&mut self, log: u64) {
+        self.terms.is_suspicious = true;
+        let minimum_duration =
+            self.terms.pace.get_step_timeout() * (1 << self.terms.failed_count.saturating_sub(2).min(6));
+        if self.now >= self.terms.started_at + minimum_duration {
+            self.demote_primary(log);
+        }
+    }
+
+    pub(crate) fn handle_unreachable(&mut self, peer: PeerId) {
+        if self.admitted.contains_key(&peer)
+            && self.terms.unreachable.insert(peer)
+            && self.demote_unreachable_primary()
+        {
+            self.resend_unfinished();
+        }
+    }
+
+    fn demote_unreachable_primary(&mut self) -> bool {
+        let log = self.get_sitting_log();
+        let is_unreachable =
+            self.list_primary(log).iter().any(|primary| self.terms.unreachable.contains(primary));
+        if is_unreachable {
+            self.terms.is_suspicious = true;
+            self.demote_primary(log);
+        }
+        is_unreachable
+    }
+
+    /// Repeats a demotion that others depend on. Called at every heartbeat.
+    pub(crate) fn repeat_demotion(&mut self) {
+        if !self.demote_unreachable_primary() && self.terms.has_joined {
+            self.demote_primary(self.get_sitting_log());
+        }
+    }
+
+    /// Handles `f + 1` or more verified demotions of `term`.
+    pub(crate) fn handle_demotions(
+        &mut self,
+        peer: PeerId,
+        aggregate: Multisignature,
+        log: u64,
+        term: u64,
+        is_quorum: bool,
+    ) {
+        if is_quorum {
+            return self.enter_term(term.saturating_add(1), Some(aggregate));
+        }
+        if term < self.terms.term {
+            // The laggards cannot verify a proof by a past committee, so they need a quorum of this one.
+            return self.send_statement(vec![peer], aggregate.statement, false);
+        }
+        self.enter_term(term, None);
+        self.terms.has_joined = true;
+        let recipients = self
+            .list_aggregators(log, term.saturating_add(1), 0)
+            .into_iter()
+            .filter(|recipient| *recipient != peer);
+        self.send_statement(recipients.chain([peer]).collect(), aggregate.statement, false);
+    }
+
+    /// Returns whether an aggregate of demotions of `term` is worth verifying.
+    pub(crate) fn are_demotions_relevant(&self, term: u64, is_quorum: bool) -> bool {
+        term >= self.terms.term || (!is_quorum && self.terms.is_suspicious)
+    }
+
+    pub(crate) fn enter_term(&mut self, term: u64, proof: Option<Multisignature>) {
+        if term <= self.terms.term {
+            return;
+        }
+        let terms = &mut self.terms;
+        (terms.term, terms.proof, terms.started_at) = (term, proof, self.now);
+        (terms.is_suspicious, terms.has_joined, terms.demotion_count) = (false, false, 0);
+        terms.failed_count += 1;
+        terms.pace.start_term();
+        self.outbox.append_record(&self.terms.build_record());
+        self.outbox.report_event(Event::TermAdvanced { term });
+        let log = self.get_sitting_log();
+        let is_primary = self.find_collector_rank(log, &self.own_peer) == Some(0);
+        let mut recipients = if is_primary { self.list_audience() } else { self.list_collectors(log, true) };
+        recipients.retain(|peer| *peer != self.own_peer);
+        self.send_term_proof(recipients);
+        self.demote_unreachable_primary();
+        self.restart_instances_in_term();
+    }
+
+    pub(crate) fn send_term_proof(&mut self, recipients: Vec<PeerId>) {
+        if let Some(proof) = self.terms.proof.clone() {
+            self.outbox.send_message(recipients, Message::Aggregate(proof));
+        }
+    }
+
+    /// Connects to the collectors of the committee of `log` ahead of need.
+    pub(crate) fn greet_collectors(&mut self, log: u64) {
+        if self.find_member_index(log, &self.own_peer).is_some() {
+            self.outbox.send_message(self.list_collectors(log, true), Message::Hello);
+        }
+    }
+}
