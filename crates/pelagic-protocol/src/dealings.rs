@@ -29,6 +29,9 @@ const ARCHIVIST_COUNT: u16 = 24;
 const VERIFICATION_BATCH_SIZE: usize = 64;
 const REPLY_SIZE_LIMIT: usize = Lane::Background.get_message_limit() - 1024;
 
+/// Compact dealings with their dealers.
+type Archive = Vec<(u16, Vec<u8>)>;
+
 #[derive(Default)]
 enum OwnDealing {
     #[default]
@@ -59,10 +62,7 @@ pub(crate) struct Dealings {
 }
 
 /// Returns the compact dealings of the last Close of `ceremony`, if they are archived here.
-pub(crate) fn read_archive(
-    store: &dyn Store,
-    ceremony: CeremonyKey,
-) -> io::Result<Option<Vec<(u16, Vec<u8>)>>> {
+pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyKey) -> io::Result<Option<Archive>> {
     store
         .read_blob(&format!("{ARCHIVE_PREFIX}{ceremony}"))?
         .map(|encoded| borsh::from_slice(&encoded))

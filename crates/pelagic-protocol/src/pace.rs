@@ -9,6 +9,8 @@ use std::time::Duration;
 
 const MIN_SLACK: Duration = Duration::from_millis(50);
 const MAX_SLACK: Duration = Duration::from_secs(5);
+/// Validators that share machines are all slower during a ceremony, and another collector would not help.
+const CEREMONY_SLACK: Duration = Duration::from_millis(75);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 const ROUND_TRIP_SAMPLE_COUNT: usize = 31;
@@ -17,6 +19,7 @@ const SLOW_PENALTY: u32 = 4;
 const DEMOTION_SCORE: u32 = 10;
 
 pub(crate) struct Pace {
+    pub is_ceremony_running: bool,
     round_trips: VecDeque<Duration>,
     median_round_trip: Duration,
     slack: Duration,
@@ -27,6 +30,7 @@ pub(crate) struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         Self {
+            is_ceremony_running: false,
             round_trips: VecDeque::new(),
             median_round_trip: Duration::ZERO,
             slack: MIN_SLACK,
@@ -38,7 +42,9 @@ impl Default for Pace {
 
 impl Pace {
     pub fn get_step_budget(&self) -> Duration {
-        self.median_round_trip + self.slack
+        self.median_round_trip
+            + self.slack
+            + if self.is_ceremony_running { CEREMONY_SLACK } else { Duration::ZERO }
     }
 
     /// Returns how long to wait for one step before turning to the backups.

@@ -212,6 +212,7 @@ impl Validator {
         self.advance_epochs();
         self.advance_history();
         self.advance_log();
+        self.terms.pace.is_ceremony_running = self.control.get_running().is_some();
         self.advance_recovery();
         self.publish_height();
         self.advance_ceremonies();
