@@ -1,0 +1,254 @@
+//! The chain API: the listener through which the chain node submits blocks and rosters.
+//!
+//! It runs on the protocol thread, so a block reaches the state machine without waking another thread.
+
+use std::convert::Infallible;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::{Body, Bytes, Incoming};
+use hyper::header::{ALLOW, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use pelagic_crypto::sha256::compute_sha256;
+use pelagic_http::ApiError;
+use pelagic_protocol::{Block, BlockError, RosterError};
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::chain_clock::ChainClock;
+use crate::commands::{DriverHandle, Stopped};
+use crate::files::{FileError, read_text_file};
+use crate::rosters::{Refusal, Rosters};
+use crate::transport::accept_connection;
+
+const MIN_TOKEN_LENGTH: usize = 16;
+const MAX_CONNECTION_COUNT: usize = 256;
+const MAX_HEADER_SIZE: usize = 16 << 10;
+const MAX_BLOCK_SIZE: usize = 4 << 10;
+const MAX_ROSTER_SIZE: usize = 2 << 20;
+/// How many roster bodies may be in memory at once.
+const MAX_CONCURRENT_ROSTERS: usize = 2;
+/// The timeout for a connection's first authorized request, and for each request body.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The SHA-256 of the bearer token. Comparing digests hides the token's length as well as its content.
+pub(crate) struct ChainToken([u8; 32]);
+
+impl ChainToken {
+    pub(crate) fn read_file(path: &Path) -> Result<Self, FileError> {
+        let text = read_text_file(path)?;
+        let token = text.trim();
+        if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let reason =
+                format!("expected a token of at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
+            return Err(FileError::invalid(path, reason));
+        }
+        Ok(Self(compute_sha256(token.as_bytes())))
+    }
+
+    fn is_authorized(&self, request: &Request<Incoming>) -> bool {
+        let credentials =
+            request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        credentials.is_some_and(|(scheme, token)| {
+            scheme.eq_ignore_ascii_case("Bearer")
+                && compute_sha256(token.trim().as_bytes()).ct_eq(&self.0).into()
+        })
+    }
+}
+
+impl From<Stopped> for ApiError {
+    fn from(_: Stopped) -> Self {
+        Self::unavailable("stopping", "the node is shutting down")
+    }
+}
+
+impl From<Refusal> for ApiError {
+    fn from(refusal: Refusal) -> Self {
+        let error = match refusal {
+            Refusal::Malformed(error) => return create_malformed_error(error),
+            Refusal::Stopped => return Stopped.into(),
+            Refusal::Rejected(error) => error,
+        };
+        let (status, code) = match error {
+            RosterError::PredecessorUnknown { .. } => {
+                (StatusCode::SERVICE_UNAVAILABLE, "predecessor_unknown")
+            }
+            RosterError::AlreadyFixed { .. } => (StatusCode::CONFLICT, "roster_fixed"),
+            _ => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_roster"),
+        };
+        Self::new(status, code, error.to_string())
+    }
+}
+
+fn convert_block_error(error: BlockError) -> ApiError {
+    let (status, code) = match error {
+        BlockError::BacklogFull { .. } => (StatusCode::TOO_MANY_REQUESTS, "backlog_full"),
+        BlockError::Conflict { .. } | BlockError::TooManyCandidates { .. } => {
+            (StatusCode::CONFLICT, "block_conflict")
+        }
+        _ => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_block"),
+    };
+    ApiError::new(status, code, error.to_string())
+}
+
+fn create_malformed_error(cause: impl ToString) -> ApiError {
+    ApiError::new(StatusCode::BAD_REQUEST, "malformed_body", cause.to_string())
+}
+
+pub(crate) struct ChainApi {
+    token: ChainToken,
+    driver: DriverHandle,
+    rosters: Arc<Rosters>,
+    roster_permits: Semaphore,
+    chain_clock: Arc<ChainClock>,
+}
+
+impl ChainApi {
+    pub(crate) fn new(
+        token: ChainToken,
+        driver: DriverHandle,
+        rosters: Arc<Rosters>,
+        chain_clock: Arc<ChainClock>,
+    ) -> Self {
+        Self { token, driver, rosters, roster_permits: Semaphore::new(MAX_CONCURRENT_ROSTERS), chain_clock }
+    }
+
+    /// Serves `listener` forever. A connection past [`MAX_CONNECTION_COUNT`] is closed at once.
+    pub(crate) async fn serve_listener(self, listener: TcpListener) {
+        let (api, permits) = (Arc::new(self), Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)));
+        loop {
+            let stream = accept_connection(&listener).await;
+            let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+            let api = api.clone();
+            tokio::spawn(async move {
+                api.serve_connection(stream).await;
+                drop(permit);
+            });
+        }
+    }
+
+    /// An authorized connection has no idle timeout.
+    async fn serve_connection(&self, stream: TcpStream) {
+        let _ = stream.set_nodelay(true);
+        let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60));
+        let _ = socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive);
+        let was_authorized = &AtomicBool::new(false);
+        let service = service_fn(|request| async move {
+            if !self.token.is_authorized(&request) {
+                let message =
+                    "expected the header `Authorization: Bearer TOKEN` with the content of chain_token_file";
+                let error = ApiError::new(StatusCode::UNAUTHORIZED, "unauthorized", message);
+                return Ok::<_, Infallible>(add_header(error.into_response(), WWW_AUTHENTICATE, "Bearer"));
+            }
+            was_authorized.store(true, Ordering::Relaxed);
+            Ok(self.route_request(request).await)
+        });
+        let expire_unauthorized = async {
+            sleep(REQUEST_TIMEOUT).await;
+            if was_authorized.load(Ordering::Relaxed) {
+                std::future::pending::<()>().await;
+            }
+        };
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_HEADER_SIZE)
+            .serve_connection(TokioIo::new(stream), service);
+        tokio::select! {
+            biased;
+            _ = connection => {}
+            () = expire_unauthorized => {}
+        }
+    }
+
+    async fn route_request(&self, request: Request<Incoming>) -> Response<Full<Bytes>> {
+        let (head, body) = request.into_parts();
+        let path = head.uri.path();
+        let result = match path.strip_prefix("/v1/rosters/") {
+            Some(epoch) if head.method == Method::PUT => self.submit_roster(epoch, body).await,
+            Some(_) => return refuse_method("PUT"),
+            None if path != "/v1/blocks" => Err(ApiError::not_found(
+                "not_found",
+                "the chain API has only POST /v1/blocks and PUT /v1/rosters/{epoch}",
+            )),
+            None if head.method == Method::POST => self.submit_block(body).await,
+            None => return refuse_method("POST"),
+        };
+        result.map_or_else(ApiError::into_response, |body| {
+            add_header(Response::new(Full::from(body.to_string())), CONTENT_TYPE, "application/json")
+        })
+    }
+
+    async fn submit_block(&self, body: Incoming) -> Result<Value, ApiError> {
+        let block: Block = serde_json::from_slice(&read_body(body, MAX_BLOCK_SIZE).await?)
+            .map_err(create_malformed_error)?;
+        let arrival = SystemTime::now();
+        self.driver.submit_block(block).await?.map_err(convert_block_error)?;
+        self.chain_clock.observe_round(block.round, arrival);
+        Ok(json!({"height": block.height, "block_hash": block.block_hash}))
+    }
+
+    async fn submit_roster(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {
+        let epoch: u64 = epoch.parse().map_err(|_| {
+            ApiError::new(
+                StatusCode::BAD_REQUEST,
+                "invalid_parameter",
+                "epoch is not an unsigned 64-bit integer",
+            )
+        })?;
+        let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
+        self.rosters.clone().submit_roster(epoch, read_body(body, MAX_ROSTER_SIZE).await?).await?;
+        Ok(json!({"epoch": epoch}))
+    }
+}
+
+fn refuse_method(allowed_method: &'static str) -> Response<Full<Bytes>> {
+    let error = ApiError::new(
+        StatusCode::METHOD_NOT_ALLOWED,
+        "method_not_allowed",
+        format!("expected {allowed_method}"),
+    );
+    add_header(error.into_response(), ALLOW, allowed_method)
+}
+
+fn add_header(
+    mut response: Response<Full<Bytes>>,
+    name: HeaderName,
+    value: &'static str,
+) -> Response<Full<Bytes>> {
+    response.headers_mut().insert(name, HeaderValue::from_static(value));
+    response
+}
+
+/// Returns a body of at most `size_limit` bytes, without its byte order mark.
+async fn read_body(body: Incoming, size_limit: usize) -> Result<Vec<u8>, ApiError> {
+    let create_size_error = || {
+        ApiError::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "body_too_large",
+            format!("the body exceeds {size_limit} bytes"),
+        )
+    };
+    if body.size_hint().lower() > size_limit as u64 {
+        return Err(create_size_error());
+    }
+    match timeout(REQUEST_TIMEOUT, Limited::new(body, size_limit).collect()).await {
+        Ok(Ok(collected)) => {
+            let bytes = collected.to_bytes();
+            Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
+        }
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(create_size_error()),
+        Ok(Err(error)) => Err(create_malformed_error(error)),
+        Err(_) => {
+            let message = format!("the body did not arrive within {REQUEST_TIMEOUT:?}");
+            Err(ApiError::new(StatusCode::REQUEST_TIMEOUT, "request_timeout", message))
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The TOML configuration of a validator. `docs/configuration.md` is its reference.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use pelagic_client::Endpoint;
+use pelagic_protocol::is_valid_address;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, read_text_file};
+
+/// Everything that [`crate::run_node`] needs. Keys missing from a file take the values of [`Default`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The secret identity keys that `pelagic keygen` wrote.
+    pub identity_file: PathBuf,
+    /// The genesis file that `pelagic genesis` wrote.
+    pub genesis_file: PathBuf,
+    /// The trust anchor. A genesis member writes it after the ceremony; a joiner is given it.
+    pub anchor_file: PathBuf,
+    /// The file that holds the bearer token of the chain API.
+    pub chain_token_file: PathBuf,
+    /// The directory for the journal, shares and history. It is created if it is missing.
+    pub data_directory: PathBuf,
+    /// The address on which other validators connect.
+    pub peer_listen: SocketAddr,
+    /// The address of the client API.
+    pub client_listen: SocketAddr,
+    /// The address of the chain API.
+    pub chain_listen: SocketAddr,
+    /// `host:port` addresses of validators to dial at start, besides those of the genesis file.
+    pub seeds: Vec<String>,
+    /// URLs of relays or nodes to poll for final certificates while catching up.
+    pub relays: Vec<String>,
+    /// Whether to keep every dealing of recent ceremonies, for offline verification of their transcripts.
+    pub retain_transcripts: bool,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            identity_file: "identity.json".into(),
+            genesis_file: "genesis.json".into(),
+            anchor_file: "anchor.json".into(),
+            chain_token_file: "chain-token".into(),
+            data_directory: "data".into(),
+            peer_listen: (Ipv4Addr::UNSPECIFIED, 7400).into(),
+            client_listen: (Ipv4Addr::LOCALHOST, 7401).into(),
+            chain_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
+            seeds: Vec::new(),
+            relays: Vec::new(),
+            retain_transcripts: false,
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates `path`, and resolves relative paths against its directory.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let text = read_text_file(path)?;
+        let mut config: Self = toml::Deserializer::parse(&text)
+            .map_err(|error| FileError::invalid(path, error))
+            .and_then(|document| {
+                serde_path_to_error::deserialize(document).map_err(|error| {
+                    FileError::invalid(path, format!("`{}`: {}", error.path(), error.inner().message()))
+                })
+            })?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for relative_path in [
+            &mut config.identity_file,
+            &mut config.genesis_file,
+            &mut config.anchor_file,
+            &mut config.chain_token_file,
+            &mut config.data_directory,
+        ] {
+            *relative_path = directory.join(&*relative_path);
+        }
+        config.validate().map_err(|reason| FileError::invalid(path, reason))?;
+        Ok(config)
+    }
+
+    /// Returns the TOML text that [`Self::load`] reads.
+    ///
+    /// # Panics
+    /// If a path is not valid UTF-8.
+    pub fn encode_toml(&self) -> String {
+        toml::to_string(self).expect("the paths of a NodeConfig are UTF-8")
+    }
+
+    /// Returns `relays` as endpoints.
+    pub(crate) fn parse_relays(&self) -> Result<Vec<Endpoint>, String> {
+        let parse_relay =
+            |url: &String| url.parse().map_err(|error| format!("`relays` entry {url:?}: {error}"));
+        self.relays.iter().map(parse_relay).collect()
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_address(seed)) {
+            return Err(format!("`seeds` entry {seed:?} is not of the form host:port"));
+        }
+        self.parse_relays()?;
+        for (key, path) in [("identity_file", &self.identity_file), ("anchor_file", &self.anchor_file)] {
+            let (path, data_directory) =
+                (std::path::absolute(path), std::path::absolute(&self.data_directory));
+            if let (Ok(path), Ok(data_directory)) = (path, data_directory)
+                && path.starts_with(data_directory)
+            {
+                return Err(format!(
+                    "`{key}` {} is inside `data_directory`; it must survive the loss of that directory",
+                    path.display()
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,240 @@
+//! The task that feeds the state machine and executes its effects.
+//!
+//! It shares the protocol thread with the Certification sockets and the chain API, and commits the journal
+//! inline. A step of certification is thus one wake-up: read, verify, commit, sign, write. What arrives
+//! during a commit forms the next batch, which is the group commit.
+//!
+//! # Invariants
+//! - D1: `Input::Persisted`, and the reply to a submitted block, follow a successful `fdatasync`.
+//! - D2: any storage error ends the driver, and with it the node.
+//! - D3: a batch takes all pending Certification inputs and at most one read of the Background lane.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_history::History;
+use pelagic_http::Server;
+use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
+
+use crate::commands::Command;
+use crate::events::report_event;
+use crate::files::write_anchor_file;
+use crate::metrics::Metrics;
+use crate::storage::{DataDirectory, Journal};
+use crate::threads::JobThreads;
+use crate::transport::{Inbox, Transport};
+use crate::{NodeError, StateMachine};
+
+/// The longest sleep, which bounds the delay until a history failure on another thread is noticed.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
+
+/// What the effects act on.
+pub(crate) struct Resources {
+    pub(crate) directory: Arc<DataDirectory>,
+    pub(crate) journal: Journal,
+    pub(crate) transport: Transport,
+    pub(crate) jobs: JobThreads,
+    pub(crate) server: Arc<Server>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) anchor_file: PathBuf,
+}
+
+pub(crate) struct Driver<M> {
+    machine: M,
+    /// The zero of the state machine's clock.
+    origin: Instant,
+    resources: Resources,
+    persisted_sequence: u64,
+    /// Submitted blocks, by the journal write that makes each durable.
+    pending_replies: Vec<(u64, oneshot::Sender<Result<(), BlockError>>)>,
+    published_height: Option<u64>,
+    corrupt_record_count: u64,
+}
+
+impl<M: StateMachine> Driver<M> {
+    pub(crate) fn new(machine: M, origin: Instant, resources: Resources) -> Self {
+        Self {
+            machine,
+            origin,
+            resources,
+            persisted_sequence: 0,
+            pending_replies: Vec::new(),
+            published_height: None,
+            corrupt_record_count: 0,
+        }
+    }
+
+    /// Executes the first effects, which admit the committee, and only then accepts connections.
+    pub(crate) fn start_transport(
+        &mut self,
+        listener: TcpListener,
+        seeds: &[String],
+    ) -> Result<(), NodeError> {
+        self.execute_effects()?;
+        let result = self.resources.transport.start_listening(listener, seeds);
+        result.map_err(NodeError::attribute_to_operation("accept peer connections"))
+    }
+
+    /// Runs until [`Command::Stop`] or an error.
+    pub(crate) async fn run(
+        mut self,
+        mut inbox: Inbox,
+        mut commands: mpsc::UnboundedReceiver<Command>,
+    ) -> Result<(), NodeError> {
+        let mut timer = pin!(sleep(Duration::ZERO));
+        loop {
+            self.check_history()?;
+            self.execute_effects()?;
+            // Moving the timer later would be wasted work: an early wake-up is harmless.
+            let deadline = self.origin + self.machine.get_deadline().min(self.origin.elapsed() + MAX_SLEEP);
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            let (mut command, mut background_inputs) = (None, None);
+            tokio::select! {
+                biased;
+                Some(inputs) = inbox.certification.recv() => self.handle_inputs(inputs),
+                Some(received) = commands.recv() => command = Some(received),
+                Some(inputs) = inbox.background.recv() => background_inputs = Some(inputs),
+                () = &mut timer => {}
+            }
+            while let Ok(inputs) = inbox.certification.try_recv() {
+                self.handle_inputs(inputs);
+            }
+            for command in command.into_iter().chain(std::iter::from_fn(|| commands.try_recv().ok())) {
+                if let Some(result) = self.handle_command(command) {
+                    return result.and_then(|()| self.sync_history());
+                }
+            }
+            if let Some(inputs) = background_inputs.or_else(|| inbox.background.try_recv().ok()) {
+                self.handle_inputs(inputs);
+                // D3: with more Background input pending, the sockets would otherwise not be polled.
+                if !inbox.background.is_empty() {
+                    self.execute_effects()?;
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    fn handle_inputs(&mut self, inputs: impl IntoIterator<Item = Input>) {
+        let now = self.origin.elapsed();
+        for input in inputs {
+            self.machine.handle_input(now, input);
+        }
+    }
+
+    /// Returns the node's result if `command` stops it.
+    fn handle_command(&mut self, command: Command) -> Option<Result<(), NodeError>> {
+        let now = self.origin.elapsed();
+        match command {
+            Command::Deliver(input) => self.machine.handle_input(now, input),
+            Command::SubmitBlock { block, reply } => match self.machine.submit_block(now, block) {
+                Ok(sequence) if sequence > self.persisted_sequence => {
+                    self.pending_replies.push((sequence, reply))
+                }
+                result => drop(reply.send(result.map(drop))),
+            },
+            Command::SubmitRoster { epoch, roster, reply } => {
+                drop(reply.send(self.machine.submit_roster(now, epoch, roster)));
+            }
+            Command::GetStatus { reply } => drop(reply.send(self.machine.get_status())),
+            Command::Stop(result) => return Some(result),
+        }
+        None
+    }
+
+    fn execute_effects(&mut self) -> Result<(), NodeError> {
+        loop {
+            let persisted_sequence = self.persisted_sequence;
+            while let Some(effect) = self.machine.poll_effect(self.origin.elapsed()) {
+                self.execute_effect(effect)?;
+            }
+            self.resources.transport.flush_messages();
+            if self.persisted_sequence == persisted_sequence {
+                return Ok(());
+            }
+            self.handle_inputs([Input::Persisted(self.persisted_sequence)]);
+        }
+    }
+
+    fn execute_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
+        let resources = &mut self.resources;
+        match effect {
+            Effect::Send { recipients, lane, payload } => {
+                resources.transport.send_message(recipients, lane, payload)
+            }
+            Effect::WriteJournal(write) => self.commit_journal(&write)?,
+            Effect::RunJob(job) => resources.jobs.submit_job(job),
+            Effect::StoreHistory(certificates) => {
+                self.get_history().expect("the anchor precedes every certificate").insert(&certificates)?;
+            }
+            Effect::PublishHeight(height) => {
+                resources.server.publish_height(height);
+                if self.published_height.replace(height).is_none() {
+                    resources.server.set_ready(true);
+                }
+            }
+            Effect::SetPeers(peers) => resources.transport.set_peers(peers),
+            Effect::SaveAnchor(anchor) => {
+                resources.server.attach_history(resources.directory.bind_anchor(&anchor)?.clone());
+                write_anchor_file(&resources.anchor_file, &anchor)
+                    .map_err(NodeError::attribute_to_key("anchor_file"))?;
+                tracing::info!(path = %resources.anchor_file.display(), "stored the trust anchor");
+            }
+            Effect::Report(event) => {
+                // With a stored height, readiness waits for `PublishHeight`, or `latest` could be stale.
+                let history = resources.directory.get_history();
+                if event == Event::Recovered
+                    && history.and_then(|history| history.get_highest_height()).is_none()
+                {
+                    resources.server.set_ready(true);
+                }
+                report_event(event, &resources.metrics);
+            }
+        }
+        Ok(())
+    }
+
+    fn commit_journal(&mut self, write: &JournalWrite) -> Result<(), NodeError> {
+        self.resources.transport.flush_messages();
+        let start = Instant::now();
+        if write.sync_history {
+            self.sync_history()?;
+        }
+        self.resources.journal.commit_records(&write.records, write.replace)?;
+        self.resources.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
+        self.persisted_sequence = write.sequence;
+        for (_, reply) in self.pending_replies.extract_if(.., |(sequence, _)| *sequence <= write.sequence) {
+            let _ = reply.send(Ok(()));
+        }
+        Ok(())
+    }
+
+    /// Applies D2 to the history's readers, and has the heights that they found corrupt fetched again.
+    fn check_history(&mut self) -> Result<(), NodeError> {
+        let Some(history) = self.get_history() else { return Ok(()) };
+        history.check_sync_state()?;
+        let corrupt_record_count = history.get_corrupt_record_count();
+        if corrupt_record_count != self.corrupt_record_count {
+            tracing::warn!(corrupt_record_count, "the history has corrupt records; fetching them from peers");
+            let gaps = history.get_gaps(history.get_highest_height().max(self.published_height).unwrap_or(0));
+            self.corrupt_record_count = corrupt_record_count;
+            self.handle_inputs(gaps.into_iter().map(Input::HistoryLost));
+        }
+        Ok(())
+    }
+
+    fn sync_history(&self) -> Result<(), NodeError> {
+        Ok(self.get_history().map_or(Ok(()), |history| history.sync())?)
+    }
+
+    fn get_history(&self) -> Option<&Arc<History>> {
+        self.resources.directory.get_history()
+    }
+}

@@ -1,0 +1,50 @@
+//! Why a node does not start, or stops.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pelagic_history::HistoryError;
+use pelagic_protocol::StartError;
+
+use crate::files::FileError;
+
+/// Why a node does not start, or stops.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum NodeError {
+    #[error("the configuration is invalid: {0}")]
+    Config(String),
+    #[error("`{key}`: {cause}")]
+    ConfiguredFile { key: &'static str, cause: FileError },
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    History(#[from] HistoryError),
+    #[error(transparent)]
+    Start(#[from] StartError),
+    #[error("storage failed: {0}")]
+    Storage(io::Error),
+    #[error("data_directory {} is in use by another process", path.display())]
+    Locked { path: PathBuf },
+    #[error("{} is not a validator's data directory: it has no format.json", path.display())]
+    NotDataDirectory { path: PathBuf },
+    #[error("data_directory {} was created with another {source_name}", path.display())]
+    ForeignDirectory { path: PathBuf, source_name: &'static str },
+    #[error("cannot listen on `{key}` {address}: {cause}")]
+    Listen { key: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("cannot {operation}: {cause}")]
+    System { operation: &'static str, cause: io::Error },
+}
+
+impl NodeError {
+    /// Returns a function that attributes an error to the configuration key `key`.
+    pub(crate) fn attribute_to_key(key: &'static str) -> impl Fn(FileError) -> Self {
+        move |cause| Self::ConfiguredFile { key, cause }
+    }
+
+    /// Returns a function that attributes an error to `operation`.
+    pub(crate) fn attribute_to_operation(operation: &'static str) -> impl Fn(io::Error) -> Self {
+        move |cause| Self::System { operation, cause }
+    }
+}

@@ -1,0 +1,62 @@
+//! Turns the protocol's events into log lines and metrics.
+
+use pelagic_protocol::Event;
+use tracing::{debug, error, info, warn};
+
+use crate::metrics::Metrics;
+
+/// Logs and counts `event`.
+pub(crate) fn report_event(event: Event, metrics: &Metrics) {
+    match event {
+        Event::HeightFinal { height, vote_step, sign_step, store_step } => {
+            debug!(height, ?vote_step, ?sign_step, ?store_step, "the height is final");
+            for (histogram, duration) in metrics.step_durations.iter().zip([vote_step, sign_step, store_step])
+            {
+                histogram.observe(duration.as_secs_f64());
+            }
+        }
+        Event::Recovered => info!("recovery is complete"),
+        Event::TermAdvanced { term } => info!(term, "the collectors changed"),
+        Event::ViewAdvanced { view } => {
+            metrics.view_changes.inc();
+            info!(view, "an agreement instance changed its view");
+        }
+        Event::Variant { height } => {
+            metrics.variants.inc();
+            info!(height, "a second certificate exists for the same block");
+        }
+        Event::Quarantined { index } => {
+            metrics.quarantines.inc();
+            warn!(index, "quarantined a member for an invalid signature");
+        }
+        Event::InvalidMessage { peer, reason } => {
+            // A flood of invalid messages must not fill the disk, so the warnings thin out exponentially.
+            let total_count = metrics.invalid_messages.inc() + 1;
+            if total_count.is_power_of_two() {
+                warn!(%peer, reason, total_count, "a peer sent an invalid message");
+            } else {
+                debug!(%peer, reason, "a peer sent an invalid message");
+            }
+        }
+        Event::EntryDecided { log, index, kind } => {
+            info!(log, index, kind, "a control log entry was decided")
+        }
+        Event::CeremonyCompleted { duration } => {
+            metrics.ceremonies.inc();
+            metrics.ceremony_duration.set(duration.as_secs_f64());
+            info!(?duration, "the ceremony was activated");
+        }
+        Event::CarriedOver { epoch } => {
+            metrics.carry_overs.inc();
+            error!(epoch, "the handoff was unfinished, so the epoch keeps the previous members and shares");
+        }
+        Event::DealerDisqualified { dealer, complainer } => {
+            warn!(dealer, complainer, "a dealer was disqualified")
+        }
+        Event::ShareStored { transcript_root } => info!(%transcript_root, "stored a share"),
+        Event::SecretErased { name } => {
+            metrics.erased_secrets.inc();
+            info!(name, "erased a secret");
+        }
+    }
+}

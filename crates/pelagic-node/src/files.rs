@@ -1,0 +1,176 @@
+//! Reading operator-supplied files, and durable creation and replacement of files.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_protocol::Genesis;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
+
+pub use crate::identity_file::{create_identity_file, read_identity_file};
+
+/// The largest text file that [`read_text_file`] accepts. A genesis file of 1,000 members is about 1 MiB.
+pub const MAX_TEXT_FILE_SIZE: u64 = 16 << 20;
+
+/// The suffix of a file that is still being written.
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+
+/// The number of syncs of files and directories by this process, the history's excepted.
+pub(crate) static FSYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// A file cannot be accessed, or its content is invalid.
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    /// The operating system refused an operation.
+    #[error("cannot {operation} {}: {cause}", path.display())]
+    Io {
+        /// The operation, such as `read`.
+        operation: &'static str,
+        /// The file or directory.
+        path: PathBuf,
+        /// The error of the operating system.
+        cause: io::Error,
+    },
+    /// The content is not what the file must hold.
+    #[error("{} is invalid: {reason}", path.display())]
+    Invalid {
+        /// The file.
+        path: PathBuf,
+        /// The violated rule.
+        reason: String,
+    },
+}
+
+impl FileError {
+    /// Returns whether the file does not exist.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    pub(crate) fn invalid(path: &Path, reason: impl ToString) -> Self {
+        Self::Invalid { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+impl From<FileError> for io::Error {
+    fn from(error: FileError) -> Self {
+        Self::other(error)
+    }
+}
+
+/// Adds the operation and path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, FileError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, FileError> {
+        self.map_err(|cause| FileError::Io { operation, path: path.to_owned(), cause })
+    }
+}
+
+/// Converts a missing file into `None`.
+pub(crate) fn allow_missing<T>(result: Result<T, FileError>) -> Result<Option<T>, FileError> {
+    match result {
+        Err(error) if error.is_not_found() => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Reads a UTF-8 file of at most [`MAX_TEXT_FILE_SIZE`] bytes, without its byte order mark.
+pub fn read_text_file(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let file = File::open(path).add_context("read", path)?;
+    let size = file.metadata().add_context("read", path)?.len().min(MAX_TEXT_FILE_SIZE);
+    // The exact capacity avoids reallocations, which would leave copies of secret keys in freed memory.
+    let mut text = Zeroizing::new(String::with_capacity(size as usize + 1));
+    file.take(MAX_TEXT_FILE_SIZE + 1).read_to_string(&mut text).add_context("read", path)?;
+    if text.len() as u64 > MAX_TEXT_FILE_SIZE {
+        return Err(FileError::invalid(path, format!("it is larger than {MAX_TEXT_FILE_SIZE} bytes")));
+    }
+    if text.starts_with('\u{feff}') {
+        text.remove(0);
+    }
+    Ok(text)
+}
+
+/// Reads a JSON file with [`read_text_file`].
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    serde_json::from_str(&read_text_file(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Reads and validates a genesis file.
+pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
+    Genesis::new(read_json_file(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Reads a trust anchor file.
+pub fn read_anchor_file(path: &Path) -> Result<TrustAnchor, FileError> {
+    TrustAnchor::parse(read_text_file(path)?.as_bytes()).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Durably writes a trust anchor file.
+pub fn write_anchor_file(path: &Path, anchor: &TrustAnchor) -> Result<(), FileError> {
+    replace_file(path, format!("{}\n", anchor.to_json()).as_bytes())
+}
+
+/// Durably creates `path` with mode 0600. Fails if it exists.
+pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_synced(OpenOptions::new().create_new(true).mode(0o600), path, &[content])?;
+    sync_parent_directory(path)
+}
+
+/// Durably replaces `path`. After a crash it holds either the old or the new content.
+pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    replace_file_with_mode(path, &[content], 0o644)
+}
+
+/// Like [`replace_file`], for the concatenation of `parts` and the permission bits `mode`.
+pub(crate) fn replace_file_with_mode(path: &Path, parts: &[&[u8]], mode: u32) -> Result<(), FileError> {
+    let mut temporary_path = path.as_os_str().to_owned();
+    temporary_path.push(TEMPORARY_SUFFIX);
+    write_synced(OpenOptions::new().create(true).truncate(true).mode(mode), temporary_path.as_ref(), parts)?;
+    fs::rename(&temporary_path, path).add_context("replace", path)?;
+    sync_parent_directory(path)
+}
+
+/// Durably creates the directory `path` and its ancestors, if it is missing.
+pub(crate) fn create_directory(path: &Path) -> Result<(), FileError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_directory(get_parent_directory(path))?;
+    fs::create_dir(path).add_context("create the directory", path)?;
+    sync_parent_directory(path)
+}
+
+/// Makes the creation, renaming or removal of `path` durable.
+pub(crate) fn sync_parent_directory(path: &Path) -> Result<(), FileError> {
+    let directory = get_parent_directory(path);
+    sync_file(&File::open(directory).add_context("open", directory)?, directory, File::sync_all)
+}
+
+/// Calls and counts `sync`, which is [`File::sync_all`] or [`File::sync_data`].
+pub(crate) fn sync_file(
+    file: &File,
+    path: &Path,
+    sync: fn(&File) -> io::Result<()>,
+) -> Result<(), FileError> {
+    FSYNC_COUNT.fetch_add(1, Ordering::Relaxed);
+    sync(file).add_context("fsync", path)
+}
+
+pub(crate) fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn write_synced(options: &mut OpenOptions, path: &Path, parts: &[&[u8]]) -> Result<(), FileError> {
+    let mut file = options.write(true).open(path).add_context("create", path)?;
+    for part in parts {
+        file.write_all(part).add_context("write", path)?;
+    }
+    sync_file(&file, path, File::sync_all)
+}

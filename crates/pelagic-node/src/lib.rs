@@ -1,0 +1,45 @@
+//! A Pelagic validator: the driver that gives `pelagic_protocol::Validator` sockets, a disk and a clock.
+//!
+//! | thread | priority | work |
+//! | --- | --- | --- |
+//! | the caller of [`run_node`] | normal | the state machine, the journal, Certification sockets, the chain API |
+//! | `listener` | normal | accepting peers, Certification handshakes, signals |
+//! | `background` | low | Background sockets and handshakes, rosters, relays |
+//! | `arithmetic`, `storage` | low | the protocol's jobs |
+//! | those of `pelagic-http` | | the client API |
+
+mod chain_api;
+mod chain_clock;
+mod client_api;
+mod commands;
+pub mod config;
+mod driver;
+mod error;
+mod events;
+pub mod files;
+pub mod identity_file;
+mod metrics;
+mod node;
+mod relays;
+mod rosters;
+mod state_machine;
+mod storage;
+mod threads;
+mod transport;
+
+pub use config::NodeConfig;
+pub use error::NodeError;
+pub use node::{run_node, run_node_with};
+use pelagic_crypto::random::RandomGenerator;
+pub use state_machine::StateMachine;
+pub use storage::StoppedNode;
+
+/// Returns a generator seeded by the operating system.
+///
+/// # Panics
+/// If the operating system supplies no entropy.
+pub fn create_random_generator() -> RandomGenerator {
+    let mut seed = zeroize::Zeroizing::new([0; 32]);
+    getrandom::fill(&mut *seed).expect("the operating system supplies entropy");
+    RandomGenerator::from_seed(*seed)
+}

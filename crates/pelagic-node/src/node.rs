@@ -1,0 +1,194 @@
+//! Starts a validator: reads its files, opens its storage and listeners, and wires up its threads.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_http::{Server, ServerConfig, bind_listener};
+use pelagic_protocol::{StartError, Startup, Store, Validator};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::Instant;
+
+use crate::chain_api::{ChainApi, ChainToken};
+use crate::chain_clock::ChainClock;
+use crate::client_api::ClientApiHost;
+use crate::commands::DriverHandle;
+use crate::driver::{Driver, Resources};
+use crate::files::{
+    IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_genesis_file,
+    read_identity_file, write_anchor_file,
+};
+use crate::metrics::Metrics;
+use crate::relays::poll_relay;
+use crate::rosters::Rosters;
+use crate::storage::{DataDirectory, Owner};
+use crate::threads::{JobThreads, Priority, RuntimeThread, create_runtime};
+use crate::transport::{Credentials, KeyPair, Runtimes, Transport};
+use crate::{NodeConfig, NodeError, StateMachine, create_random_generator};
+
+/// Runs a validator on the calling thread, and returns `Ok` after SIGTERM or SIGINT.
+pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
+    run_node_with(config, Validator::new)
+}
+
+/// Like [`run_node`], with the state machine that `create_machine` returns instead of a [`Validator`].
+pub fn run_node_with<M: StateMachine>(
+    config: NodeConfig,
+    create_machine: impl FnOnce(Startup, &dyn Store, Duration) -> Result<M, StartError>,
+) -> Result<(), NodeError> {
+    config.validate().map_err(NodeError::Config)?;
+    raise_file_limit();
+    let name_key = NodeError::attribute_to_key;
+    let keys = Arc::new(read_identity_file(&config.identity_file).map_err(name_key("identity_file"))?);
+    let token = ChainToken::read_file(&config.chain_token_file).map_err(name_key("chain_token_file"))?;
+    let genesis = Arc::new(read_genesis_file(&config.genesis_file).map_err(name_key("genesis_file"))?);
+    let owner = Owner { genesis_hash: genesis.hash, transport_key: keys.derive_peer_id() };
+    let credentials =
+        Credentials { key_pair: KeyPair::new(&keys.transport_key), genesis_hash: genesis.hash.0 };
+
+    create_directory(&config.data_directory).map_err(name_key("data_directory"))?;
+    let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
+    let peer_listener = open_listener("peer_listen", config.peer_listen)?;
+    let client_listener = open_listener("client_listen", config.client_listen)?;
+    let chain_listener = open_listener("chain_listen", config.chain_listen)?;
+    let anchor = load_anchor(&config, &directory, &genesis.chain_id, &genesis.schedule)?;
+    let (journal, journal_records) = directory.open_journal()?;
+    let schedule = genesis.schedule;
+    let startup = Startup {
+        genesis,
+        keys,
+        anchor,
+        journal_records,
+        history_ranges: directory.get_history().map(|history| history.get_ranges()).unwrap_or_default(),
+        retain_transcripts: config.retain_transcripts,
+        seed: create_random_generator().generate_array(),
+    };
+    let origin = Instant::now();
+    let machine = create_machine(startup, &*directory, Duration::ZERO)?;
+
+    let start_error = NodeError::attribute_to_operation("start the node's threads");
+    let protocol = create_runtime(Priority::Normal).map_err(&start_error)?;
+    let listener = RuntimeThread::spawn("listener", Priority::Normal).map_err(&start_error)?;
+    let background = RuntimeThread::spawn("background", Priority::Low).map_err(&start_error)?;
+    let (driver_handle, commands) = DriverHandle::create_channel();
+    let metrics = Arc::new(Metrics::new());
+    let runtimes = Runtimes {
+        protocol: protocol.handle().clone(),
+        listener: listener.handle.clone(),
+        background: background.handle.clone(),
+    };
+    forward_signals(&listener, &driver_handle)
+        .map_err(NodeError::attribute_to_operation("handle signals"))?;
+
+    let chain_clock = Arc::new(ChainClock::new(schedule.round_interval));
+    let host = ClientApiHost::new(
+        driver_handle.clone(),
+        directory.clone(),
+        metrics.clone(),
+        schedule,
+        chain_clock.clone(),
+    );
+    let server =
+        Server::start(client_listener, ServerConfig::for_node(), Arc::new(host)).map_err(&start_error)?;
+    let server = Arc::new(server);
+    if let Some(history) = directory.get_history() {
+        server.attach_history(history.clone());
+    }
+    let rosters = Arc::new(Rosters::new(driver_handle.clone(), directory.clone(), background.handle.clone()));
+    background.handle.spawn(rosters.clone().resubmit_rosters());
+    for relay in config.parse_relays().map_err(NodeError::Config)? {
+        background.handle.spawn(poll_relay(relay, driver_handle.clone()));
+    }
+    let jobs = JobThreads::spawn(&directory, &driver_handle).map_err(&start_error)?;
+    let (transport, inbox) = Transport::new(credentials, &runtimes, &metrics);
+    let resources = Resources {
+        directory,
+        journal,
+        transport,
+        jobs,
+        server: server.clone(),
+        metrics,
+        anchor_file: config.anchor_file,
+    };
+    let mut driver = Driver::new(machine, origin, resources);
+
+    tracing::info!(
+        transport_key = %owner.transport_key,
+        peer_listen = %config.peer_listen,
+        client_listen = %config.client_listen,
+        chain_listen = %config.chain_listen,
+        "the validator started"
+    );
+    protocol.block_on(async {
+        driver.start_transport(peer_listener, &config.seeds)?;
+        let chain_listener = tokio::net::TcpListener::from_std(chain_listener).map_err(&start_error)?;
+        tokio::spawn(
+            ChainApi::new(token, driver_handle, rosters, chain_clock).serve_listener(chain_listener),
+        );
+        // Waking a spawned task from its own thread needs no system call, unlike waking this future.
+        let result = tokio::spawn(driver.run(inbox, commands)).await;
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    })
+}
+
+fn open_listener(key: &'static str, address: SocketAddr) -> Result<TcpListener, NodeError> {
+    bind_listener(address)
+        .and_then(|listener| listener.set_nonblocking(true).map(|()| listener))
+        .map_err(|cause| NodeError::Listen { key, address, cause })
+}
+
+/// Returns the trust anchor, restores whichever of its two copies is missing, and opens the history.
+fn load_anchor(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+    chain_id: &str,
+    schedule: &pelagic_protocol::Schedule,
+) -> Result<Option<TrustAnchor>, NodeError> {
+    let name_key = NodeError::attribute_to_key("anchor_file");
+    let anchor = match allow_missing(read_anchor_file(&config.anchor_file)).map_err(&name_key)? {
+        Some(anchor) => anchor,
+        None => {
+            // A mistyped path must fail now, not after the ceremony.
+            let parent = get_parent_directory(&config.anchor_file);
+            std::fs::read_dir(parent).add_context("open", parent).map_err(&name_key)?;
+            let Some(anchor) = directory.read_anchor()? else { return Ok(None) };
+            write_anchor_file(&config.anchor_file, &anchor).map_err(&name_key)?;
+            anchor
+        }
+    };
+    // Checked before the data directory is bound to it, so that a wrong file can simply be replaced.
+    let mismatches = [
+        ("chain_id", anchor.get_chain_id() != chain_id),
+        ("first_height", anchor.get_first_height() != schedule.first_height),
+        ("epoch_length", anchor.get_epoch_length() != schedule.epoch_length),
+    ];
+    if let Some(&(field, _)) = mismatches.iter().find(|(_, is_different)| *is_different) {
+        return Err(StartError::AnchorMismatch { field }.into());
+    }
+    directory.bind_anchor(&anchor)?;
+    Ok(Some(anchor))
+}
+
+fn forward_signals(thread: &RuntimeThread, driver: &DriverHandle) -> io::Result<()> {
+    let _context = thread.handle.enter();
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, driver) = (signal(kind)?, driver.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            tracing::info!(signal = kind.as_raw_value(), "shutting down");
+            driver.stop_node(Ok(()));
+        });
+    }
+    Ok(())
+}
+
+/// A validator holds up to two sockets per peer, more than the usual soft limit of 1,024 allows.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,154 @@
+//! The rosters that the chain node submits: validated off the protocol thread, stored, and submitted
+//! again after a restart.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::{Committee, PublicIdentity, RosterError, State};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+
+use crate::NodeError;
+use crate::commands::{DriverHandle, Stopped};
+use crate::files::FileError;
+use crate::storage::DataDirectory;
+
+const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
+/// How many epochs below the newest roster a stored one can still matter.
+const RETAINED_EPOCH_COUNT: u64 = 2;
+
+/// The body of `PUT /v1/rosters/{epoch}`, and a stored roster.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RosterFile {
+    members: Vec<PublicIdentity>,
+}
+
+/// Why a roster was not stored.
+pub(crate) enum Refusal {
+    Malformed(serde_json::Error),
+    Rejected(RosterError),
+    Stopped,
+}
+
+impl From<Stopped> for Refusal {
+    fn from(_: Stopped) -> Self {
+        Self::Stopped
+    }
+}
+
+pub(crate) struct Rosters {
+    driver: DriverHandle,
+    directory: Arc<DataDirectory>,
+    /// Its blocking threads have low priority.
+    background: Handle,
+    /// Serializes submissions, so that the disk and the protocol agree on the last one. It holds the last
+    /// valid roster, so that a retry does not verify the proofs of possession again.
+    last_roster: Mutex<Option<Arc<Committee>>>,
+}
+
+impl Rosters {
+    pub(crate) fn new(driver: DriverHandle, directory: Arc<DataDirectory>, background: Handle) -> Self {
+        Self { driver, directory, background, last_roster: Mutex::default() }
+    }
+
+    /// Submits the JSON roster `body`, and returns once it is durable.
+    pub(crate) async fn submit_roster(self: Arc<Self>, epoch: u64, body: Vec<u8>) -> Result<(), Refusal> {
+        // In its own task, a submission is stored even if the caller disconnects.
+        let task = self.background.clone().spawn(async move {
+            let mut last_roster = self.last_roster.lock().await;
+            let roster = self.deliver_roster(&mut last_roster, epoch, body).await?;
+            Ok(self.access_disk(move |directory| store_roster(directory, epoch, &roster)).await?)
+        });
+        task.await.map_err(|_| Stopped)?
+    }
+
+    /// Submits each stored roster whose epoch is not yet sealed, once the protocol can judge it.
+    pub(crate) async fn resubmit_rosters(self: Arc<Self>) -> Result<(), Stopped> {
+        for epoch in self.access_disk(list_epochs).await? {
+            while !self.resubmit_roster(epoch).await? {
+                tokio::time::sleep(RESUBMISSION_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the roster of `epoch` needs no further attempt.
+    async fn resubmit_roster(&self, epoch: u64) -> Result<bool, Stopped> {
+        let status = self.driver.get_status().await?;
+        if status.sealed_epoch >= Some(epoch) {
+            return Ok(true);
+        }
+        if status.state == State::Recovering && status.sealed_epoch < epoch.checked_sub(1) {
+            return Ok(false);
+        }
+        let mut last_roster = self.last_roster.lock().await;
+        let read_roster = move |directory: &DataDirectory| directory.rosters.read_blob(&epoch.to_string());
+        let Some(body) = self.access_disk(read_roster).await? else { return Ok(true) };
+        match self.deliver_roster(&mut last_roster, epoch, body).await {
+            Ok(_) => tracing::info!(epoch, "resubmitted the stored roster"),
+            Err(Refusal::Rejected(RosterError::PredecessorUnknown { .. })) => return Ok(false),
+            Err(Refusal::Rejected(error)) => {
+                tracing::warn!(epoch, %error, "the stored roster no longer applies")
+            }
+            Err(Refusal::Malformed(error)) => tracing::warn!(epoch, %error, "the stored roster is malformed"),
+            Err(Refusal::Stopped) => return Err(Stopped),
+        }
+        Ok(true)
+    }
+
+    async fn deliver_roster(
+        &self,
+        last_roster: &mut Option<Arc<Committee>>,
+        epoch: u64,
+        body: Vec<u8>,
+    ) -> Result<Arc<Committee>, Refusal> {
+        let cached = last_roster.clone();
+        let validation = self.background.spawn_blocking(move || {
+            let RosterFile { members } = serde_json::from_slice(&body).map_err(Refusal::Malformed)?;
+            match cached {
+                Some(roster) if roster.get_members() == members => Ok(roster),
+                _ => Committee::new(members).map(Arc::new).map_err(|error| Refusal::Rejected(error.into())),
+            }
+        });
+        let roster = last_roster.insert(validation.await.map_err(|_| Stopped)??).clone();
+        self.driver.submit_roster(epoch, roster.clone()).await?.map_err(Refusal::Rejected)?;
+        Ok(roster)
+    }
+
+    /// Runs `operation` on a blocking thread. Its failure stops the node.
+    async fn access_disk<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&DataDirectory) -> Result<T, FileError> + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let directory = self.directory.clone();
+        let result =
+            self.background.spawn_blocking(move || operation(&directory)).await.map_err(|_| Stopped)?;
+        result.map_err(|error| {
+            self.driver.stop_node(Err(NodeError::File(error)));
+            Stopped
+        })
+    }
+}
+
+fn list_epochs(directory: &DataDirectory) -> Result<Vec<u64>, FileError> {
+    let mut epochs: Vec<u64> =
+        directory.rosters.list_blobs("")?.iter().filter_map(|name| name.parse().ok()).collect();
+    epochs.sort_unstable();
+    Ok(epochs)
+}
+
+fn store_roster(directory: &DataDirectory, epoch: u64, roster: &Committee) -> Result<(), FileError> {
+    let file = RosterFile { members: roster.get_members().to_vec() };
+    let content = serde_json::to_vec(&file).expect("strings serialize");
+    if directory.rosters.read_blob(&epoch.to_string())?.as_ref() != Some(&content) {
+        directory.rosters.write_blob(&epoch.to_string(), &content)?;
+    }
+    for stored_epoch in list_epochs(directory)? {
+        if stored_epoch < epoch.saturating_sub(RETAINED_EPOCH_COUNT) {
+            directory.rosters.delete_blob(&stored_epoch.to_string())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! The interface through which the driver calls the protocol.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::{Block, BlockError, Committee, Effect, Input, RosterError, StatusReport, Validator};
+
+/// The methods of [`Validator`], so that a test harness can wrap one; see [`crate::run_node_with`].
+pub trait StateMachine: Send + 'static {
+    /// See [`Validator::handle_input`].
+    fn handle_input(&mut self, now: Duration, input: Input);
+    /// See [`Validator::poll_effect`].
+    fn poll_effect(&mut self, now: Duration) -> Option<Effect>;
+    /// See [`Validator::get_deadline`].
+    fn get_deadline(&self) -> Duration;
+    /// See [`Validator::submit_block`].
+    fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError>;
+    /// See [`Validator::submit_roster`].
+    fn submit_roster(&mut self, now: Duration, epoch: u64, roster: Arc<Committee>)
+    -> Result<(), RosterError>;
+    /// See [`Validator::get_status`].
+    fn get_status(&self) -> StatusReport;
+}
+
+impl StateMachine for Validator {
+    fn handle_input(&mut self, now: Duration, input: Input) {
+        Self::handle_input(self, now, input);
+    }
+
+    fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        Self::poll_effect(self, now)
+    }
+
+    fn get_deadline(&self) -> Duration {
+        Self::get_deadline(self)
+    }
+
+    fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError> {
+        Self::submit_block(self, now, block)
+    }
+
+    fn submit_roster(
+        &mut self,
+        now: Duration,
+        epoch: u64,
+        roster: Arc<Committee>,
+    ) -> Result<(), RosterError> {
+        Self::submit_roster(self, now, epoch, roster)
+    }
+
+    fn get_status(&self) -> StatusReport {
+        Self::get_status(self)
+    }
+}

@@ -1,0 +1,145 @@
+//! A directory of small named files, each followed by the CRC-32 of its name and content.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use zeroize::Zeroizing;
+
+use crate::files::{
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, replace_file_with_mode, sync_file,
+    sync_parent_directory,
+};
+
+/// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
+const MAX_BLOB_SIZE: u64 = 64 << 20;
+
+pub(crate) struct BlobDirectory {
+    directory: PathBuf,
+}
+
+impl BlobDirectory {
+    pub(super) fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    pub(super) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the content of `name`, or `None` if it does not exist.
+    pub(crate) fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+        let path = self.get_path(name);
+        let Some(mut content) = allow_missing(read_file(&path))? else { return Ok(None) };
+        match content.split_last_chunk() {
+            Some((body, checksum)) if compute_checksum(name, body) == *checksum => {
+                content.truncate(body.len());
+                Ok(Some(content))
+            }
+            _ => {
+                Err(FileError::invalid(&path, format!("its checksum is wrong; {}", super::CORRUPTION_REMEDY)))
+            }
+        }
+    }
+
+    /// Atomically and durably creates or replaces `name`, with mode 0600.
+    pub(crate) fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        replace_file_with_mode(&self.get_path(name), &[content, &compute_checksum(name, content)], 0o600)
+    }
+
+    /// Deletes `name` if it exists. It may reappear after a power loss.
+    pub(crate) fn delete_blob(&self, name: &str) -> Result<(), FileError> {
+        let path = self.get_path(name);
+        allow_missing(fs::remove_file(&path).add_context("delete", &path)).map(drop)
+    }
+
+    /// Returns the names that start with `prefix`, in any order.
+    pub(crate) fn list_blobs(&self, prefix: &str) -> Result<Vec<String>, FileError> {
+        self.list_files(|name| name.starts_with(prefix) && is_valid_name(name))
+    }
+
+    /// Like [`Self::write_blob`], and overwrites the content that it replaces.
+    pub(super) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        let path = self.get_path(name);
+        let replaced_file = allow_missing(open_for_overwriting(&path))?;
+        self.write_blob(name, content)?;
+        replaced_file.map_or(Ok(()), |file| overwrite_file(file, &path))
+    }
+
+    /// Durably overwrites and deletes `name`, if it exists.
+    pub(super) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+        erase_file(&self.get_path(name))
+    }
+
+    /// Returns whether `name` holds only zeros, which is what an interrupted erasure leaves.
+    pub(super) fn is_overwritten(&self, name: &str) -> Result<bool, FileError> {
+        let content = Zeroizing::new(read_file(&self.get_path(name))?);
+        Ok(!content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0)
+    }
+
+    /// Erases the temporary files of interrupted writes, and syncs the renames that a killed process made.
+    pub(super) fn recover_directory(&self) -> Result<(), FileError> {
+        for name in self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))? {
+            erase_file(&self.directory.join(name))?;
+        }
+        sync_file(
+            &File::open(&self.directory).add_context("open", &self.directory)?,
+            &self.directory,
+            File::sync_all,
+        )
+    }
+
+    fn list_files(&self, condition: impl Fn(&str) -> bool) -> Result<Vec<String>, FileError> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {
+            let name = entry.add_context("list", &self.directory)?.file_name().into_string();
+            names.extend(name.ok().filter(|name| condition(name)));
+        }
+        Ok(names)
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        assert!(is_valid_name(name), "blob name {name:?} does not match [a-z0-9-]+");
+        self.directory.join(name)
+    }
+}
+
+fn is_valid_name(name: &str) -> bool {
+    !name.is_empty() && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
+}
+
+fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(name.as_bytes());
+    hasher.update(content);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Reads `path` without reallocation, which would leave copies of a secret in freed memory.
+fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
+    let mut file = File::open(path).add_context("read", path)?;
+    let size = file.metadata().add_context("read", path)?.len();
+    if size > MAX_BLOB_SIZE {
+        return Err(FileError::invalid(path, format!("it is larger than {MAX_BLOB_SIZE} bytes")));
+    }
+    let mut content = vec![0; size as usize];
+    file.read_exact(&mut content).add_context("read", path)?;
+    Ok(content)
+}
+
+fn open_for_overwriting(path: &Path) -> Result<File, FileError> {
+    OpenOptions::new().write(true).open(path).add_context("open", path)
+}
+
+fn overwrite_file(mut file: File, path: &Path) -> Result<(), FileError> {
+    let size = file.metadata().add_context("read", path)?.len();
+    io::copy(&mut io::repeat(0).take(size), &mut file).add_context("overwrite", path)?;
+    sync_file(&file, path, File::sync_data)
+}
+
+fn erase_file(path: &Path) -> Result<(), FileError> {
+    let Some(file) = allow_missing(open_for_overwriting(path))? else { return Ok(()) };
+    overwrite_file(file, path)?;
+    fs::remove_file(path).add_context("delete", path)?;
+    sync_parent_directory(path)
+}

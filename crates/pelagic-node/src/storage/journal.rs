@@ -1,0 +1,288 @@
+//! The write-ahead journal of the signing state.
+//!
+//! Two files, `journal-0` and `journal-1`, are filled with zeros once and then overwritten in place, so a
+//! commit is one `pwrite` and one `fdatasync` that changes no file system metadata. A commit is one frame:
+//!
+//! | field | bytes |
+//! | --- | --- |
+//! | generation | 8 |
+//! | payload size | 4 |
+//! | CRC-32 of the frame's offset, the two fields above and the payload | 4 |
+//! | payload: each record as a 4-byte size and its bytes | |
+//!
+//! Integers are little-endian. Generation `g` occupies file `g % 2` from offset 0, and replacing the journal
+//! starts generation `g + 1`. The first generation is random, so no peer can plant a frame inside a record.
+//!
+//! # Invariants
+//! - J1: a commit is atomic, and durable on return.
+//! - J2: only the last commit can be torn. An invalid frame that a valid one follows is therefore
+//!   corruption, and an error.
+
+use std::fs::{File, OpenOptions};
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::files::{FileError, IoContext, replace_file_with_mode, sync_file};
+
+/// The initial size of each file: a snapshot and the appends up to the next replacement. A file grows
+/// if it must, and never shrinks.
+const INITIAL_FILE_SIZE: usize = 128 << 10;
+/// Bounds the memory for reading a file.
+const MAX_FILE_SIZE: usize = 256 << 20;
+const HEADER_SIZE: usize = 16;
+
+pub(crate) struct Journal {
+    files: [(PathBuf, File); 2],
+    generation: u64,
+    end_offset: usize,
+}
+
+impl Journal {
+    /// Creates whichever files of an empty journal are missing in `directory`.
+    pub(super) fn create_files(directory: &Path, random_number: u64) -> Result<(), FileError> {
+        let first_frame = encode_frame(((random_number >> 2) | 1) << 1, 0, &[]);
+        for (index, prefix) in [(1, &[][..]), (0, &first_frame)] {
+            let path = get_path(directory, index);
+            if !path.exists() {
+                replace_file_with_mode(&path, &[prefix, &vec![0; INITIAL_FILE_SIZE - prefix.len()]], 0o600)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the journal for writing and returns its records.
+    pub(crate) fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
+        let (journal, records) = Self::load(directory, OpenOptions::new().read(true).write(true))?;
+        // A killed process may have left its last commit in the page cache only.
+        let (path, file) = journal.get_file();
+        sync_file(file, path, File::sync_data)?;
+        Ok((journal, records))
+    }
+
+    /// Returns the records without changing any file.
+    pub(super) fn read_records(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
+        Ok(Self::load(directory, OpenOptions::new().read(true))?.1)
+    }
+
+    /// Durably appends `records`, or with `replace` makes them the whole journal (J1).
+    /// After an error the journal must not be used again.
+    pub(crate) fn commit_records(&mut self, records: &[Vec<u8>], replace: bool) -> Result<(), FileError> {
+        if replace {
+            self.generation += 1;
+            self.end_offset = 0;
+        }
+        let frame = encode_frame(self.generation, self.end_offset, records);
+        let (path, file) = self.get_file();
+        if self.end_offset + frame.len() > MAX_FILE_SIZE {
+            return Err(FileError::invalid(path, format!("it would exceed {MAX_FILE_SIZE} bytes")));
+        }
+        file.write_all_at(&frame, self.end_offset as u64).add_context("write", path)?;
+        sync_file(file, path, File::sync_data)?;
+        self.end_offset += frame.len();
+        Ok(())
+    }
+
+    fn get_file(&self) -> &(PathBuf, File) {
+        &self.files[(self.generation % 2) as usize]
+    }
+
+    fn load(directory: &Path, options: &OpenOptions) -> Result<(Self, Vec<Vec<u8>>), FileError> {
+        let read_file = |index| {
+            let path = get_path(directory, index);
+            let file = options.open(&path).add_context("open", &path)?;
+            let mut content = Vec::with_capacity(INITIAL_FILE_SIZE);
+            (&file).take(MAX_FILE_SIZE as u64).read_to_end(&mut content).add_context("read", &path)?;
+            if content.len() < INITIAL_FILE_SIZE {
+                return Err(create_corruption_error(&path, content.len()));
+            }
+            Ok(((path, file), content))
+        };
+        let ((first_file, first_content), (second_file, second_content)) = (read_file(0)?, read_file(1)?);
+        let (files, contents) = ([first_file, second_file], [first_content, second_content]);
+
+        let newest = (0..2).filter_map(|index| Some((decode_frame(&contents[index], 0)?.0, index))).max();
+        let Some((generation, index)) = newest.filter(|&(generation, index)| generation % 2 == index as u64)
+        else {
+            return Err(create_corruption_error(&files[0].0, 0));
+        };
+        let (mut records, mut end_offset) = (Vec::new(), 0);
+        while let Some((_, payload)) =
+            decode_frame(&contents[index], end_offset).filter(|frame| frame.0 == generation)
+        {
+            decode_records(payload, &mut records)
+                .ok_or_else(|| create_corruption_error(&files[index].0, end_offset))?;
+            end_offset += HEADER_SIZE + payload.len();
+        }
+        // J2, for this generation and for a successor whose first frame is unreadable.
+        for (index, generation, offset) in
+            [(index, generation, end_offset), (1 - index, generation.wrapping_add(1), 0)]
+        {
+            if contains_frame(&contents[index], generation, offset) {
+                return Err(create_corruption_error(&files[index].0, offset));
+            }
+        }
+        Ok((Self { files, generation, end_offset }, records))
+    }
+}
+
+fn get_path(directory: &Path, index: usize) -> PathBuf {
+    directory.join(format!("journal-{index}"))
+}
+
+fn create_corruption_error(path: &Path, offset: usize) -> FileError {
+    FileError::invalid(path, format!("it is corrupt at offset {offset}; {}", super::CORRUPTION_REMEDY))
+}
+
+fn encode_frame(generation: u64, offset: usize, records: &[Vec<u8>]) -> Vec<u8> {
+    let payload_size: usize = records.iter().map(|record| 4 + record.len()).sum();
+    let mut frame = Vec::with_capacity(HEADER_SIZE + payload_size);
+    frame.extend_from_slice(&generation.to_le_bytes());
+    frame.extend_from_slice(&(payload_size as u32).to_le_bytes());
+    frame.extend_from_slice(&[0; 4]);
+    for record in records {
+        frame.extend_from_slice(&(record.len() as u32).to_le_bytes());
+        frame.extend_from_slice(record);
+    }
+    let checksum = compute_checksum(&frame, offset);
+    frame[HEADER_SIZE - 4..HEADER_SIZE].copy_from_slice(&checksum);
+    frame
+}
+
+/// Returns the generation and payload of the frame at `offset`, if it is valid.
+fn decode_frame(content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
+    let (generation, remainder) = content.get(offset..)?.split_first_chunk()?;
+    let (payload_size, remainder) = remainder.split_first_chunk()?;
+    let (checksum, remainder) = remainder.split_first_chunk()?;
+    let payload = remainder.get(..u32::from_le_bytes(*payload_size) as usize)?;
+    let frame = &content[offset..offset + HEADER_SIZE + payload.len()];
+    (compute_checksum(frame, offset) == *checksum).then_some((u64::from_le_bytes(*generation), payload))
+}
+
+fn contains_frame(content: &[u8], generation: u64, start_offset: usize) -> bool {
+    (start_offset..content.len()).any(|offset| {
+        content[offset..].starts_with(&generation.to_le_bytes()) && decode_frame(content, offset).is_some()
+    })
+}
+
+fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<()> {
+    while !payload.is_empty() {
+        let (size, remainder) = payload.split_first_chunk()?;
+        let (record, remainder) = remainder.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+        records.push(record.to_vec());
+        payload = remainder;
+    }
+    Some(())
+}
+
+fn compute_checksum(frame: &[u8], offset: usize) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&(offset as u64).to_le_bytes());
+    hasher.update(&frame[..HEADER_SIZE - 4]);
+    hasher.update(&frame[HEADER_SIZE..]);
+    hasher.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use pelagic_crypto::random::RandomGenerator;
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// Commits each `(record, replace)` to a new journal.
+    fn create_journal(commits: &[(&[u8], bool)]) -> (TempDir, Journal) {
+        let directory = tempfile::tempdir().unwrap();
+        Journal::create_files(directory.path(), 0x0123_4567_89ab_cdef).unwrap();
+        let (mut journal, _) = Journal::open(directory.path()).unwrap();
+        for &(record, replace) in commits {
+            journal.commit_records(&[record.to_vec()], replace).unwrap();
+        }
+        (directory, journal)
+    }
+
+    const COMMITS: [(&[u8], bool); 5] = [
+        (b"stale record", false),
+        (b"stale tail", false),
+        (b"snapshot", true),
+        (b"vote", false),
+        (b"lock", false),
+    ];
+
+    #[test]
+    fn drops_a_torn_commit_and_accepts_the_next() {
+        for replace in [false, true] {
+            let (directory, mut journal) = create_journal(&COMMITS);
+            let path = journal.files[usize::from(!replace)].0.clone();
+            let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end_offset });
+            journal.commit_records(&[vec![9; 30], vec![8; 5]], replace).unwrap();
+            let after = fs::read(&path).unwrap();
+            for split in start + 1..journal.end_offset {
+                for torn in [
+                    [&after[..split], &before[split..]].concat(),
+                    [&before[..split], &after[split..]].concat(),
+                ] {
+                    fs::write(&path, torn).unwrap();
+                    let (mut reopened, records) = Journal::open(directory.path()).unwrap();
+                    assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
+                    reopened.commit_records(&[b"next".to_vec()], false).unwrap();
+                    assert_eq!(Journal::read_records(directory.path()).unwrap()[3..], [b"next"]);
+                    reopened.get_file().1.write_all_at(&[0; 24], reopened.end_offset as u64 - 24).unwrap();
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn reports_corruption_of_any_byte_before_the_last_commit() {
+        let (directory, journal) = create_journal(&COMMITS);
+        let (path, file) = journal.get_file();
+        let content = fs::read(path).unwrap();
+        for (offset, byte) in (0..).zip(&content[..journal.end_offset - HEADER_SIZE - 8]) {
+            file.write_all_at(&[byte ^ 0x10], offset).unwrap();
+            let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+            assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
+            file.write_all_at(&[*byte], offset).unwrap();
+        }
+    }
+
+    #[test]
+    fn reports_a_truncated_missing_or_blank_file() {
+        let (directory, journal) = create_journal(&COMMITS);
+        journal.files[1].1.set_len(40).unwrap();
+        assert!(
+            Journal::read_records(directory.path()).unwrap_err().to_string().contains("corrupt at offset 40")
+        );
+        fs::remove_file(&journal.files[1].0).unwrap();
+        assert!(Journal::read_records(directory.path()).unwrap_err().is_not_found());
+        for (path, _) in &journal.files {
+            fs::write(path, vec![0; INITIAL_FILE_SIZE]).unwrap();
+        }
+        assert!(
+            Journal::read_records(directory.path()).unwrap_err().to_string().contains("corrupt at offset 0")
+        );
+    }
+
+    #[test]
+    fn returns_only_committed_records_from_fuzzed_files() {
+        let mut rng = RandomGenerator::from_seed([3; 32]);
+        let (directory, journal) = create_journal(&COMMITS);
+        let originals = journal.files.each_ref().map(|(path, _)| fs::read(path).unwrap());
+        for iteration in 0..500 {
+            let (index, [offset, size]) = (iteration % 2, rng.generate_array());
+            let file = &journal.files[index].1;
+            file.write_all_at(&rng.generate_array::<32>()[..usize::from(size % 32)], u64::from(offset % 96))
+                .unwrap();
+            if let Ok(records) = Journal::read_records(directory.path()) {
+                let is_prefix_of = |commits: &[(&[u8], bool)]| {
+                    records.len() <= commits.len()
+                        && records.iter().zip(commits).all(|(record, commit)| record == commit.0)
+                };
+                assert!(is_prefix_of(&COMMITS[2..]) || is_prefix_of(&COMMITS[..2]), "iteration {iteration}");
+            }
+            file.write_all_at(&originals[index][..128], 0).unwrap();
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The data directory.
+//!
+//! | path | content |
+//! | --- | --- |
+//! | `format.json` | the format version of everything below, and whose directory it is; written last |
+//! | `journal-0`, `journal-1` | the signing state; see [`journal`] |
+//! | `blobs/`, `secrets/` | the files of the protocol's [`Store`] |
+//! | `rosters/` | the rosters that the chain node has submitted |
+//! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
+//!
+//! A process holds an exclusive lock on the directory for as long as it uses it.
+
+mod blobs;
+mod journal;
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_history::History;
+use pelagic_protocol::{Hash, PeerId, Store};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+pub(crate) use self::blobs::BlobDirectory;
+pub(crate) use self::journal::Journal;
+use crate::NodeError;
+use crate::files::{
+    FileError, IoContext, allow_missing, create_directory, read_anchor_file, read_json_file, replace_file,
+    write_anchor_file,
+};
+
+const FORMAT_VERSION: u32 = 1;
+const FORMAT_FILE: &str = "format.json";
+const ANCHOR_FILE: &str = "anchor.json";
+const HISTORY_DIRECTORY: &str = "history";
+const CORRUPTION_REMEDY: &str = "delete the data directory and restart the node to recover from its peers";
+
+/// The validator to which a data directory belongs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    pub(crate) genesis_hash: Hash,
+    pub(crate) transport_key: PeerId,
+}
+
+#[derive(Serialize, Deserialize)]
+struct FormatFile {
+    version: u32,
+    /// Absent from the type of other versions, whose number must still be readable.
+    #[serde(flatten)]
+    owner: Option<Owner>,
+}
+
+/// A locked data directory.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+    blobs: BlobDirectory,
+    secrets: BlobDirectory,
+    pub(crate) rosters: BlobDirectory,
+    history: OnceLock<Arc<History>>,
+}
+
+impl DataDirectory {
+    /// Opens or initializes the data directory of `owner`, and completes interrupted operations.
+    pub(crate) fn open(path: &Path, owner: Owner) -> Result<Self, NodeError> {
+        let directory = Self::lock(path)?;
+        let create_error = |source_name| NodeError::ForeignDirectory { path: path.to_owned(), source_name };
+        match directory.read_owner()? {
+            None => directory.create_files(owner)?,
+            Some(stored) if stored.genesis_hash != owner.genesis_hash => {
+                return Err(create_error("genesis_file"));
+            }
+            Some(stored) if stored.transport_key != owner.transport_key => {
+                return Err(create_error("identity_file"));
+            }
+            Some(_) => directory.recover_files()?,
+        }
+        Ok(directory)
+    }
+
+    pub(crate) fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
+        Journal::open(&self.path)
+    }
+
+    /// Returns the history, once [`Self::bind_anchor`] has opened it.
+    pub(crate) fn get_history(&self) -> Option<&Arc<History>> {
+        self.history.get()
+    }
+
+    /// Returns the directory's copy of the trust anchor.
+    pub(crate) fn read_anchor(&self) -> Result<Option<TrustAnchor>, FileError> {
+        allow_missing(read_anchor_file(&self.path.join(ANCHOR_FILE)))
+    }
+
+    /// Stores a copy of `anchor`, or checks the existing one, and opens the history.
+    pub(crate) fn bind_anchor(&self, anchor: &TrustAnchor) -> Result<&Arc<History>, NodeError> {
+        match self.read_anchor()? {
+            None => write_anchor_file(&self.path.join(ANCHOR_FILE), anchor)?,
+            Some(stored) if stored == *anchor => {}
+            Some(_) => {
+                return Err(NodeError::ForeignDirectory {
+                    path: self.path.clone(),
+                    source_name: "anchor_file",
+                });
+            }
+        }
+        let history = History::open(self.path.join(HISTORY_DIRECTORY), anchor)?;
+        Ok(self.history.get_or_init(|| Arc::new(history)))
+    }
+
+    fn lock(path: &Path) -> Result<Self, NodeError> {
+        let lock = File::open(path).add_context("open", path)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(NodeError::Locked { path: path.to_owned() }),
+            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", path)?,
+        }
+        let [blobs, secrets, rosters] =
+            ["blobs", "secrets", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
+        Ok(Self { path: path.to_owned(), _lock: lock, blobs, secrets, rosters, history: OnceLock::new() })
+    }
+
+    fn read_owner(&self) -> Result<Option<Owner>, FileError> {
+        let path = self.path.join(FORMAT_FILE);
+        match allow_missing(read_json_file(&path))? {
+            None => Ok(None),
+            Some(FormatFile { version: FORMAT_VERSION, owner: Some(owner) }) => Ok(Some(owner)),
+            Some(FormatFile { version: FORMAT_VERSION, owner: None }) => {
+                Err(FileError::invalid(&path, "genesis_hash or transport_key is missing or malformed"))
+            }
+            Some(FormatFile { version, .. }) => Err(FileError::invalid(
+                &path,
+                format!("version {version} is unsupported; expected {FORMAT_VERSION}"),
+            )),
+        }
+    }
+
+    fn create_files(&self, owner: Owner) -> Result<(), FileError> {
+        for directory in [&self.blobs, &self.secrets, &self.rosters] {
+            create_directory(directory.get_directory())?;
+        }
+        Journal::create_files(&self.path, crate::create_random_generator().generate_u64())?;
+        let format = FormatFile { version: FORMAT_VERSION, owner: Some(owner) };
+        replace_file(&self.path.join(FORMAT_FILE), &serde_json::to_vec(&format).expect("strings serialize"))
+    }
+
+    fn recover_files(&self) -> Result<(), FileError> {
+        for directory in [&self.blobs, &self.secrets, &self.rosters] {
+            directory.recover_directory()?;
+        }
+        for name in self.secrets.list_blobs("")? {
+            if self.secrets.is_overwritten(&name)? {
+                self.secrets.erase_secret(&name)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Store for DataDirectory {
+    fn read_blob(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.blobs.read_blob(name)?)
+    }
+
+    fn write_blob(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        Ok(self.blobs.write_blob(name, contents)?)
+    }
+
+    fn delete_blob(&self, name: &str) -> io::Result<()> {
+        Ok(self.blobs.delete_blob(name)?)
+    }
+
+    fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.blobs.list_blobs(prefix)?)
+    }
+
+    fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
+        let mut secrets = Vec::new();
+        for name in self.secrets.list_blobs("")? {
+            if !self.secrets.is_overwritten(&name)? {
+                secrets.extend(self.secrets.read_blob(&name)?.map(|content| (name, Zeroizing::new(content))));
+            }
+        }
+        Ok(secrets)
+    }
+
+    fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        Ok(self.secrets.write_secret(name, contents)?)
+    }
+
+    fn erase_secret(&self, name: &str) -> io::Result<()> {
+        Ok(self.secrets.erase_secret(name)?)
+    }
+
+    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
+        let Some(history) = self.get_history() else { return Ok(Vec::new()) };
+        history.read_range(from_height, limit).map_err(io::Error::other)
+    }
+}
+
+/// The data directory of a node that is not running, locked so that the node cannot start.
+pub struct StoppedNode {
+    directory: DataDirectory,
+    journal_records: Vec<Vec<u8>>,
+}
+
+impl StoppedNode {
+    /// Opens `data_directory` and verifies the checksums of its journal.
+    pub fn open(data_directory: &Path) -> Result<Self, NodeError> {
+        let directory = DataDirectory::lock(data_directory)?;
+        if directory.read_owner()?.is_none() {
+            return Err(NodeError::NotDataDirectory { path: data_directory.to_owned() });
+        }
+        if let Some(anchor) = directory.read_anchor()?
+            && data_directory.join(HISTORY_DIRECTORY).exists()
+        {
+            directory.bind_anchor(&anchor)?;
+        }
+        Ok(Self { journal_records: Journal::read_records(data_directory)?, directory })
+    }
+
+    /// Returns the trust anchor, unless the node stopped before the group key existed.
+    pub fn get_anchor(&self) -> Option<&TrustAnchor> {
+        self.get_history().map(History::get_anchor)
+    }
+
+    /// Returns the history, unless the node stopped before the group key existed.
+    pub fn get_history(&self) -> Option<&History> {
+        self.directory.get_history().map(Arc::as_ref)
+    }
+
+    /// Returns the durable journal records, in order.
+    pub fn get_journal_records(&self) -> &[Vec<u8>] {
+        &self.journal_records
+    }
+
+    /// Returns the node's blobs and secrets.
+    pub fn get_store(&self) -> &dyn Store {
+        &self.directory
+    }
+}

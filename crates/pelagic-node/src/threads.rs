@@ -1,0 +1,110 @@
+//! The node's threads and their priorities.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use pelagic_protocol::{Input, Job, JobQueue};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
+
+use crate::NodeError;
+use crate::commands::DriverHandle;
+use crate::storage::DataDirectory;
+
+/// How much nicer than the protocol thread a low-priority thread is.
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// The scheduling priority of a thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    Normal,
+    Low,
+}
+
+impl Priority {
+    /// Applies the priority to the calling thread, which inherited the process's.
+    fn apply_to_thread(self) {
+        // Only Linux keeps a nice value per thread.
+        if self == Self::Low
+            && cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+        {
+            tracing::warn!(%error, "cannot lower the priority of a background thread");
+        }
+    }
+}
+
+/// Creates a single-threaded runtime whose blocking tasks run at `priority`.
+pub(crate) fn create_runtime(priority: Priority) -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(4)
+        .thread_name("blocking")
+        .on_thread_start(move || priority.apply_to_thread())
+        .build()
+}
+
+/// A single-threaded runtime on its own thread. Dropping it cancels its tasks and joins the thread.
+pub(crate) struct RuntimeThread {
+    pub(crate) handle: Handle,
+    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl RuntimeThread {
+    pub(crate) fn spawn(name: &str, priority: Priority) -> io::Result<Self> {
+        let runtime = create_runtime(priority)?;
+        let handle = runtime.handle().clone();
+        let (stop, stopped) = oneshot::channel();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            priority.apply_to_thread();
+            let _ = runtime.block_on(stopped);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { handle, running: Some((stop, thread)) })
+    }
+}
+
+impl Drop for RuntimeThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// One low-priority thread per [`JobQueue`]. A thread ends after this is dropped and its queue is empty.
+pub(crate) struct JobThreads {
+    arithmetic: mpsc::Sender<Job>,
+    storage: mpsc::Sender<Job>,
+}
+
+impl JobThreads {
+    pub(crate) fn spawn(directory: &Arc<DataDirectory>, driver: &DriverHandle) -> io::Result<Self> {
+        let spawn_thread = |name: &str| -> io::Result<_> {
+            let (sender, jobs) = mpsc::channel::<Job>();
+            let (directory, driver) = (directory.clone(), driver.clone());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                Priority::Low.apply_to_thread();
+                for job in jobs {
+                    match job.run(&*directory) {
+                        Ok(output) => driver.deliver_input(Input::JobCompleted(output)),
+                        Err(error) => return driver.stop_node(Err(NodeError::Storage(error))),
+                    }
+                }
+            })?;
+            Ok(sender)
+        };
+        Ok(Self { arithmetic: spawn_thread("arithmetic")?, storage: spawn_thread("storage")? })
+    }
+
+    pub(crate) fn submit_job(&self, job: Job) {
+        let queue = match job.get_queue() {
+            JobQueue::Arithmetic => &self.arithmetic,
+            JobQueue::Storage => &self.storage,
+        };
+        // The thread is gone only after a failure, for which it has already stopped the node.
+        let _ = queue.send(job);
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of a whole node through its sockets and files.
+
+mod chain_api;
+mod configuration;
+mod relays;
+mod storage;
+mod support;
+mod transport;
+mod transport_limits;
