@@ -1,0 +1,224 @@
+//! Which validator runs where, and when it sits on the committee.
+//!
+//! Validators are numbered from 0 in the order in which they join. With `n` members, validator `v`
+//! sits at committee index `v % n`, and the committee after `k` handoffs is `k * churn..k * churn + n`.
+//! So the oldest members leave first, and a joiner takes the index and the host of its leaver.
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::hosts::Host;
+
+/// The committee sizes that the protocol supports.
+pub const COMMITTEE_SIZES: std::ops::RangeInclusive<u16> = 4..=1000;
+/// The height of the simulated chain's first block.
+pub const FIRST_HEIGHT: u64 = 1;
+/// The time between two rounds of the Pelagic Chain.
+pub const DEFAULT_ROUND_INTERVAL_MS: u64 = 500;
+const PORTS_PER_VALIDATOR: u32 = 3;
+/// A joiner runs beside its leaver, so successive holders of an index alternate between port sets.
+const PORT_SETS_PER_INDEX: u32 = 2;
+
+/// The constant parameters of a deployment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The chain's name in the trust anchor.
+    pub chain_id: String,
+    /// The time between two rounds.
+    pub round_interval_ms: u64,
+    /// The number of heights in an epoch.
+    pub epoch_length: u64,
+    /// Overrides the default `phase_window_ms` of the genesis file.
+    pub phase_window_ms: Option<u64>,
+    /// How many members each handoff replaces.
+    pub churn: u16,
+    /// How many handoffs replace members; `None` for all of them.
+    pub handoff_count: Option<u32>,
+    /// The lowest port used on each host.
+    pub base_port: u16,
+    /// The machines; their validator counts add up to the committee size.
+    pub hosts: Vec<Host>,
+}
+
+/// The ports of one validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ports {
+    /// The client API.
+    pub client: u16,
+    /// The chain API.
+    pub chain: u16,
+    /// The transport between validators.
+    pub peer: u16,
+}
+
+/// Returns the most members that one handoff may replace: 10%, rounded up.
+pub fn compute_max_churn(committee_size: u16) -> u16 {
+    committee_size.div_ceil(10)
+}
+
+/// Returns the name of `validator` in directories and in `devnet.json`.
+pub fn format_validator_name(validator: u32) -> String {
+    format!("validator-{validator:04}")
+}
+
+impl Plan {
+    /// Returns a plan for `validator_count` validators on the loopback interface, with no churn.
+    pub fn new_local(validator_count: u16, base_port: u16) -> Self {
+        Self {
+            chain_id: "pelagic-devnet".into(),
+            round_interval_ms: DEFAULT_ROUND_INTERVAL_MS,
+            // Half an epoch must hold a ceremony, whose cost on one machine grows with the committee.
+            epoch_length: if validator_count <= 100 { 120 } else { 240 },
+            phase_window_ms: None,
+            churn: 0,
+            handoff_count: None,
+            base_port,
+            hosts: vec![Host { address: "127.0.0.1".into(), validator_count }],
+        }
+    }
+
+    /// Checks the limits that the other methods rely on.
+    pub fn validate(&self) -> Result<()> {
+        let total_count: u32 = self.hosts.iter().map(|host| u32::from(host.validator_count)).sum();
+        ensure!(
+            u16::try_from(total_count).is_ok_and(|count| COMMITTEE_SIZES.contains(&count)),
+            "validator count {total_count} is outside {COMMITTEE_SIZES:?}"
+        );
+        ensure!((1..=64).contains(&self.chain_id.len()), "chain_id {:?} is not 1 to 64 bytes", self.chain_id);
+        ensure!(self.round_interval_ms > 0, "round_interval_ms is 0");
+        ensure!(self.epoch_length > 0, "epoch_length is 0");
+        let max_churn = compute_max_churn(self.get_committee_size());
+        ensure!(
+            self.churn <= max_churn,
+            "churn {} exceeds {max_churn}, which is 10% of {total_count} validators rounded up",
+            self.churn
+        );
+        let max_host_count = self.hosts.iter().map(|host| u32::from(host.validator_count)).max().unwrap_or(0);
+        let port_sets = if self.churn == 0 { 1 } else { PORT_SETS_PER_INDEX };
+        let port_count = max_host_count * port_sets * PORTS_PER_VALIDATOR;
+        ensure!(
+            self.base_port > 0 && u32::from(self.base_port) + port_count <= 1 << 16,
+            "base_port {} must be 1 to {}, to leave room for {port_count} ports",
+            self.base_port,
+            (1 << 16) - port_count
+        );
+        Ok(())
+    }
+
+    /// Returns the number of members in every committee.
+    pub fn get_committee_size(&self) -> u16 {
+        self.hosts.iter().map(|host| host.validator_count).sum()
+    }
+
+    /// Returns the validators that sit after `handoff_count` completed handoffs, oldest first.
+    pub fn get_committee(&self, handoff_count: u32) -> Range<u32> {
+        let first_validator =
+            handoff_count.min(self.handoff_count.unwrap_or(u32::MAX)) * u32::from(self.churn);
+        first_validator..first_validator + u32::from(self.get_committee_size())
+    }
+
+    /// Returns [`Self::get_committee`] in the order of committee indices.
+    pub fn get_roster(&self, handoff_count: u32) -> Vec<u32> {
+        let mut roster: Vec<u32> = self.get_committee(handoff_count).collect();
+        roster.sort_by_key(|&validator| self.get_member_index(validator));
+        roster
+    }
+
+    /// Returns the committee index of `validator`.
+    pub fn get_member_index(&self, validator: u32) -> u16 {
+        (validator % u32::from(self.get_committee_size())) as u16
+    }
+
+    /// Returns the index in `hosts` of the host that runs `validator`.
+    pub fn get_host_index(&self, validator: u32) -> usize {
+        self.locate_validator(validator).0
+    }
+
+    /// Returns the host that runs `validator`.
+    pub fn get_host(&self, validator: u32) -> &Host {
+        &self.hosts[self.get_host_index(validator)]
+    }
+
+    /// Returns the ports of `validator` on its host.
+    pub fn get_ports(&self, validator: u32) -> Ports {
+        let (host_index, position) = self.locate_validator(validator);
+        let port_set = validator / u32::from(self.get_committee_size()) % PORT_SETS_PER_INDEX;
+        let slot = port_set * u32::from(self.hosts[host_index].validator_count) + u32::from(position);
+        let client = self.base_port + (slot * PORTS_PER_VALIDATOR) as u16;
+        Ports { client, chain: client + 1, peer: client + 2 }
+    }
+
+    /// Returns the `host:port` at which peers reach `validator`.
+    pub fn get_peer_address(&self, validator: u32) -> String {
+        self.get_host(validator).format_address(self.get_ports(validator).peer)
+    }
+
+    /// Returns the URL of the client API of `validator`.
+    pub fn get_client_url(&self, validator: u32) -> String {
+        format!("http://{}", self.get_host(validator).format_address(self.get_ports(validator).client))
+    }
+
+    /// Returns the host index and the position on that host. Committee indices go to the hosts in
+    /// turn, so that each handoff replaces members on many hosts.
+    fn locate_validator(&self, validator: u32) -> (usize, u16) {
+        let slots = (0..self.get_committee_size()).flat_map(|position| {
+            let hosts =
+                self.hosts.iter().enumerate().filter(move |(_, host)| position < host.validator_count);
+            hosts.map(move |(host_index, _)| (host_index, position))
+        });
+        slots.into_iter().nth(self.get_member_index(validator).into()).expect("every index has a slot")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::hosts::parse_hosts;
+
+    #[test]
+    fn ten_handoffs_of_forty_replace_every_member_in_place() {
+        let plan = Plan { churn: 40, ..Plan::new_local(400, 9000) };
+        plan.validate().unwrap();
+        assert_eq!(plan.get_roster(1), (400..440).chain(40..400).collect::<Vec<_>>());
+        assert_eq!(plan.get_roster(10), (400..800).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn committee_stays_after_the_planned_handoffs() {
+        let plan = Plan { churn: 1, handoff_count: Some(2), ..Plan::new_local(4, 9000) };
+        assert_eq!([1, 2, 3].map(|count| plan.get_committee(count)), [1..5, 2..6, 2..6]);
+    }
+
+    #[test]
+    fn joiner_runs_on_the_host_of_its_leaver_with_other_ports() {
+        let hosts = parse_hosts("a 1\nb 4\nc 2\n", None).unwrap();
+        let plan = Plan { churn: 1, hosts, ..Plan::new_local(0, 9000) };
+        let host_indices: Vec<_> = (0..14).map(|validator| plan.get_host_index(validator)).collect();
+        assert_eq!(host_indices, [0, 1, 2, 1, 2, 1, 1].repeat(2));
+        let addresses: BTreeSet<_> = (3..17).map(|validator| plan.get_peer_address(validator)).collect();
+        assert_eq!(addresses.len(), 14);
+    }
+
+    #[test]
+    fn rejects_each_limit_just_past_its_boundary() {
+        let create_plan = |count, churn, base_port| Plan { churn, ..Plan::new_local(count, base_port) };
+        for plan in [create_plan(4, 1, 65512), create_plan(1000, 100, 1), create_plan(11, 2, 9000)] {
+            plan.validate().unwrap();
+        }
+        for (plan, expected) in [
+            (create_plan(3, 0, 9000), "validator count 3"),
+            (create_plan(1001, 0, 9000), "validator count 1001"),
+            (create_plan(10, 2, 9000), "churn 2 exceeds 1"),
+            (create_plan(4, 1, 65513), "base_port 65513 must be 1 to 65512"),
+            (create_plan(4, 0, 0), "base_port 0"),
+        ] {
+            let message = plan.validate().unwrap_err().to_string();
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Validator processes that never outlive their supervisor.
+//!
+//! The supervisor holds the write end of each child's standard input. However the supervisor ends,
+//! `SIGKILL` included, the pipe closes, and a child that called [`exit_with_supervisor`] terminates.
+
+use std::fs::OpenOptions;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+pub use rustix::process::Signal;
+use rustix::process::{Pid, getpid, kill_process};
+use tokio::time::{Instant, sleep};
+
+const SUPERVISED_VARIABLE: &str = "PELAGIC_SUPERVISED";
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A child process. Dropping it kills the process.
+pub struct NodeProcess {
+    child: Child,
+}
+
+impl NodeProcess {
+    /// Starts `command` with its output appended to `log_path`.
+    pub fn spawn(command: &[String], log_path: &Path) -> Result<Self> {
+        let (program, arguments) = command.split_first().context("command is empty")?;
+        let log_file = OpenOptions::new().create(true).append(true).open(log_path);
+        let log_file = log_file.with_context(|| format!("cannot open {}", log_path.display()))?;
+        let child = Command::new(program)
+            .args(arguments)
+            .env(SUPERVISED_VARIABLE, "1")
+            .stdin(Stdio::piped())
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file)
+            // Ctrl-C reaches only the supervisor, which then stops its children.
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {program}"))?;
+        Ok(Self { child })
+    }
+
+    /// Returns the process id.
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Returns the exit status if the process has ended, and reaps it.
+    pub fn poll_exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().expect("only this handle reaps the child")
+    }
+
+    /// Sends `signal`, unless the process has been reaped and its id may belong to another.
+    pub fn send_signal(&mut self, signal: Signal) {
+        if self.poll_exit().is_none() {
+            kill_process(Pid::from_child(&self.child), signal).expect("an unreaped child accepts signals");
+        }
+    }
+
+    /// Stops the process as [`stop_processes`] does.
+    pub async fn stop(self) {
+        stop_processes(vec![self]).await;
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.send_signal(Signal::KILL);
+        self.child.wait().expect("only this handle reaps the child");
+    }
+}
+
+/// Sends `SIGTERM` to every process, and `SIGKILL` to those still running 5 seconds later.
+pub async fn stop_processes(mut processes: Vec<NodeProcess>) {
+    for process in &mut processes {
+        process.send_signal(Signal::TERM);
+        // A paused process handles `SIGTERM` only once it runs again.
+        process.send_signal(Signal::CONT);
+    }
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while !processes.is_empty() && Instant::now() < deadline {
+        sleep(EXIT_POLL_INTERVAL).await;
+        processes.retain_mut(|process| process.poll_exit().is_none());
+    }
+}
+
+/// In a process started by [`NodeProcess::spawn`], raises `SIGTERM` once the parent has ended. In any
+/// other process it does nothing.
+pub fn exit_with_supervisor() -> std::io::Result<()> {
+    if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
+        std::thread::Builder::new().name("supervisor-pipe".into()).stack_size(64 * 1024).spawn(|| {
+            // An error also means that the pipe is gone.
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
+        })?;
+    }
+    Ok(())
+}

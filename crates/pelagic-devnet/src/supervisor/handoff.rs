@@ -1,0 +1,142 @@
+//! Joiners, rosters and leavers.
+//!
+//! The supervisor learns which committee sits from the `committee_root` of verified certificates, so
+//! the supervisors of several hosts agree without talking to each other. At the first certificate of
+//! each epoch it starts the next joiners and submits their roster. After a carry-over the root is
+//! unchanged, and it submits the same roster for the following epoch.
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use pelagic_certificate::CertificateBody;
+use pelagic_client::Endpoint;
+use pelagic_protocol::{State, StatusReport, compute_committee_root};
+
+use super::{Event, Supervisor};
+use crate::link::RosterRequest;
+use crate::observer::{Delivery, fetch_status, order_for_failover};
+
+impl Supervisor {
+    pub(super) async fn handle_delivery(
+        &mut self,
+        Delivery { certificate, unix_time }: Delivery,
+    ) -> Result<()> {
+        let body = certificate.body.clone();
+        self.feeder.follow_certificate(&body);
+        let previous_body = self.last_body.replace(body.clone());
+        let is_new_epoch =
+            previous_body.as_ref().is_none_or(|previous_body| previous_body.epoch != body.epoch);
+        let handoff_count = if is_new_epoch { self.find_handoff_count(&body)? } else { None };
+        if let Some(previous_body) = previous_body.filter(|_| is_new_epoch) {
+            let new_handoff_count = handoff_count.map_or(0, |count| count - self.state.handoff_count);
+            self.report_event(Event::EpochStarted {
+                epoch: body.epoch,
+                replaced_count: new_handoff_count * u32::from(self.deployment.get_plan().churn),
+                is_carry_over: previous_body.transcript_root == body.transcript_root,
+            });
+        }
+        let latency_ms = self.get_clock().map(|clock| clock.compute_latency_ms(body.round, unix_time));
+        self.report_event(Event::Certified { certificate, latency_ms });
+        match handoff_count {
+            Some(handoff_count) => self.prepare_handoff(body.epoch + 1, handoff_count).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Returns how many planned handoffs lead to the committee of `body`; `None` without churn.
+    fn find_handoff_count(&self, body: &CertificateBody) -> Result<Option<u32>> {
+        let plan = self.deployment.get_plan();
+        if plan.churn == 0 {
+            return Ok(None);
+        }
+        // With an unlimited plan this is the only host, so at most one handoff can have gone unseen.
+        for handoff_count in
+            self.state.handoff_count..=plan.handoff_count.unwrap_or(self.state.handoff_count + 1)
+        {
+            if compute_committee_root(&self.deployment.get_roster(handoff_count)?).0 == body.committee_root {
+                return Ok(Some(handoff_count));
+            }
+        }
+        bail!(
+            "the committee of epoch {} is not in the plan; submit your own rosters only with churn 0",
+            body.epoch
+        )
+    }
+
+    async fn prepare_handoff(&mut self, next_epoch: u64, handoff_count: u32) -> Result<()> {
+        let plan = self.deployment.get_plan().clone();
+        let (committee, next_committee) =
+            (plan.get_committee(handoff_count), plan.get_committee(handoff_count + 1));
+        if std::mem::replace(&mut self.state.handoff_count, handoff_count) != handoff_count {
+            self.publish_endpoints()?;
+        }
+        let roster = self.deployment.get_roster(handoff_count + 1)?;
+        let is_missing =
+            |&validator: &u32| self.deployment.is_local(validator) && !self.nodes.contains_node(validator);
+        let joiners: Vec<u32> = (committee.start..next_committee.end).filter(is_missing).collect();
+        // A leaver that never retired must release its ports when its turn comes again.
+        let is_in_conflict =
+            |&leaver: &u32| joiners.iter().any(|&joiner| plan.get_ports(joiner) == plan.get_ports(leaver));
+        let leavers = self
+            .nodes
+            .iterate_entries()
+            .map(|(validator, _)| validator)
+            .filter(|&node| node < committee.start);
+        let conflicting_leavers: Vec<u32> = leavers.filter(is_in_conflict).collect();
+        self.remove_nodes(&conflicting_leavers).await;
+        self.start_nodes(&joiners)?;
+        if next_committee != committee {
+            self.feeder.submit_roster(RosterRequest::new(next_epoch, &roster));
+            self.report_event(Event::RosterSubmitted { epoch: next_epoch, joiner_count: plan.churn });
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_leavers(&self) -> Result<Vec<(u32, Endpoint)>> {
+        let first_member = self.deployment.get_plan().get_committee(self.state.handoff_count).start;
+        let leavers = self.nodes.iterate_entries().filter(|(validator, _)| *validator < first_member);
+        leavers.map(|(validator, entry)| Ok((validator, entry.client_url.parse()?))).collect()
+    }
+
+    pub(super) async fn retire_nodes(&mut self, validators: Vec<u32>) -> Result<()> {
+        if !validators.is_empty() {
+            self.remove_nodes(&validators).await;
+            self.publish_nodes()?;
+            self.report_event(Event::Retired { validators });
+        }
+        Ok(())
+    }
+
+    async fn remove_nodes(&mut self, validators: &[u32]) {
+        validators.iter().for_each(|&validator| self.feeder.remove_link(validator));
+        self.nodes.remove_nodes(validators).await;
+    }
+
+    /// Lists the local members first. Remote validators follow, future ones included, because a host
+    /// that was down may be several handoffs behind.
+    pub(super) fn publish_endpoints(&self) -> Result<()> {
+        let plan = self.deployment.get_plan();
+        let committee = plan.get_committee(self.state.handoff_count);
+        let planned_end = plan.get_committee(plan.handoff_count.unwrap_or(0)).end.max(committee.end);
+        let local_members = committee.clone().filter(|&member| self.deployment.is_local(member));
+        let remote_validators =
+            (committee.start..planned_end).filter(|&validator| !self.deployment.is_local(validator));
+        let validators =
+            [local_members.collect(), remote_validators.collect()].map(order_for_failover).concat();
+        let endpoints = validators.into_iter().map(|validator| plan.get_client_url(validator).parse());
+        self.endpoints.send_replace(endpoints.collect::<Result<_, _>>()?);
+        Ok(())
+    }
+}
+
+/// Returns the leavers that report that they have erased their secrets.
+pub(super) async fn find_retired(leavers: Vec<(u32, Endpoint)>) -> Vec<u32> {
+    let statuses = join_all(leavers.iter().map(|(_, endpoint)| fetch_status(endpoint))).await;
+    let is_retired =
+        |status: &Option<StatusReport>| status.as_ref().is_some_and(|status| status.state == State::Retired);
+    leavers
+        .iter()
+        .zip(statuses)
+        .filter(|(_, status)| is_retired(status))
+        .map(|((validator, _), _)| *validator)
+        .collect()
+}

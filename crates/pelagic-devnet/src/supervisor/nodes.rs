@@ -1,0 +1,100 @@
+//! The validator processes of one host.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::process::ExitStatus;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use pelagic_node::NodeConfig;
+use tokio::time::{Instant, sleep};
+
+use crate::deployment::Deployment;
+use crate::manifest::NodeEntry;
+use crate::process::{NodeProcess, stop_processes};
+
+/// The nodes of a supervisor that was just killed need a moment to release their ports.
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+const PORT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Node {
+    entry: NodeEntry,
+    process: NodeProcess,
+}
+
+/// Every validator that has been started and has not retired, whether or not its process still runs.
+#[derive(Default)]
+pub(super) struct NodeSet {
+    nodes: BTreeMap<u32, Node>,
+}
+
+impl NodeSet {
+    pub(super) fn start_node(&mut self, deployment: &Deployment, validator: u32) -> Result<&NodeEntry> {
+        let mut entry = deployment.get_node_entry(validator)?;
+        let process = NodeProcess::spawn(&entry.command, &entry.log_file)?;
+        entry.pid = process.get_pid();
+        Ok(&self.nodes.entry(validator).insert_entry(Node { entry, process }).into_mut().entry)
+    }
+
+    pub(super) fn contains_node(&self, validator: u32) -> bool {
+        self.nodes.contains_key(&validator)
+    }
+
+    pub(super) fn iterate_entries(&self) -> impl Iterator<Item = (u32, &NodeEntry)> {
+        self.nodes.iter().map(|(validator, node)| (*validator, &node.entry))
+    }
+
+    /// Returns the nodes whose process has ended since the last call.
+    pub(super) fn reap_exited_nodes(&mut self) -> Vec<(NodeEntry, ExitStatus)> {
+        let running_nodes = self.nodes.values_mut().filter(|node| !node.entry.exited);
+        let reap_node = |node: &mut Node| {
+            let status = node.process.poll_exit()?;
+            node.entry.exited = true;
+            Some((node.entry.clone(), status))
+        };
+        running_nodes.filter_map(reap_node).collect()
+    }
+
+    /// Returns whether every process ended by itself with an error, as opposed to being killed.
+    pub(super) fn have_all_failed(&mut self) -> bool {
+        let has_failed = |status: ExitStatus| status.code().is_some_and(|code| code != 0);
+        !self.nodes.is_empty()
+            && self.nodes.values_mut().all(|node| node.process.poll_exit().is_some_and(has_failed))
+    }
+
+    pub(super) async fn remove_nodes(&mut self, validators: &[u32]) {
+        let nodes = validators.iter().filter_map(|validator| self.nodes.remove(validator));
+        stop_processes(nodes.map(|node| node.process).collect()).await;
+    }
+
+    /// Stops every process and returns the final entries.
+    pub(super) async fn stop_nodes(self) -> Vec<NodeEntry> {
+        let (entries, processes) = self
+            .nodes
+            .into_values()
+            .map(|node| (NodeEntry { exited: true, ..node.entry }, node.process))
+            .unzip();
+        stop_processes(processes).await;
+        entries
+    }
+}
+
+/// Fails with the name of the first port that `validators` need and cannot bind.
+pub(super) async fn wait_for_ports(deployment: &Deployment, validators: &[u32]) -> Result<()> {
+    let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
+    for &validator in validators {
+        let path = deployment.get_config_path(validator);
+        let config = NodeConfig::load(&path)?;
+        for address in [config.client_listen, config.chain_listen, config.peer_listen] {
+            while let Err(error) = TcpListener::bind(address) {
+                if Instant::now() >= deadline {
+                    return Err(error).with_context(|| {
+                        format!("cannot listen on {address}, as {} requires", path.display())
+                    });
+                }
+                sleep(PORT_POLL_INTERVAL).await;
+            }
+        }
+    }
+    Ok(())
+}
