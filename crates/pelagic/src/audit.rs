@@ -1,0 +1,179 @@
+//! `pelagic audit`: verifies every certificate on a stopped node's disk.
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write, stdout};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use pelagic_certificate::{
+    Certificate, CertificateBody, FinalCertificate, TrustAnchor, encode_hex, verify_final_certificates,
+};
+use pelagic_history::History;
+use pelagic_node::files::read_anchor_file;
+use pelagic_node::{StoppedNode, create_random_generator};
+use pelagic_protocol::read_journal_certificates;
+use rayon::prelude::*;
+
+use crate::exit::{UsageContext, UsageError};
+
+/// The certificates in one batch check.
+const BATCH_SIZE: usize = 1024;
+/// The batches that are held in memory and verified in parallel.
+const PARALLEL_BATCH_COUNT: usize = 32;
+
+#[derive(Args)]
+pub struct AuditArguments {
+    /// The data directory of a stopped node
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// Verify against this trust anchor instead of the copy in the data directory
+    #[arg(long, value_name = "FILE")]
+    anchor: Option<PathBuf>,
+    /// Print `height block_hash digest` for each stored certificate, and the summary to standard error
+    #[arg(long)]
+    list: bool,
+}
+
+/// Checks that certificates, given by ascending height, form one chain, and lists them.
+struct ChainChecker<'a> {
+    anchor: &'a TrustAnchor,
+    listing: Option<&'a mut dyn Write>,
+    last_body: Option<CertificateBody>,
+}
+
+impl ChainChecker<'_> {
+    fn check_body(&mut self, body: &CertificateBody) -> Result<()> {
+        if let Some(last_body) = &self.last_body {
+            let height = body.height;
+            if height == last_body.height {
+                ensure!(
+                    body.block_hash == last_body.block_hash,
+                    "height {height} has certificates for two blocks"
+                );
+            } else if height - 1 == last_body.height {
+                ensure!(
+                    body.parent_hash == last_body.block_hash,
+                    "height {height} does not extend its parent"
+                );
+                ensure!(
+                    body.round > last_body.round,
+                    "the round of height {height} does not exceed its parent's"
+                );
+            }
+        }
+        if let Some(listing) = &mut self.listing {
+            let digest = body.compute_digest(self.anchor.get_chain_id());
+            writeln!(listing, "{} {} {}", body.height, encode_hex(&body.block_hash), encode_hex(&digest))?;
+        }
+        self.last_body = Some(body.clone());
+        Ok(())
+    }
+}
+
+pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
+    let pinned_anchor = arguments.anchor.as_deref().map(read_anchor_file);
+    let pinned_anchor = pinned_anchor.transpose().mark_usage_error()?;
+    let directory = &arguments.data_directory;
+    if !directory.is_dir() {
+        return Err(UsageError(format!("{} is not a directory", directory.display())).into());
+    }
+    let node = StoppedNode::open(directory)?;
+    let mut output = BufWriter::new(stdout().lock());
+    let summary = match pinned_anchor.as_ref().or(node.get_anchor()) {
+        Some(anchor) => audit_node(&node, anchor, arguments.list.then_some(&mut output))?,
+        None => "no certificates: the genesis ceremony has not finished".into(),
+    };
+    if arguments.list {
+        output.flush()?;
+        eprintln!("{summary}");
+    } else {
+        writeln!(output, "{summary}")?;
+    }
+    Ok(output.flush()?)
+}
+
+fn audit_node<'a>(
+    node: &StoppedNode,
+    anchor: &'a TrustAnchor,
+    listing: Option<&'a mut dyn Write>,
+) -> Result<String> {
+    // The journal holds certificates that the node acknowledged, whether or not their receipt arrived.
+    let mut acknowledged = BTreeMap::new();
+    for certificate in read_journal_certificates(node.get_journal_records())? {
+        let body =
+            certificate.verify(anchor).context("the journal has an invalid certificate")?.into_inner().body;
+        acknowledged.insert((body.height, body.encode()), body);
+    }
+
+    let mut checker = ChainChecker { anchor, listing, last_body: None };
+    let (mut final_count, mut acknowledged_count) = (0u64, 0u64);
+    let ranges = node.get_history().map(History::get_ranges).unwrap_or_default();
+    if let Some(history) = node.get_history() {
+        if let damaged_heights @ [first_height, ..] = &history.find_damaged_heights()?[..] {
+            bail!(
+                "the history has {} corrupt records, the first at height {first_height}",
+                damaged_heights.len()
+            );
+        }
+        let stored_heights =
+            ranges.iter().flat_map(|range| split_range(range, BATCH_SIZE * PARALLEL_BATCH_COUNT));
+        for heights in stored_heights {
+            for certificate in verify_heights(history, anchor, &heights)? {
+                let body = &certificate.body;
+                while let Some(entry) =
+                    acknowledged.first_entry().filter(|entry| entry.key().0 <= body.height)
+                {
+                    let acknowledged_body = entry.remove();
+                    if acknowledged_body != *body {
+                        checker.check_body(&acknowledged_body)?;
+                        acknowledged_count += 1;
+                    }
+                }
+                checker.check_body(body)?;
+                final_count += 1;
+            }
+        }
+    }
+    for body in acknowledged.values() {
+        checker.check_body(body)?;
+        acknowledged_count += 1;
+    }
+
+    let mut summary = format!("verified {final_count} final certificates");
+    if let Some(last_height) = ranges.last().map(|range| *range.end()) {
+        let missing_count = last_height - anchor.get_first_height() + 1 - final_count;
+        summary += &format!(" up to height {last_height}, with {missing_count} heights missing");
+    }
+    Ok(summary + &format!(", and {acknowledged_count} acknowledged certificates without a receipt"))
+}
+
+fn split_range(
+    range: &RangeInclusive<u64>,
+    size: usize,
+) -> impl Iterator<Item = RangeInclusive<u64>> + use<> {
+    let last_height = *range.end();
+    range
+        .clone()
+        .step_by(size)
+        .map(move |start| start..=last_height.min(start.saturating_add(size as u64 - 1)))
+}
+
+fn verify_heights(
+    history: &History,
+    anchor: &TrustAnchor,
+    heights: &RangeInclusive<u64>,
+) -> Result<Vec<FinalCertificate>> {
+    let verify_batch = |batch: RangeInclusive<u64>| {
+        let expected_count = batch.clone().count();
+        let records = history.read_range(*batch.start(), expected_count)?;
+        let first_unread_height = batch.start() + records.len() as u64;
+        ensure!(records.len() == expected_count, "the record of height {first_unread_height} is corrupt");
+        let certificates =
+            records.iter().map(|record| Certificate::decode(record)).collect::<Result<_, _>>()?;
+        Ok(verify_final_certificates(certificates, anchor, &mut create_random_generator())?)
+    };
+    let batches: Vec<_> = split_range(heights, BATCH_SIZE).collect();
+    Ok(batches.into_par_iter().map(verify_batch).collect::<Result<Vec<_>>>()?.concat())
+}

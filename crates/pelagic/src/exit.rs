@@ -1,0 +1,51 @@
+//! Exit codes: 0 on success, 1 on a failure, 2 on a usage error.
+
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::process::ExitCode;
+
+use anyhow::{Error, Result};
+
+const USAGE_EXIT_CODE: u8 = 2;
+
+/// An argument, or a file that an argument names, that the command cannot use.
+#[derive(Debug)]
+pub struct UsageError(pub String);
+
+impl fmt::Display for UsageError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for UsageError {}
+
+/// Marks an error as a [`UsageError`].
+pub trait UsageContext<T> {
+    fn mark_usage_error(self) -> Result<T>;
+}
+
+impl<T, E: Into<Error>> UsageContext<T> for Result<T, E> {
+    fn mark_usage_error(self) -> Result<T> {
+        self.map_err(|error| UsageError(format_error(&error.into())).into())
+    }
+}
+
+/// Joins the chain of causes, without those that a message already quotes.
+fn format_error(error: &Error) -> String {
+    let causes = error.chain().skip(1).map(|cause| cause.to_string());
+    causes.fold(error.to_string(), |message, cause| {
+        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
+    })
+}
+
+/// Prints the error, if any, and returns the exit code.
+pub fn report_result(result: Result<()>) -> ExitCode {
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    // The reader of the standard output has seen enough, as in `pelagic watch | head`.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {}", format_error(&error));
+    if error.is::<UsageError>() { ExitCode::from(USAGE_EXIT_CODE) } else { ExitCode::FAILURE }
+}

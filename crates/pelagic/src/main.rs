@@ -1,0 +1,110 @@
+//! The `pelagic` command line. `docs/cli.md` is its reference.
+
+mod audit;
+mod bench;
+mod client;
+mod devnet;
+mod exit;
+mod hosts;
+mod keys;
+mod progress;
+mod runtime;
+mod servers;
+mod verify;
+
+use std::io::{Write, stdout};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// The Pelagic Chain finality certifier.
+#[derive(Parser)]
+#[command(name = "pelagic", version, max_term_width = 110, after_help = "Start with: pelagic devnet")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logging: runtime::LogArguments,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run validators and a simulated chain on this machine, and print each final certificate
+    Devnet(devnet::DevnetArguments),
+    /// Create one validator's keys, and print its public identity
+    Keygen(keys::KeygenArguments),
+    /// Assemble a genesis file from public identities
+    Genesis(keys::GenesisArguments),
+    /// Assemble the body of PUT /v1/rosters/{epoch} from public identities
+    Roster(keys::RosterArguments),
+    /// Run a validator
+    Node(servers::NodeArguments),
+    /// Run a relay, which verifies certificates and serves them to clients
+    Relay(servers::RelayArguments),
+    /// Verify a certificate offline
+    Verify(verify::VerifyArguments),
+    /// Verify offline the ceremony that a certificate's transcript_root commits to
+    VerifyTranscript(verify::TranscriptArguments),
+    /// Fetch and verify one certificate
+    Get(client::GetArguments),
+    /// Follow the stream of certificates, verifying each
+    Watch(client::WatchArguments),
+    /// Show the state of a node or relay
+    Status(client::StatusArguments),
+    /// Verify the history that a stopped node has stored
+    Audit(audit::AuditArguments),
+    /// Turn a hosts file into one directory of keys and configuration per host
+    Provision(hosts::ProvisionArguments),
+    /// Run the validators of one provisioned host
+    Host(hosts::HostArguments),
+    /// Measure the latency and resource use of a cluster
+    Bench(bench::BenchArguments),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell that will load the script
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    runtime::install_panic_hook();
+    let arguments = Arguments::parse();
+    arguments.logging.install_logger();
+    exit::report_result(run_command(arguments.command))
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Devnet(arguments) => devnet::run_devnet(&arguments),
+        Command::Keygen(arguments) => keys::run_keygen(&arguments),
+        Command::Genesis(arguments) => keys::run_genesis(arguments),
+        Command::Roster(arguments) => keys::run_roster(&arguments),
+        Command::Node(arguments) => servers::run_node(&arguments),
+        Command::Relay(arguments) => servers::run_relay(arguments),
+        Command::Verify(arguments) => verify::run_verify(&arguments),
+        Command::VerifyTranscript(arguments) => verify::run_verify_transcript(&arguments),
+        Command::Get(arguments) => client::run_get(&arguments),
+        Command::Watch(arguments) => client::run_watch(&arguments),
+        Command::Status(arguments) => client::run_status(&arguments),
+        Command::Audit(arguments) => audit::run_audit(&arguments),
+        Command::Provision(arguments) => hosts::run_provision(arguments),
+        Command::Host(arguments) => hosts::run_host(&arguments),
+        Command::Bench(arguments) => bench::run_bench(&arguments),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "pelagic", &mut script);
+            Ok(stdout().write_all(&script)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn argument_definitions_are_consistent() {
+        Arguments::command().debug_assert();
+    }
+}

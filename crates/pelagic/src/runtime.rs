@@ -1,0 +1,75 @@
+//! Process setup: logging, the asynchronous runtime, limits and signals.
+
+use std::io;
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Enough to submit a block to 400 validators within about a millisecond per 40 of them.
+const MAX_WORKER_COUNT: usize = 8;
+
+#[derive(Args)]
+#[command(next_help_heading = "Logging")]
+pub struct LogArguments {
+    /// Log level, or comma-separated TARGET=LEVEL pairs
+    #[arg(long, global = true, env = "PELAGIC_LOG", value_name = "FILTER", default_value = "info")]
+    log_level: Targets,
+    /// Format of the log, which goes to standard error
+    #[arg(long, global = true, env = "PELAGIC_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+impl LogArguments {
+    pub fn install_logger(self) {
+        let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr);
+        let layer = match self.log_format {
+            LogFormat::Text => layer.boxed(),
+            LogFormat::Json => layer.json().boxed(),
+        };
+        tracing_subscriber::registry().with(layer.with_filter(self.log_level)).init();
+    }
+}
+
+/// Makes a panic on any thread end the process, in every build: a packaged crate loses the
+/// workspace's `panic = "abort"`, and a validator must not run on with a dead thread.
+pub fn install_panic_hook() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+}
+
+/// Runs `future` on this thread, with worker threads for the tasks that it spawns.
+pub fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_COUNT);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
+    runtime.block_on(future)
+}
+
+/// Raises the limit on open files to the hard limit. The usual soft limit is too low for 400 peers.
+pub fn raise_file_limit() -> Result<()> {
+    rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
+}
+
+/// Installs handlers at once, and returns a future that completes at `SIGINT` or `SIGTERM`.
+pub fn listen_for_shutdown() -> Result<impl Future<Output = ()>> {
+    let (mut interrupts, mut terminations) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+        }
+    })
+}

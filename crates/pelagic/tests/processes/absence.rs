@@ -1,0 +1,72 @@
+//! Members that were down, or lost their disk.
+
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::support::TIMEOUT;
+use crate::support::devnet::Devnet;
+use crate::support::node::Node;
+
+/// The documented bound on a refresh in a devnet.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn is_active_with_share(status: &Value) -> bool {
+    status["state"] == "active" && status["has_share"] == true
+}
+
+/// Kills `other_node` of a committee of 4, so that nothing is certified unless `node` signs.
+fn assert_node_signs(devnet: &Devnet, node: &Node, other_node: &Node) {
+    devnet.kill_node(other_node);
+    let height = node.wait_for_height(1) + 15;
+    devnet.fetch_chain(node, 1..=height);
+}
+
+#[test]
+fn member_that_missed_a_whole_reshare_gets_its_share() {
+    let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 120 --churn 0");
+    let nodes = devnet.list_nodes();
+    let genesis_root = devnet.fetch_chain(&nodes[3], 1..=10)[0].transcript_root;
+    devnet.kill_node(&nodes[3]);
+    let mut first_heights = (1..).map(|epoch| epoch * 120 + 1);
+    let is_reshared =
+        |&height: &u64| devnet.fetch_chain(&nodes[0], height..=height)[0].transcript_root != genesis_root;
+    let reshared_height =
+        first_heights.by_ref().take(5).find(is_reshared).expect("five epochs were carried over");
+
+    let _restarted = nodes[3].restart();
+    nodes[3].wait_for_height(reshared_height);
+    nodes[3].wait_for_status("has a share", TIMEOUT, is_active_with_share);
+    assert_node_signs(&devnet, &nodes[3], &nodes[0]);
+}
+
+#[test]
+fn member_with_an_empty_disk_gets_a_share_through_a_refresh() {
+    let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --churn 0");
+    let nodes = devnet.list_nodes();
+    let genesis_root = devnet.fetch_chain(&nodes[1], 1..=10)[0].transcript_root;
+    devnet.kill_node(&nodes[1]);
+    std::fs::remove_dir_all(&nodes[1].data_directory).unwrap();
+
+    let _restarted = nodes[1].restart();
+    let status = nodes[1].wait_for_status("has a share", REFRESH_TIMEOUT, is_active_with_share);
+    assert_eq!((&status["ceremony"]["kind"], &status["epoch"]), (&"refresh".into(), &0.into()));
+    assert_node_signs(&devnet, &nodes[1], &nodes[2]);
+    let height = nodes[1].wait_for_height(1);
+    assert_ne!(devnet.fetch_chain(&nodes[1], height..=height)[0].transcript_root, genesis_root);
+}
+
+#[test]
+fn member_that_returns_after_most_peers_left_finds_the_committee() {
+    let devnet = Devnet::start("--validators 7 --round-interval-ms 100 --epoch-length 80");
+    let absent_node = devnet.list_nodes().remove(6);
+    absent_node.wait_for_height(5);
+    devnet.kill_node(&absent_node);
+    let nodes = devnet.wait_for_handoffs(4);
+    let final_height = nodes[0].wait_for_height(1);
+
+    let _restarted = absent_node.restart();
+    absent_node.wait_for_height(final_height);
+    absent_node.wait_for_status("has a share", TIMEOUT, is_active_with_share);
+    devnet.fetch_chain(&absent_node, 1..=final_height + 10);
+}

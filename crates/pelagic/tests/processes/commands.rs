@@ -1,0 +1,254 @@
+//! The output, errors and exit code of each command, with no validator running.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
+
+use serde_json::Value;
+
+use crate::support::PortBlock;
+use crate::support::process::Workspace;
+
+const IDENTITY_FILES: &str = "0.json 1.json 2.json 3.json";
+
+/// Writes the vectors' anchor to `anchor.json`, and returns their cases.
+fn load_vectors(workspace: &Workspace) -> Vec<Value> {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/certificates.json");
+    let vectors: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    workspace.write_file("anchor.json", vectors["anchor"].to_string());
+    vectors["cases"].as_array().unwrap().clone()
+}
+
+fn generate_identities(workspace: &Workspace) {
+    for index in 0..4 {
+        let identity =
+            workspace.expect_success(&format!("keygen --directory {index} --address host-{index}:7400"));
+        workspace.write_file(&format!("{index}.json"), identity);
+    }
+}
+
+/// Returns the text as an editor on Windows saves it.
+fn add_windows_encoding(text: &str) -> String {
+    format!("\u{feff}{}\r\n", text.replace('\n', "\r\n"))
+}
+
+#[test]
+fn verify_agrees_with_every_vector() {
+    let workspace = Workspace::new();
+    for case in load_vectors(&workspace) {
+        let output = workspace
+            .build_command("verify --anchor anchor.json")
+            .arg(case["encoded"].as_str().unwrap())
+            .output()
+            .unwrap();
+        let expected_code = if case["valid"] == true { 0 } else { 1 };
+        assert_eq!(output.status.code(), Some(expected_code), "{}: {output:?}", case["name"]);
+        assert_eq!(
+            output.stderr.starts_with(b"error: invalid certificate: "),
+            expected_code == 1,
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn verify_reads_every_form_of_a_certificate() {
+    let workspace = Workspace::new();
+    let encoded = load_vectors(&workspace)[0]["encoded"].as_str().unwrap().to_owned();
+    let expected = workspace.expect_success(&format!("verify --anchor anchor.json {encoded}"));
+    assert!(expected.starts_with("valid, without a receipt: height 1, epoch 0, round 18,"), "{expected}");
+    let anchor = fs::read_to_string(workspace.join("anchor.json")).unwrap();
+    workspace.write_file("anchor.json", add_windows_encoding(&anchor));
+    for contents in [
+        hex::decode(&encoded).unwrap(),
+        add_windows_encoding(&format!("0x{}", encoded.to_uppercase())).into(),
+        format!("{{\"encoded\": \"{encoded}\"}}\n").into(),
+    ] {
+        workspace.write_file("certificate", contents);
+        assert_eq!(workspace.expect_success("verify --anchor anchor.json certificate"), expected);
+        let mut command = workspace.build_command("verify --anchor anchor.json -");
+        command.stdin(fs::File::open(workspace.join("certificate")).unwrap());
+        assert_eq!(command.output().unwrap().stdout, expected.as_bytes());
+    }
+    workspace.expect_failure("verify --anchor anchor.json --require-final certificate", 1, "has no receipt");
+}
+
+#[test]
+fn verify_tells_usage_errors_from_invalid_certificates() {
+    let workspace = Workspace::new();
+    load_vectors(&workspace);
+    workspace.write_file("broken.json", "{\"chain_id\": \"a\"}");
+    workspace.write_file("large", vec![b'0'; 65_537]);
+    workspace.expect_failure("verify 00", 2, "--anchor");
+    workspace.expect_failure("verify --anchor missing.json 00", 2, "missing.json");
+    workspace.expect_failure("verify --anchor broken.json 00", 2, "group_public_key");
+    workspace.expect_failure(
+        "verify --anchor anchor.json missing.hex",
+        2,
+        "neither an existing file nor hex",
+    );
+    workspace.expect_failure("verify --anchor anchor.json .", 2, "cannot read .");
+    workspace.expect_failure("verify --anchor anchor.json 012", 1, "odd");
+    workspace.expect_failure("verify --anchor anchor.json large", 1, "larger than 65536 bytes");
+    workspace.expect_failure(
+        "verify-transcript --anchor anchor.json --data-directory . 00",
+        1,
+        "invalid certificate",
+    );
+}
+
+#[test]
+fn keygen_keeps_secrets_private_and_never_overwrites_them() {
+    let workspace = Workspace::new();
+    let identity = workspace.expect_success("keygen --directory keys --address example.org:7400");
+    assert_eq!(fs::read_to_string(workspace.join("keys/public-identity.json")).unwrap(), identity);
+    for name in ["keys/identity.json", "keys/chain-token"] {
+        assert_eq!(fs::metadata(workspace.join(name)).unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let secret_keys = fs::read(workspace.join("keys/identity.json")).unwrap();
+    workspace.expect_failure("keygen --directory keys --address example.org:7400", 1, "never overwrites");
+    let moved_identity =
+        workspace.expect_success("keygen --directory keys --address example.net:7400 --reuse-keys");
+    assert_eq!(moved_identity, identity.replace("example.org", "example.net"));
+    assert_eq!(fs::read(workspace.join("keys/identity.json")).unwrap(), secret_keys);
+
+    workspace.expect_failure("keygen --directory other --address example.org", 2, "expected HOST:PORT");
+    workspace.expect_failure("keygen --directory other --address a:1 --reuse-keys", 2, "other/identity.json");
+    assert!(!workspace.join("other").exists());
+}
+
+#[test]
+fn genesis_and_roster_name_the_file_at_fault() {
+    let workspace = Workspace::new();
+    generate_identities(&workspace);
+    let expected = workspace.expect_success(&format!("genesis --chain-id test {IDENTITY_FILES}"));
+    let read_identity =
+        |name| serde_json::from_slice::<Value>(&fs::read(workspace.join(name)).unwrap()).unwrap();
+    let mut forged_identity = read_identity("3.json");
+    forged_identity["proof_of_possession"] = read_identity("2.json")["proof_of_possession"].clone();
+    workspace.write_file("forged.json", forged_identity.to_string());
+    workspace.write_file("0.json", add_windows_encoding(&format!("{:#}", read_identity("0.json"))));
+
+    let write_genesis = format!("genesis --chain-id test --output genesis.json {IDENTITY_FILES}");
+    workspace.expect_success(&write_genesis);
+    assert_eq!(fs::read_to_string(workspace.join("genesis.json")).unwrap(), expected);
+    workspace.expect_failure(&write_genesis, 1, "genesis.json exists");
+    let roster: Value =
+        serde_json::from_str(&workspace.expect_success(&format!("roster {IDENTITY_FILES}"))).unwrap();
+    assert_eq!(roster["members"], serde_json::from_str::<Value>(&expected).unwrap()["members"]);
+
+    for command in ["genesis --chain-id test", "roster"] {
+        for (last_file, message) in [
+            ("", "member_count 3 is outside"),
+            ("1.json", "1.json: members 1 and 3 have a duplicate"),
+            ("forged.json", "forged.json: proof_of_possession of member 3 is invalid"),
+            ("3/identity.json", "3/identity.json holds secret keys"),
+            ("missing.json", "cannot read missing.json"),
+        ] {
+            workspace.expect_failure(&format!("{command} 0.json 1.json 2.json {last_file}"), 2, message);
+        }
+    }
+    workspace.expect_failure(
+        &format!("genesis --chain-id a --epoch-length 0 {IDENTITY_FILES}"),
+        2,
+        "epoch_length is 0",
+    );
+}
+
+#[test]
+fn node_and_relay_name_the_bad_key_or_file() {
+    let workspace = Workspace::new();
+    workspace.expect_success("keygen --directory keys --address 127.0.0.1:7400");
+    workspace.write_file("misspelled.toml", "data_dir = \"data\"\n");
+    workspace.expect_failure("node --config missing.toml", 2, "missing.toml");
+    workspace.expect_failure("node --config misspelled.toml", 2, "data_dir");
+    workspace.expect_failure("node --config keys/node.toml", 1, "keys/genesis.json");
+    let relay = "relay --listen 127.0.0.1:0 --data-directory relay --anchor missing.json";
+    workspace.expect_failure(relay, 2, "--upstream");
+    workspace.expect_failure(&format!("{relay} --upstream http://127.0.0.1:7401"), 2, "missing.json");
+}
+
+#[test]
+fn devnet_rejects_bad_options_before_it_writes_anything() {
+    let workspace = Workspace::new();
+    for (options, message) in [
+        ("--validators 3", "validator count 3 is outside"),
+        ("--validators 1001", "validator count 1001 is outside"),
+        ("--validators 20 --churn 3", "churn 3 exceeds 2"),
+        ("--base-port 65500", "base_port 65500"),
+        ("--round-interval-ms 0", "round_interval_ms is 0"),
+        ("--epoch-length 0", "epoch_length is 0"),
+    ] {
+        workspace.expect_failure(&format!("devnet {options}"), 2, message);
+    }
+    assert!(!workspace.join("devnet").exists());
+    workspace.write_file("genesis.json", "{}");
+    workspace.expect_failure("devnet --directory .", 1, "belongs to no deployment");
+}
+
+#[test]
+fn devnet_names_a_port_that_is_in_use() {
+    let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
+    let listener = TcpListener::bind(("127.0.0.1", ports.base_port + 4)).unwrap();
+    let message = format!("cannot listen on {}", listener.local_addr().unwrap());
+    workspace.expect_failure(&format!("devnet --validators 4 --base-port {}", ports.base_port), 1, &message);
+}
+
+#[test]
+fn client_commands_explain_a_missing_or_unreachable_server() {
+    let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
+    load_vectors(&workspace);
+    let url = format!("http://127.0.0.1:{}", ports.base_port);
+    for command in ["get", "watch"] {
+        workspace.expect_failure(command, 2, "pass --anchor");
+        workspace.expect_failure(&format!("{command} --anchor anchor.json"), 2, "pass --url");
+    }
+    workspace.expect_failure("status", 2, "pass --url");
+    workspace.expect_failure("status --url nonsense", 2, "expected http://HOST");
+    workspace.expect_failure("get soon", 2, "expected a height or `latest`");
+    workspace.expect_failure(&format!("get --anchor anchor.json --url {url}"), 1, &url);
+    workspace.expect_failure(&format!("status --url {url}"), 1, &url);
+    workspace.expect_failure("bench", 2, "devnet/anchor.json");
+    workspace.expect_failure("bench --validators 4", 2, "--devnet");
+    let bench =
+        format!("bench --anchor anchor.json --url {url} --genesis-time-ms 0 --heights 7 --timeout-ms 100");
+    workspace.expect_failure(&bench, 1, "7 of 7 heights did not arrive");
+}
+
+#[test]
+fn audit_rejects_what_is_not_a_data_directory() {
+    let workspace = Workspace::new();
+    workspace.expect_failure("audit --data-directory missing", 2, "missing is not a directory");
+    workspace.expect_failure("audit --data-directory .", 1, "data directory");
+    assert_eq!(fs::read_dir(workspace.join("")).unwrap().count(), 0);
+}
+
+#[test]
+fn provision_and_host_reject_bad_input() {
+    let workspace = Workspace::new();
+    let provision = "provision --hosts hosts.txt --output-directory hosts";
+    workspace.expect_failure(provision, 2, "cannot read hosts.txt");
+    workspace.write_file("hosts.txt", "a 2\nb two\n");
+    workspace.expect_failure(provision, 2, "hosts.txt: line 2: validator count \"two\"");
+    workspace.write_file("hosts.txt", add_windows_encoding("a 2\nb 3 # larger\n"));
+    workspace.expect_failure(&format!("{provision} --handoffs 1 --churn 2"), 2, "churn 2 exceeds 1");
+    assert!(workspace.expect_success(provision).starts_with("a\t2 validators\t"));
+    workspace.expect_failure(provision, 1, "never overwrites keys");
+    workspace.expect_failure("devnet --directory hosts/a", 2, "run it with `pelagic host`");
+    workspace.expect_failure("host --directory hosts", 2, "hosts/deployment.json");
+    workspace.expect_failure("host --directory hosts/a --simulate-chain", 2, "--genesis-time-ms");
+    workspace.expect_failure(
+        "host --directory hosts/a --simulate-chain --genesis-time-ms 1800000000",
+        2,
+        "1800000000",
+    );
+}
+
+#[test]
+fn completions_cover_the_commands() {
+    let workspace = Workspace::new();
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(workspace.expect_success(&format!("completions {shell}")).contains("verify-transcript"));
+    }
+    workspace.expect_failure("completions cmd", 2, "possible values");
+}

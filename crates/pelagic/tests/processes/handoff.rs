@@ -1,0 +1,141 @@
+//! Handoffs until no genesis member is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use rustix::process::Signal;
+use serde_json::Value;
+use walkdir::WalkDir;
+
+use crate::support::devnet::{Devnet, format_audit_line};
+use crate::support::node::fetch_json;
+use crate::support::process::is_process_alive;
+use crate::support::{TIMEOUT, wait_until};
+
+const EPOCH_LENGTH: u64 = 60;
+
+fn iterate_files(directory: &Path) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+    let entries = WalkDir::new(directory).into_iter().flatten();
+    entries.filter_map(|entry| Some((entry.path().to_owned(), std::fs::read(entry.path()).ok()?)))
+}
+
+/// Adds the shares and decryption keys that are now on any validator's disk.
+fn collect_secrets(devnet: &Devnet, secrets: &mut BTreeMap<[u8; 32], PathBuf>) {
+    for node in devnet.list_nodes() {
+        for (path, contents) in iterate_files(&node.data_directory.join("secrets")) {
+            // A file that is being written or erased is short or all zeros.
+            let secret = contents.first_chunk().filter(|secret| **secret != [0; 32]);
+            secrets.extend(secret.map(|secret| (*secret, path)));
+        }
+    }
+}
+
+/// Returns the files under `directory` that contain a secret, in either byte order or as hex.
+fn find_secrets(directory: &Path, secrets: &BTreeMap<[u8; 32], PathBuf>) -> BTreeSet<(PathBuf, PathBuf)> {
+    let mut patterns = BTreeMap::new();
+    for (secret, origin) in secrets {
+        let reversed: Vec<u8> = secret.iter().rev().copied().collect();
+        patterns.extend(
+            [secret.to_vec(), reversed, hex::encode(&secret[..16]).into_bytes()]
+                .map(|pattern| (pattern, origin)),
+        );
+    }
+    let mut matches = BTreeSet::new();
+    for (path, contents) in iterate_files(directory) {
+        let origins = contents.windows(32).filter_map(|window| patterns.get(window));
+        matches.extend(origins.map(|origin| (path.clone(), origin.to_path_buf())));
+    }
+    matches
+}
+
+#[test]
+fn complete_turnover_keeps_the_key_and_history_and_erases_old_secrets() {
+    let mut devnet =
+        Devnet::start(&format!("--validators 4 --round-interval-ms 100 --epoch-length {EPOCH_LENGTH}"));
+    let directory = devnet.workspace.join("devnet");
+    let anchor: Value =
+        serde_json::from_slice(&std::fs::read(directory.join("anchor.json")).unwrap()).unwrap();
+    let genesis_nodes = devnet.list_nodes()[..4].to_vec();
+
+    // Everything stored until the second leaver retires belongs to sharings that later ones replace.
+    let mut secrets = BTreeMap::new();
+    collect_secrets(&devnet, &mut secrets);
+    assert!(find_secrets(&directory, &secrets).len() >= 4, "the search must find the current shares");
+    wait_until("the second leaver retires", TIMEOUT, || {
+        collect_secrets(&devnet, &mut secrets);
+        (devnet.list_nodes()[0].name.as_str() >= "validator-0002").then_some(())
+    });
+    let share_count = secrets.values().filter(|path| path.to_string_lossy().contains("/share-")).count();
+    assert!(share_count >= 12, "only {share_count} shares of three sharings were seen");
+
+    let nodes = devnet.wait_for_handoffs(5);
+    assert!(genesis_nodes.iter().all(|node| !is_process_alive(node.pid)));
+    let newest_member = &nodes[3];
+    let final_height = newest_member.wait_for_height(5 * EPOCH_LENGTH + 1);
+    let certificates = devnet.fetch_chain(newest_member, 1..=final_height);
+    assert_eq!(fetch_json(&format!("{}/v1/info", newest_member.client_url)), Some(anchor));
+    assert!(
+        certificates
+            .windows(2)
+            .all(|pair| pair[0].epoch != pair[1].epoch || pair[0].committee_root == pair[1].committee_root)
+    );
+    assert!(
+        certificates.iter().map(|certificate| certificate.committee_root).collect::<BTreeSet<_>>().len() >= 6
+    );
+    let last_certificate = certificates.last().unwrap();
+    let epoch =
+        fetch_json(&format!("{}/v1/epochs/{}", newest_member.client_url, last_certificate.epoch)).unwrap();
+    let genesis = std::fs::read_to_string(directory.join("genesis.json")).unwrap();
+    assert_eq!(epoch["committee_root"], hex::encode(last_certificate.committee_root));
+    assert!(
+        epoch["members"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|member| !genesis.contains(member["vote_key"].as_str().unwrap()))
+    );
+
+    assert!(devnet.process.stop(Signal::INT).success());
+    assert!(devnet.process.read_log().contains("1 of 4 members replaced, same group key"));
+    assert_eq!(
+        find_secrets(&directory, &secrets),
+        BTreeSet::new(),
+        "(file, origin) pairs of surviving secrets"
+    );
+    let audit_lines = devnet.audit_node(newest_member);
+    assert!(certificates.iter().all(|certificate| audit_lines.contains(&format_audit_line(certificate))));
+
+    let verify_transcript = |encoded: &[u8]| {
+        let data_directory = format!("devnet/validators/{}/data", nodes[2].name);
+        format!(
+            "verify-transcript --anchor devnet/anchor.json --data-directory {data_directory} {}",
+            hex::encode(encoded)
+        )
+    };
+    let output = devnet.workspace.expect_success(&verify_transcript(&last_certificate.encoded));
+    assert!(
+        output.starts_with(&format!("valid transcript {}", hex::encode(last_certificate.transcript_root)))
+    );
+    devnet.workspace.expect_failure(
+        &verify_transcript(&certificates[0].encoded),
+        1,
+        "cannot verify transcript",
+    );
+
+    devnet.resume();
+    devnet.wait_for_handoffs(6);
+}
+
+#[test]
+fn shares_move_when_the_chain_submits_no_roster() {
+    let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 80 --churn 0");
+    let node = &devnet.list_nodes()[0];
+    let first_certificate = devnet.fetch_chain(node, 1..=1).remove(0);
+    let reshared_certificate = wait_until("a certificate names another transcript", TIMEOUT, || {
+        let height = node.wait_for_height(1);
+        let certificate = devnet.fetch_chain(node, height..=height).remove(0);
+        (certificate.epoch > 0 && certificate.transcript_root != first_certificate.transcript_root)
+            .then_some(certificate)
+    });
+    assert_eq!(reshared_certificate.committee_root, first_certificate.committee_root);
+}

@@ -1,0 +1,9 @@
+//! Runs the `pelagic` binary as its users do: real processes, sockets and disks.
+
+mod absence;
+mod certification;
+mod commands;
+mod deployment;
+mod handoff;
+mod stored_data;
+mod support;

@@ -1,0 +1,96 @@
+//! Data directories that released versions wrote.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use pelagic_devnet::clock::get_unix_time;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::support::devnet::{format_audit_line, read_manifest};
+use crate::support::node::fetch_chain;
+use crate::support::oracle::Oracle;
+use crate::support::process::Workspace;
+use crate::support::{PortBlock, TIMEOUT, wait_until};
+
+/// The archives' genesis files name the ports from here.
+const BASE_PORT: u16 = 3801;
+const DATA_DIRECTORY: &str = "devnet/validators/validator-0000/data";
+
+fn unpack_archive(archive: &Path) -> Workspace {
+    let workspace = Workspace::new();
+    assert!(
+        Command::new("tar")
+            .arg("-xzf")
+            .arg(archive)
+            .arg("-C")
+            .arg(workspace.join(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    workspace
+}
+
+fn list_archives() -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored-data")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let archives: Vec<_> =
+        paths.filter(|path| path.extension().is_some_and(|extension| extension == "gz")).collect();
+    assert!(!archives.is_empty());
+    archives
+}
+
+#[test]
+fn audits_and_resumes_the_devnet_of_every_release() {
+    let _ports = wait_until("the archives' ports are free", TIMEOUT, || PortBlock::reserve_at(BASE_PORT));
+    for archive in list_archives() {
+        let workspace = unpack_archive(&archive);
+        let expected = fs::read_to_string(workspace.join("expected-audit.txt")).unwrap();
+        assert_eq!(
+            workspace.expect_success(&format!("audit --list --data-directory {DATA_DIRECTORY}")),
+            expected
+        );
+
+        // The chain must be in this machine's past, whatever the clock said when the archive was written.
+        let mut state: Value =
+            serde_json::from_slice(&fs::read(workspace.join("devnet/state.json")).unwrap()).unwrap();
+        state["genesis_time_ms"] = (get_unix_time().as_millis() as u64 - 3_600_000).into();
+        workspace.write_file("devnet/state.json", state.to_string());
+        let mut process = workspace.spawn_command("devnet", "devnet.log");
+        process.wait_for_output("trust anchor");
+        let node = &read_manifest(&workspace.join("devnet")).nodes[0];
+        let oracle = Oracle::load(&workspace.join("devnet/anchor.json"));
+        let certificates = fetch_chain(&node.client_url, &oracle, 1..=expected.lines().count() as u64 + 10);
+        assert!(certificates[..40].iter().map(format_audit_line).eq(expected.lines().take(40)));
+        assert!(process.stop(Signal::INT).success());
+
+        let certificate = hex::encode(&certificates.last().unwrap().encoded);
+        let options = format!("--anchor devnet/anchor.json --data-directory {DATA_DIRECTORY}");
+        workspace.expect_success(&format!("verify-transcript {options} {certificate}"));
+    }
+}
+
+#[test]
+fn audit_fails_on_a_corrupt_record_or_another_anchor() {
+    let workspace = unpack_archive(&list_archives()[0]);
+    let vectors = fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/certificates.json")).unwrap();
+    workspace
+        .write_file("other.json", serde_json::from_slice::<Value>(&vectors).unwrap()["anchor"].to_string());
+    let audit = format!("audit --data-directory {DATA_DIRECTORY}");
+    assert!(workspace.expect_success(&audit).contains("with 0 heights missing"));
+    workspace.expect_failure(&format!("{audit} --anchor other.json"), 1, "height");
+
+    let expected = fs::read_to_string(workspace.join("expected-audit.txt")).unwrap();
+    let block_hash = hex::decode(expected.lines().nth(6).unwrap().split(' ').nth(1).unwrap()).unwrap();
+    for entry in fs::read_dir(workspace.join(DATA_DIRECTORY).join("history")).unwrap() {
+        let path = entry.unwrap().path();
+        let mut contents = fs::read(&path).unwrap();
+        if let Some(offset) = contents.windows(32).position(|window| window == block_hash) {
+            contents[offset] ^= 1;
+            fs::write(&path, contents).unwrap();
+        }
+    }
+    workspace.expect_failure(&audit, 1, "1 corrupt records, the first at height 7");
+}
