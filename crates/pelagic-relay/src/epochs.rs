@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pelagic_certificate::decode_hex_array;
+use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_client::{Endpoint, EndpointError};
 use pelagic_history::History;
 use pelagic_http::ApiError;
+use pelagic_protocol::{EpochReport, compute_committee_root};
+use serde::Deserialize;
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -60,8 +62,12 @@ impl EpochProxy {
         let mut error = build_unavailable(epoch);
         for endpoint in upstreams {
             match endpoint.fetch_json(&format!("/v1/epochs/{epoch}"), FETCH_TIMEOUT).await {
-                Ok(document) if self.is_consistent(&document, epoch, certified_root) => return Ok(document),
-                Ok(_) => tracing::warn!(upstream = %endpoint, epoch, "epoch document contradicts the chain"),
+                Ok(document) => match self.check_document(document, epoch, certified_root) {
+                    Some(document) => return Ok(document),
+                    None => {
+                        tracing::warn!(upstream = %endpoint, epoch, "epoch document contradicts the chain")
+                    }
+                },
                 Err(EndpointError::Status { status: 404, .. }) if certified_root.is_none() => {
                     error =
                         ApiError::not_found("unknown_epoch", format!("epoch {epoch} has no committee yet"));
@@ -88,11 +94,22 @@ impl EpochProxy {
         Ok(certificate.map(|certificate| certificate.body.committee_root))
     }
 
-    fn is_consistent(&self, document: &Value, epoch: u64, certified_root: Option<[u8; 32]>) -> bool {
-        let root = document["committee_root"].as_str().and_then(|text| decode_hex_array(text).ok());
-        document["epoch"] == epoch
-            && document["handoff_height"].as_u64() == self.history.get_anchor().compute_handoff_height(epoch)
-            && certified_root.is_none_or(|certified_root| root == Some(certified_root))
+    /// Returns `document` if it agrees with the trust anchor, itself and `certified_root`.
+    fn check_document(
+        &self,
+        mut document: Value,
+        epoch: u64,
+        certified_root: Option<[u8; 32]>,
+    ) -> Option<Value> {
+        let (report, anchor) = (EpochReport::deserialize(&document).ok()?, self.history.get_anchor());
+        let is_consistent = report.epoch == epoch
+            && Some(report.first_height) == anchor.compute_start_height(epoch)
+            && Some(report.handoff_height) == anchor.compute_handoff_height(epoch)
+            && report.members.len() <= MAX_COMMITTEE_SIZE.into()
+            && report.committee_root == compute_committee_root(&report.members)
+            && certified_root.is_none_or(|root| root == report.committee_root.0);
+        document.as_object_mut()?.insert("members_verified".into(), certified_root.is_some().into());
+        is_consistent.then_some(document)
     }
 }
 

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use pelagic_protocol::{Bytes, PublicIdentity, compute_committee_root};
 use pelagic_relay::{Relay, RelayError, RelayOptions};
 use pelagic_test_support::*;
 use serde_json::{Value, json};
@@ -161,6 +162,57 @@ fn repairs_a_corrupt_record() {
             relay.fetch_path(&path).body == CHAIN.sign_height(height).to_json("test-chain").as_bytes()
         });
     }
+}
+
+fn build_members(seed: u8) -> Vec<PublicIdentity> {
+    let build_member = |index| PublicIdentity {
+        address: format!("127.0.0.1:{index}"),
+        vote_key: Bytes([seed; 96]),
+        proof_of_possession: Bytes([index; 48]),
+        transport_key: Bytes([index; 32]),
+        authentication_key: Bytes([index; 48]),
+    };
+    (1..=4).map(build_member).collect()
+}
+
+/// Starts an upstream whose epoch documents list the members of `members_seed` under the root of `root_seed`.
+fn start_epoch_upstream(members_seed: u8, root_seed: u8) -> MockServer {
+    let mut chain = CHAIN.clone();
+    chain.committee_root = compute_committee_root(&build_members(1)).0;
+    MockServer::start(move |target| match target.strip_prefix("/v1/epochs/").map(str::parse::<u64>) {
+        Some(Ok(epoch)) => {
+            let (members, root) =
+                (build_members(members_seed), compute_committee_root(&build_members(root_seed)));
+            let mut document =
+                json!({"epoch": epoch, "committee_root": root, "members": members, "ceremonies": []});
+            document["first_height"] = json!(epoch * 100 + 1);
+            document["handoff_height"] = json!(epoch * 100 + 100);
+            document["members_verified"] = json!(true);
+            MockResponse::from_body(document.to_string())
+        }
+        _ if target.contains("stream") => MockResponse::from_events([]),
+        _ => MockResponse::from_body(chain.sign_height(1).encode()),
+    })
+}
+
+#[test]
+fn proxies_only_epoch_documents_that_match_the_certified_root() {
+    let [wrong_members, wrong_root, honest] =
+        [(2, 1), (2, 2), (1, 1)].map(|(members, root)| start_epoch_upstream(members, root));
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start_ready(directory.path().join("a"), &[&wrong_members.url, &wrong_root.url]);
+    relay.fetch_path("/v1/epochs/0").assert_error(503, "upstream_unavailable");
+    let relay = RunningRelay::start_ready(
+        directory.path().join("b"),
+        &[&wrong_members.url, &wrong_root.url, &honest.url],
+    );
+    let document = relay.fetch_path("/v1/epochs/0").parse_json();
+    assert_eq!(
+        (&document["members"], &document["members_verified"]),
+        (&json!(build_members(1)), &json!(true))
+    );
+    assert_eq!(relay.fetch_path("/v1/epochs/1").parse_json()["members_verified"], false);
+    relay.fetch_path("/v1/epochs/2").assert_error(404, "unknown_epoch");
 }
 
 #[test]
