@@ -1,0 +1,68 @@
+//! P6 apart from timing: every height arrives, and nothing is certified without a quorum.
+
+use std::collections::BTreeMap;
+
+use super::{Verdict, history::History};
+use crate::{record::Request, scenario::Action};
+
+/// P6.
+pub fn check_liveness(history: &History) -> Verdict {
+    let mut violations = Vec::new();
+    let size = history.scenario.committee.validators;
+    let quorum = size - history.scenario.get_fault_bound();
+    let receipts = history.collect_first_receipts();
+    let mut least_signer_count = size;
+    for certificate in &history.certificates {
+        let signer_count = (0..size).filter(|index| certificate.has_signer(*index)).count();
+        least_signer_count = least_signer_count.min(signer_count);
+        if signer_count < quorum || usize::from(certificate.committee_size) != size {
+            violations.push(format!(
+                "height {} has {signer_count} of {} signers; the quorum is {quorum} of {size}",
+                certificate.height, certificate.committee_size
+            ));
+        }
+    }
+    for (&height, (certificate, received_ms)) in &receipts {
+        let Some(release_ms) = history.get_release_ms(height) else { continue };
+        // These faults were in effect during the block's whole certification.
+        let faults = history.faults.iter();
+        for fault in
+            faults.filter(|fault| fault.time_ms.start < release_ms && *received_ms < fault.time_ms.end)
+        {
+            if fault.stall {
+                violations.push(format!(
+                    "height {height} was certified while fault {} left no quorum",
+                    fault.fault
+                ));
+            }
+            let is_stopped = matches!(fault.action, Action::Kill { .. } | Action::Pause);
+            if let Some(index) =
+                fault.indices.iter().find(|index| is_stopped && certificate.has_signer(**index))
+            {
+                violations.push(format!("height {height} lists member {index}, whose process was stopped"));
+            }
+        }
+    }
+    let last_height = history.schedule.get_last_height();
+    let mut subscriber_heights = BTreeMap::new();
+    for observation in &history.observations {
+        if let Request::Stream { next_height } = observation.response.request
+            && history.finished_files.contains(&observation.file)
+        {
+            let reached_height = next_height - u64::from(observation.response.certificates.is_empty());
+            subscriber_heights.insert((observation.host, &observation.response.client), reached_height);
+        }
+    }
+    for ((host, client), height) in subscriber_heights.iter().filter(|(_, height)| **height < last_height) {
+        violations.push(format!("{client} on host {host} stopped at height {height} of {last_height}"));
+    }
+    if subscriber_heights.is_empty() {
+        violations.push("no subscriber ran to the end of the scenario".to_owned());
+    }
+    let evidence = format!(
+        "{} of {last_height} heights, {} subscribers, at least {least_signer_count} signers",
+        receipts.len(),
+        subscriber_heights.len()
+    );
+    Verdict { name: "P6", evidence, violations }
+}

@@ -1,0 +1,7 @@
+//! Disk faults, and the census of what stopped validators have stored.
+
+pub mod census;
+pub mod damage;
+pub mod power_loss;
+pub mod secrets;
+pub mod shim;

@@ -1,0 +1,14 @@
+//! Runs fault scenarios with real processes, and checks their records against the promises P1 to P6.
+//!
+//! [`runner`] executes one host's part of a [`scenario`] and writes a [`record`]; [`checker`] reads the
+//! records of all parts. `docs/testing.md` is the manual.
+
+pub mod blocks;
+pub mod certificate;
+pub mod checker;
+pub mod disk;
+pub mod faulty_node;
+pub mod record;
+pub mod runner;
+pub mod scenario;
+pub mod schedule;

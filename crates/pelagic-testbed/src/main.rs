@@ -1,0 +1,259 @@
+//! The command line of the testbed.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Parser};
+use pelagic_testbed::{
+    checker::{check_history, count_durable_copies, history::History, latency::Outage, plot::plot_latency},
+    disk::damage::remove_directory,
+    faulty_node::run_faulty_node,
+    record::read_records,
+    runner::{PartOptions, layout::Layout, record_census, run_part},
+    scenario::Scenario,
+};
+
+/// Runs fault scenarios with real processes and checks the promises P1 to P6.
+///
+/// Exits 0 if every verdict passes, 1 if one fails, and 2 on any other error.
+#[derive(Parser)]
+enum Command {
+    /// Runs scenarios on this machine, one after the other, and checks each.
+    Run {
+        /// Scenario files.
+        #[arg(required = true)]
+        scenarios: Vec<PathBuf>,
+        /// Gets one subdirectory per scenario, with its record, report and plot. The validators' files
+        /// stay there only after a failure.
+        #[arg(long, default_value = "target/testbed")]
+        directory: PathBuf,
+        /// Reports latency without failing on it, for a machine that is shared or too small.
+        #[arg(long)]
+        ignore_latency: bool,
+        /// Listens on 127.0.0.N, so that runs with different values of N can share the ports.
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        loopback: u8,
+        #[command(flatten)]
+        options: RunOptions,
+    },
+    /// Runs one host's part of a scenario. After a crash, run the same command again.
+    Part {
+        /// The scenario file.
+        scenario: PathBuf,
+        /// The hosts file, identical on every host.
+        #[arg(long)]
+        hosts: PathBuf,
+        /// This host's address in the hosts file.
+        #[arg(long)]
+        host: String,
+        /// When round 0 is due, in Unix seconds. Leave time for the genesis ceremony before it.
+        #[arg(long)]
+        start_time: u64,
+        #[command(flatten)]
+        directories: PartDirectories,
+        #[command(flatten)]
+        options: RunOptions,
+    },
+    /// Records which certificates the disks of this host's stopped part hold.
+    Census {
+        /// Names the census; use the same label on every host.
+        #[arg(long)]
+        label: String,
+        #[command(flatten)]
+        directories: PartDirectories,
+        #[command(flatten)]
+        program: Program,
+    },
+    /// Checks the records of a run, and writes report.txt and latency.svg beside them.
+    Check {
+        /// A directory with the record files of all parts, at any depth, optionally compressed with gzip.
+        records: PathBuf,
+        /// A loss of the quorum that was caused from outside, as START..END in Unix seconds. With @HOST, a
+        /// host's number in the report, it applies to that host's clients only. Repeatable.
+        #[arg(long)]
+        outage: Vec<Outage>,
+        /// Only counts the copies of each final height in this census. The run need not have finished.
+        #[arg(long, value_name = "LABEL")]
+        census: Option<String>,
+    },
+    /// Runs a validator with link faults and, optionally, a dishonest behavior.
+    #[command(hide = true)]
+    Node {
+        #[arg(long)]
+        config: PathBuf,
+        #[arg(long)]
+        behavior: Option<String>,
+    },
+}
+
+#[derive(Args)]
+struct PartDirectories {
+    /// The directory for this host's keys, logs and data directories.
+    #[arg(long)]
+    directory: PathBuf,
+    /// The directory for this host's record files.
+    #[arg(long)]
+    output_directory: PathBuf,
+}
+
+#[derive(Args)]
+struct Program {
+    /// The pelagic binary [default: the one beside this program].
+    #[arg(long)]
+    pelagic: Option<PathBuf>,
+}
+
+#[derive(Args)]
+struct RunOptions {
+    /// Overrides committee.validators.
+    #[arg(long)]
+    validators: Option<usize>,
+    /// Overrides feed.round_interval_ms, which scales every time in the scenario.
+    #[arg(long)]
+    round_interval_ms: Option<u64>,
+    /// The lowest port. A host uses 8 ports, and 6 more for each member index that it runs.
+    #[arg(long, default_value_t = 10_000)]
+    base_port: u16,
+    #[command(flatten)]
+    program: Program,
+}
+
+impl Program {
+    fn resolve_path(&self) -> Result<PathBuf> {
+        let path = self.pelagic.clone().unwrap_or(std::env::current_exe()?.with_file_name("pelagic"));
+        path.canonicalize()
+            .with_context(|| format!("cannot find {}: build the pelagic package", path.display()))
+    }
+}
+
+impl RunOptions {
+    fn load_scenario(&self, path: &Path) -> Result<Scenario> {
+        let mut scenario = Scenario::load(path)?;
+        scenario.committee.validators = self.validators.unwrap_or(scenario.committee.validators);
+        scenario.feed.round_interval_ms = self.round_interval_ms.unwrap_or(scenario.feed.round_interval_ms);
+        scenario.validate().with_context(|| format!("invalid scenario {}", path.display()))?;
+        Ok(scenario)
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(Command::parse()) {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Returns whether every verdict passed.
+fn run_command(command: Command) -> Result<bool> {
+    match command {
+        Command::Run { scenarios, directory, ignore_latency, loopback, options } => {
+            run_scenarios(&scenarios, &directory, ignore_latency, &format!("127.0.0.{loopback}"), &options)
+        }
+        Command::Part { scenario, hosts, host, start_time, directories, options } => {
+            let scenario = options.load_scenario(&scenario)?;
+            let text =
+                fs::read_to_string(&hosts).with_context(|| format!("cannot read {}", hosts.display()))?;
+            execute_part(PartOptions {
+                layout: Layout::parse(&text, &scenario, options.base_port)
+                    .with_context(|| hosts.display().to_string())?,
+                scenario,
+                address: host.to_lowercase(),
+                chain_start_ms: Some(start_time * 1000),
+                directory: directories.directory,
+                output_directory: directories.output_directory,
+                program: options.program.resolve_path()?,
+            })?;
+            Ok(true)
+        }
+        Command::Census { label, directories, program } => {
+            let census = record_census(
+                &directories.directory,
+                &directories.output_directory,
+                &label,
+                &program.resolve_path()?,
+            )?;
+            let highest = census.certificates.last().map_or(0, |certificate| certificate.height);
+            println!("{} disks, highest height {highest}, errors {:?}", census.disks.len(), census.errors);
+            Ok(census.errors.is_empty())
+        }
+        Command::Check { records, census: Some(label), .. } => {
+            let verdict = count_durable_copies(&History::merge(read_records(&records)?)?, &label);
+            print!("{verdict}");
+            Ok(verdict.violations.is_empty())
+        }
+        Command::Check { records, outage, census: None } => Ok(check_records(&records, &outage)?.is_empty()),
+        Command::Node { config, behavior } => run_faulty_node(&config, behavior.as_deref()).map(|()| true),
+    }
+}
+
+fn run_scenarios(
+    paths: &[PathBuf],
+    directory: &Path,
+    ignore_latency: bool,
+    address: &str,
+    options: &RunOptions,
+) -> Result<bool> {
+    let program = options.program.resolve_path()?;
+    let scenarios: Vec<Scenario> =
+        paths.iter().map(|path| options.load_scenario(path)).collect::<Result<_>>()?;
+    let mut failures = Vec::new();
+    for (path, scenario) in paths.iter().zip(scenarios) {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy();
+        println!("== {name}, {} validators: {}", scenario.committee.validators, scenario.description);
+        let output_directory = directory.join(&*name);
+        ensure!(
+            !output_directory.exists(),
+            "{} exists: remove it or pass another --directory",
+            output_directory.display()
+        );
+        let host_directory = output_directory.join("host");
+        let result = execute_part(PartOptions {
+            layout: Layout::parse(
+                &Layout::format_local_hosts(&scenario, address),
+                &scenario,
+                options.base_port,
+            )?,
+            scenario,
+            address: address.to_owned(),
+            chain_start_ms: None,
+            directory: host_directory.clone(),
+            output_directory: output_directory.clone(),
+            program: program.clone(),
+        });
+        match result.and_then(|()| check_records(&output_directory, &[])) {
+            Ok(verdicts) if verdicts.iter().all(|verdict| ignore_latency && *verdict == "latency") => {
+                remove_directory(&host_directory)?;
+            }
+            Ok(verdicts) => failures.push(format!("{name}: {}", verdicts.join(", "))),
+            Err(error) => failures.push(format!("{name}: {error:#}")),
+        }
+    }
+    failures.iter().for_each(|failure| println!("FAILED {failure}"));
+    println!("scenarios: {} passed, {} failed", paths.len() - failures.len(), failures.len());
+    Ok(failures.is_empty())
+}
+
+fn execute_part(options: PartOptions) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(4)
+        .enable_all()
+        .build()?
+        .block_on(run_part(options))
+}
+
+/// Prints and saves the report, and returns the names of the failed verdicts.
+fn check_records(directory: &Path, outages: &[Outage]) -> Result<Vec<&'static str>> {
+    let history = History::merge(read_records(directory)?)?;
+    let report = check_history(&history, outages);
+    print!("{report}");
+    fs::write(directory.join("report.txt"), report.to_string())?;
+    plot_latency(&history, &report.latency, &directory.join("latency.svg"))?;
+    Ok(report.list_failures())
+}

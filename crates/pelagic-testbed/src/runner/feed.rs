@@ -1,0 +1,147 @@
+//! The chain nodes of this host's validators: they submit blocks on the scenario's schedule, and rosters.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use pelagic_devnet::{
+    chain::Block,
+    deployment::Deployment,
+    link::{ChainLink, RosterRequest},
+};
+
+use super::context::{Context, Progress, sleep_until_ms};
+use crate::{blocks::derive_scheduled_block, record::get_time_ms, schedule::derive_random};
+
+/// Bounds the work of a part that starts late and does not know the final height yet.
+const MAX_PENDING_HEIGHTS: u64 = 1024;
+
+struct ChainNode {
+    link: ChainLink,
+    /// The half of the committee that the validator belongs to at a fork.
+    side: u32,
+    /// The delay of every block.
+    delay_ms: u64,
+    /// The heights of the submitted blocks that are not known to be final, by hash.
+    submitted_blocks: HashMap<[u8; 32], u64>,
+}
+
+/// Feeds the validators of `deployment` for as long as it is polled.
+pub async fn feed_validators(
+    context: Arc<Context>,
+    deployment: Arc<Deployment>,
+    start_ms: u64,
+) -> Result<()> {
+    let mut progress_receiver = context.progress.subscribe();
+    let mut nodes = BTreeMap::new();
+    let mut fed_epoch = None;
+    loop {
+        let progress = *progress_receiver.borrow_and_update();
+        let position = (progress.epoch, progress.handoff_count);
+        if fed_epoch.replace(position) != Some(position) {
+            start_epoch(&context, &deployment, progress, &mut nodes)?;
+        }
+        let elapsed_ms = get_time_ms().saturating_sub(start_ms);
+        let branches = [0, 1].map(|side| build_branch(&context, progress, side, elapsed_ms));
+        let mut next_ms = u64::MAX - start_ms;
+        for (validator, node) in &mut nodes {
+            next_ms = next_ms.min(node.submit_blocks(&context, *validator, &branches, elapsed_ms));
+        }
+        tokio::select! {
+            () = sleep_until_ms(start_ms + next_ms) => {}
+            _ = progress_receiver.changed() => {
+                let height = context.get_progress().height;
+                for node in nodes.values_mut() {
+                    node.link.prune_blocks(height);
+                    node.submitted_blocks.retain(|_, block_height| *block_height > height);
+                }
+            }
+        }
+    }
+}
+
+/// Connects to the joiners, forgets the leavers, and submits the next epoch's roster.
+fn start_epoch(
+    context: &Context,
+    deployment: &Deployment,
+    progress: Progress,
+    nodes: &mut BTreeMap<u32, ChainNode>,
+) -> Result<()> {
+    let scenario = &context.scenario;
+    let late_indices: Vec<usize> =
+        scenario.feed.late_group.iter().flat_map(|name| scenario.get_indices(name)).collect();
+    let validators = context.get_active_validators();
+    nodes.retain(|validator, _| validators.contains(validator));
+    for validator in validators {
+        if deployment.is_local(validator) && !nodes.contains_key(&validator) {
+            let entry = deployment.get_node_entry(validator)?;
+            let index = deployment.get_plan().get_member_index(validator);
+            let node = ChainNode {
+                link: ChainLink::spawn(entry.chain_url.replace("http://", ""), &entry.chain_token),
+                side: u32::from(index % 2),
+                delay_ms: if late_indices.contains(&index.into()) { scenario.feed.late_ms } else { 0 },
+                submitted_blocks: HashMap::new(),
+            };
+            nodes.insert(validator, node);
+        }
+    }
+    // A part that was restarted knows its committee before it knows the epoch.
+    let knows_epoch = progress.height > 0 || progress.handoff_count == 0;
+    if knows_epoch && (progress.handoff_count as usize) < scenario.committee.handoffs {
+        let roster =
+            RosterRequest::new(progress.epoch + 1, &deployment.get_roster(progress.handoff_count + 1)?);
+        nodes.values().for_each(|node| node.link.submit_roster(&roster));
+    }
+    Ok(())
+}
+
+/// Returns the blocks that `side` builds on the final one, with their release times, up to the first
+/// that is not yet released.
+fn build_branch(context: &Context, progress: Progress, side: u32, elapsed_ms: u64) -> Vec<(Block, u64)> {
+    let mut branch = Vec::new();
+    let mut parent_hash = progress.block_hash;
+    for height in progress.height + 1..=progress.height + MAX_PENDING_HEIGHTS {
+        let block =
+            derive_scheduled_block(context.scenario.seed, &context.schedule, height, parent_hash, side);
+        let Some((block, slot)) = block.zip(context.schedule.get_slot(height)) else { break };
+        parent_hash = block.block_hash;
+        branch.push((block, slot.release_ms));
+        if slot.release_ms > elapsed_ms {
+            break;
+        }
+    }
+    branch
+}
+
+impl ChainNode {
+    /// Submits the blocks that are due at `elapsed_ms`, and returns when the next one is.
+    fn submit_blocks(
+        &mut self,
+        context: &Context,
+        validator: u32,
+        branches: &[Vec<(Block, u64)>; 2],
+        elapsed_ms: u64,
+    ) -> u64 {
+        let (seed, feed) = (context.scenario.seed, &context.scenario.feed);
+        let mut next_ms = u64::MAX;
+        for (side, side_delay_ms) in [(self.side, 0), (1 - self.side, feed.fork_delay_ms)] {
+            for (block, release_ms) in &branches[side as usize] {
+                if self.submitted_blocks.contains_key(&block.block_hash) {
+                    continue;
+                }
+                let jitter_ms =
+                    derive_random(seed, "jitter", &[validator.into(), block.height]) % (feed.jitter_ms + 1);
+                let due_ms = release_ms + self.delay_ms + side_delay_ms + jitter_ms;
+                if due_ms > elapsed_ms {
+                    next_ms = next_ms.min(due_ms);
+                    break;
+                }
+                self.link.submit_block(block);
+                self.submitted_blocks.insert(block.block_hash, block.height);
+            }
+        }
+        next_ms
+    }
+}

@@ -1,0 +1,156 @@
+//! The hosts file: which machine runs which validators, relays and clients.
+//!
+//! ```text
+//! ADDRESS [VALIDATOR_COUNT]          validators, as for `pelagic`'s own hosts file
+//! ADDRESS relay [UPSTREAM_HOST...]   one relay, which follows validators on those hosts
+//! ADDRESS clients [SERVER_HOST...]   the scenario's clients, which subscribe to servers on those hosts
+//! ```
+//!
+//! An address may have several lines. With no listed host, any host is used.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, ensure};
+use pelagic_devnet::{
+    hosts::{Host, parse_hosts},
+    plan::{Plan, format_validator_name},
+};
+
+use crate::scenario::Scenario;
+
+/// The ports from the base port on that are reserved for relays.
+const RELAY_PORT_COUNT: u16 = 8;
+/// The default ceremony window is 1/32 of an epoch, or minutes in production. Scenarios with longer
+/// epochs than this get a devnet's window instead.
+const LONG_EPOCH_LENGTH: u64 = 256;
+const LONG_EPOCH_WINDOW_ROUNDS: u64 = 8;
+
+/// A relay, or a set of clients.
+#[derive(Clone, Debug)]
+pub struct Consumer {
+    /// The host that runs it.
+    pub address: String,
+    /// The hosts whose servers it follows; empty for all.
+    pub source_addresses: Vec<String>,
+}
+
+impl Consumer {
+    /// Returns whether this consumer follows `server`.
+    pub fn follows_server(&self, server: &Server) -> bool {
+        self.source_addresses.is_empty() || self.source_addresses.contains(&server.address)
+    }
+}
+
+/// A validator or relay, as clients see it.
+#[derive(Clone, Debug)]
+pub struct Server {
+    /// Its name in records.
+    pub name: String,
+    /// Its host.
+    pub address: String,
+    /// The address that its client API listens on.
+    pub listen_address: SocketAddr,
+    /// The base URL of its client API.
+    pub url: String,
+    /// Its validator number; `None` for a relay.
+    pub validator: Option<u32>,
+    /// Some fault of the scenario can affect it.
+    pub is_fault_target: bool,
+}
+
+/// Where everything runs.
+pub struct Layout {
+    /// The validators' deployment.
+    pub plan: Plan,
+    /// The distinct hosts, with those that run validators first.
+    pub addresses: Vec<String>,
+    /// The relays, each with its server.
+    pub relays: Vec<(Consumer, Server)>,
+    /// The client hosts.
+    pub clients: Vec<Consumer>,
+    /// The honest validators of all committees, and the relays.
+    pub servers: Vec<Server>,
+}
+
+impl Layout {
+    /// Returns the hosts file of a run on the host `address` alone.
+    pub fn format_local_hosts(scenario: &Scenario, address: &str) -> String {
+        let relay_lines = format!("{address} relay\n").repeat(scenario.clients.relays);
+        format!("{address}\n{address} clients\n{relay_lines}")
+    }
+
+    /// Parses a hosts file. Every host uses ports from `base_port` on.
+    pub fn parse(text: &str, scenario: &Scenario, base_port: u16) -> Result<Self> {
+        let (mut validator_lines, mut relays, mut clients) = (String::new(), Vec::new(), Vec::new());
+        for line in text.trim_start_matches('\u{feff}').lines() {
+            let words: Vec<&str> = line.split('#').next().unwrap_or("").split_whitespace().collect();
+            match words[..] {
+                [address, role @ ("relay" | "clients"), ref sources @ ..] => {
+                    let source_addresses = sources.iter().map(|source| source.to_lowercase()).collect();
+                    let consumers = if role == "relay" { &mut relays } else { &mut clients };
+                    consumers.push(Consumer { address: address.to_lowercase(), source_addresses });
+                }
+                _ => validator_lines += line,
+            }
+            validator_lines.push('\n');
+        }
+        let committee = &scenario.committee;
+        let plan = Plan {
+            chain_id: "pelagic-testbed".to_owned(),
+            round_interval_ms: scenario.feed.round_interval_ms,
+            epoch_length: committee.epoch_length,
+            phase_window_ms: (committee.epoch_length > LONG_EPOCH_LENGTH)
+                .then_some(LONG_EPOCH_WINDOW_ROUNDS * scenario.feed.round_interval_ms),
+            churn: if committee.handoffs == 0 { 0 } else { scenario.get_churn().try_into()? },
+            handoff_count: Some(committee.handoffs.try_into()?),
+            hosts: parse_hosts(&validator_lines, Some(committee.validators as u16))?,
+            ..Plan::new_local(0, base_port.checked_add(RELAY_PORT_COUNT).context("base_port is too high")?)
+        };
+        plan.validate()?;
+        ensure!(relays.len() <= RELAY_PORT_COUNT.into(), "more than {RELAY_PORT_COUNT} relays are listed");
+
+        let mut addresses: Vec<String> = plan.hosts.iter().map(|host| host.address.clone()).collect();
+        for consumer in relays.iter().chain(&clients) {
+            if !addresses.contains(&consumer.address) {
+                addresses.push(consumer.address.clone());
+            }
+        }
+        let relays: Vec<_> = (relays.into_iter().zip(0..))
+            .map(|(relay, number)| {
+                let server = describe_server(format!("relay-{number}"), &relay.address, base_port + number);
+                (relay, server)
+            })
+            .collect();
+        let mut servers = describe_validators(&plan, scenario);
+        for (relay, _) in &relays {
+            let has_upstream = servers.iter().any(|server| relay.follows_server(server));
+            ensure!(has_upstream, "the relay on {} has no honest validator to follow", relay.address);
+        }
+        servers.extend(relays.iter().map(|(_, server)| server.clone()));
+        for consumer in &clients {
+            let has_server = servers.iter().any(|server| consumer.follows_server(server));
+            ensure!(has_server, "the clients on {} have no server to follow", consumer.address);
+        }
+        Ok(Self { plan, addresses, relays, clients, servers })
+    }
+}
+
+fn describe_server(name: String, address: &str, port: u16) -> Server {
+    let host = Host { address: address.to_owned(), validator_count: 0 };
+    let url = format!("http://{}", host.format_address(port));
+    let listen_address = host.get_listen_address(port);
+    Server { name, address: host.address, listen_address, url, validator: None, is_fault_target: false }
+}
+
+fn describe_validators(plan: &Plan, scenario: &Scenario) -> Vec<Server> {
+    let describe_validator = |validator: u32| {
+        let index = plan.get_member_index(validator).into();
+        let (address, port) = (&plan.get_host(validator).address, plan.get_ports(validator).client);
+        scenario.get_behavior(index).is_none().then(|| Server {
+            validator: Some(validator),
+            is_fault_target: scenario.iterate_faults(index).next().is_some(),
+            ..describe_server(format_validator_name(validator), address, port)
+        })
+    };
+    (0..plan.get_committee(u32::MAX).end).filter_map(describe_validator).collect()
+}

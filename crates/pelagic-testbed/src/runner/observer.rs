@@ -1,0 +1,98 @@
+//! Follows certificates and one member's status, which drive the feed, the rosters and fault triggers.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use pelagic_protocol::{State, StatusReport};
+use tokio::time::sleep;
+
+use super::{
+    clients::CertificateJson,
+    context::{Context, Progress, RETRY_INTERVAL},
+    layout::Server,
+};
+use crate::{certificate::Certificate, record::Event};
+
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Keeps [`Context::progress`] current. A `local` observer prefers this host's validators. The other kind
+/// tries validators of every committee, so a part that starts late finds the sitting one.
+pub async fn follow_certificates(context: Arc<Context>, local: bool) {
+    let mut generate_random = context.create_random_source(&format!("observer-{local}"));
+    loop {
+        let is_near = |server: &Server| {
+            !local || (server.address == context.address && context.is_server_staying(server))
+        };
+        let server = context
+            .select_server(generate_random(), &[&is_near, &|server| !local || !server.is_fault_target]);
+        loop {
+            let url = format!(
+                "{}/v1/certificates/latest?min_height={}",
+                server.url,
+                context.get_progress().height + 1
+            );
+            let response = context.fetch_json::<CertificateJson>(url).await;
+            let Some(certificate) = response.ok().and_then(|json| Certificate::parse(&json.encoded)) else {
+                break;
+            };
+            update_progress(&context, &certificate);
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+fn update_progress(context: &Context, certificate: &Certificate) {
+    let root = hex::encode(certificate.committee_root);
+    let handoff_count = context.committee_roots.iter().position(|known_root| *known_root == root);
+    context.progress.send_if_modified(|progress| {
+        let is_newer = certificate.height > progress.height;
+        if is_newer {
+            *progress = Progress {
+                height: certificate.height,
+                epoch: certificate.epoch,
+                block_hash: certificate.block_hash,
+                transcript_root: certificate.transcript_root,
+                handoff_count: handoff_count.map_or(progress.handoff_count, |count| count as u32),
+            };
+        }
+        is_newer
+    });
+}
+
+/// Keeps [`Context::status`] current, and records ceremony phases, terms and disqualifications.
+pub async fn follow_status(context: Arc<Context>) {
+    let mut generate_random = context.create_random_source("status");
+    let mut disqualified = BTreeSet::new();
+    let mut previous_summary = None;
+    loop {
+        let is_member = |server: &Server| server.validator.is_some() && context.is_server_staying(server);
+        let is_local = |server: &Server| server.address == context.address;
+        let server = context
+            .select_server(generate_random(), &[&is_member, &|server| !server.is_fault_target, &is_local]);
+        while let Ok(status) = context.fetch_json::<StatusReport>(format!("{}/v1/status", server.url)).await
+            && matches!(status.state, State::Active | State::Genesis)
+        {
+            let epoch = status.epoch;
+            for disqualification in status.ceremony.iter().flat_map(|ceremony| &ceremony.disqualifications) {
+                if disqualified.insert(disqualification.dealer) {
+                    context
+                        .recorder
+                        .record_event(Event::Disqualified { epoch, dealer: disqualification.dealer.into() });
+                }
+            }
+            let ceremony = status.ceremony.as_ref().map(|ceremony| (ceremony.kind, ceremony.phase));
+            let summary = (epoch, status.term, ceremony);
+            if previous_summary.replace(summary) != Some(summary) {
+                let collector = status.collector_index;
+                context.recorder.record_event(Event::Status {
+                    epoch,
+                    term: status.term,
+                    collector,
+                    ceremony,
+                });
+            }
+            context.status.send_replace(Some(status));
+            sleep(STATUS_INTERVAL).await;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}

@@ -1,0 +1,276 @@
+//! Runs this host's validators: starts joiners, retires leavers and applies faults.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use pelagic_certificate::TrustAnchor;
+use pelagic_devnet::deployment::Deployment;
+use pelagic_protocol::{PeerId, State, StatusReport};
+use rayon::prelude::*;
+use tokio::task::{JoinSet, block_in_place};
+
+use super::{context::Context, member::Member, triggers::Trigger};
+use crate::{
+    disk::{
+        census::Census,
+        secrets::{find_forbidden_secrets, read_share},
+    },
+    faulty_node::LinkFaults,
+    record::{Event, get_time_ms},
+    scenario::{Action, Direction, DiskDamage, TARGET_ALL},
+};
+
+/// How long a leaver may run after its handoff without reporting that it is retired.
+const RETIREMENT_TIMEOUT_MS: u64 = 60_000;
+const RETIREMENT_POLL_INTERVAL_MS: u64 = 1_000;
+
+/// See the module documentation.
+pub struct Supervisor {
+    /// The local validators that have been started, by number.
+    pub members: BTreeMap<u32, Member>,
+    /// The trust anchor, which joiners are given.
+    pub anchor: Option<TrustAnchor>,
+    context: Arc<Context>,
+    deployment: Arc<Deployment>,
+    program: PathBuf,
+    triggers: Vec<Trigger>,
+    /// The lowest validator number that has not been considered for a start.
+    next_validator: u32,
+    /// The sharing that signed the highest certificate, and when it first did.
+    sharing: ([u8; 32], u64),
+    /// Status requests to leavers, each of which returns the leaver and whether it is retired.
+    retirement_polls: JoinSet<(u32, bool)>,
+    next_retirement_poll_ms: u64,
+}
+
+impl Supervisor {
+    /// Creates a supervisor that has started nothing yet. Honest validators run `program`.
+    pub fn new(context: Arc<Context>, deployment: Arc<Deployment>, program: &Path) -> Self {
+        Self {
+            members: BTreeMap::new(),
+            anchor: None,
+            triggers: context.scenario.faults.iter().map(|fault| Trigger::new(&context, fault)).collect(),
+            context,
+            deployment,
+            program: program.to_owned(),
+            next_validator: 0,
+            sharing: ([0; 32], 0),
+            retirement_polls: JoinSet::new(),
+            next_retirement_poll_ms: 0,
+        }
+    }
+
+    /// Does everything that is due. It may block for seconds, while disks are copied or audited.
+    pub fn apply_due_changes(&mut self) -> Result<()> {
+        block_in_place(|| {
+            self.add_members()?;
+            for number in 0..self.triggers.len() {
+                self.poll_fault(number)?;
+            }
+            self.members.values_mut().try_for_each(|member| member.supervise_process(&self.context))?;
+            self.remember_shares();
+            self.retire_leavers()
+        })
+    }
+
+    /// Returns whether a leaver without a fault has yet to retire.
+    pub fn has_pending_leavers(&self) -> bool {
+        let first_member = self.context.get_active_validators().start;
+        self.members.range(..first_member).any(|(_, member)| member.is_running() && member.is_healthy())
+    }
+
+    /// Kills every validator, and records the final census and the search for forbidden secrets.
+    pub fn stop_members(&mut self, group_public_key: &[u8]) -> Result<()> {
+        self.members.values_mut().for_each(|member| member.kill_process(&self.context));
+        let mut searches = Vec::new();
+        for member in self.members.values_mut() {
+            // A validator that is down or cut off cannot know that its share is superseded.
+            let must_have_erased = member.is_honest && (member.is_retired || member.is_healthy());
+            member.damage_disk(&self.context, DiskDamage::Intact)?;
+            let old_shares =
+                member.shares.iter().filter(|(root, _)| must_have_erased && *root != self.sharing.0);
+            searches.push((
+                &member.entry.data_directory,
+                old_shares.map(|(_, share)| &share[..]).collect::<Vec<_>>(),
+            ));
+        }
+        let old_share_count = searches.iter().map(|(_, shares)| shares.len()).sum();
+        let findings = searches
+            .par_iter()
+            .flat_map(|(path, shares)| find_forbidden_secrets(path, shares, group_public_key));
+        self.context
+            .recorder
+            .record_event(Event::SecretsSearched { old_share_count, findings: findings.collect() });
+        self.record_census("final".to_owned());
+        Ok(())
+    }
+
+    fn add_members(&mut self) -> Result<()> {
+        let mut validators = self.context.get_active_validators();
+        if self.anchor.is_none() {
+            validators.end = self.context.scenario.committee.validators as u32;
+        }
+        for validator in
+            (self.next_validator..validators.end).filter(|validator| self.deployment.is_local(*validator))
+        {
+            let mut member = Member::new(&self.context, &self.deployment, validator, &self.program)?;
+            // A leaver is restarted only to erase its share, which an empty disk does not hold.
+            if validator < validators.start && !member.entry.data_directory.exists() {
+                continue;
+            }
+            if let Some(anchor) = &self.anchor {
+                self.deployment.install_anchor(validator, anchor)?;
+            }
+            for (fault, trigger) in self.context.scenario.faults.iter().zip(&self.triggers) {
+                if trigger.active_indices.iter().flatten().any(|index| *index == member.index) {
+                    member.start_action(fault.action)?;
+                }
+            }
+            self.members.insert(validator, member);
+        }
+        if self.next_validator < validators.end {
+            self.next_validator = validators.end;
+            self.update_link_faults()?;
+        }
+        Ok(())
+    }
+
+    fn poll_fault(&mut self, number: usize) -> Result<()> {
+        let context = Arc::clone(&self.context);
+        let fault = &context.scenario.faults[number];
+        let action = fault.action;
+        if let Some(indices) = self.triggers[number].poll_end(&context, fault) {
+            context.recorder.record_event(Event::FaultEnded { fault: number });
+            self.select_members(&indices)
+                .iter_mut()
+                .try_for_each(|member| member.end_action(&context, action))?;
+            self.update_link_faults()?;
+        }
+        if let Some(indices) = self.triggers[number].poll_start(&context, fault) {
+            self.select_members(&indices).iter_mut().try_for_each(|member| member.start_action(action))?;
+            self.update_link_faults()?;
+            let mut members = self.select_members(&indices);
+            let indices = members.iter().map(|member| member.index).collect();
+            context.recorder.record_event(Event::FaultStarted {
+                fault: number,
+                action,
+                stall: fault.stall,
+                indices,
+            });
+            if let Action::Kill { disk } = action {
+                members.par_iter_mut().try_for_each(|member| member.damage_disk(&context, disk))?;
+                if fault.target == TARGET_ALL && context.get_progress().height > 0 {
+                    self.record_census(format!("kill-{number}.{}", self.triggers[number].occurrence_count));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn select_members(&mut self, indices: &[usize]) -> Vec<&mut Member> {
+        self.members
+            .values_mut()
+            .filter(|member| !member.is_retired && indices.contains(&member.index))
+            .collect()
+    }
+
+    /// Rewrites the link faults of every validator that one can target.
+    fn update_link_faults(&self) -> Result<()> {
+        let scenario = &self.context.scenario;
+        if !scenario.faults.iter().any(|fault| fault.action.is_link_fault()) {
+            return Ok(());
+        }
+        let plan = self.deployment.get_plan();
+        let get_peer = |validator| {
+            Ok((
+                plan.get_member_index(validator).into(),
+                self.deployment.get_identity(validator)?.transport_key,
+            ))
+        };
+        let peers: Vec<(usize, PeerId)> = (0..self.next_validator).map(get_peer).collect::<Result<_>>()?;
+        for member in self.members.values() {
+            let mut faults = LinkFaults::default();
+            for (fault, trigger) in scenario.faults.iter().zip(&self.triggers) {
+                let Some(indices) =
+                    trigger.active_indices.as_ref().filter(|indices| indices.contains(&member.index))
+                else {
+                    continue;
+                };
+                for (_, peer) in peers.iter().filter(|(index, _)| !indices.contains(index)) {
+                    match fault.action {
+                        Action::Partition { direction } => {
+                            faults
+                                .blocked_senders
+                                .extend((direction != Direction::Outbound).then_some(*peer));
+                            faults
+                                .blocked_recipients
+                                .extend((direction != Direction::Inbound).then_some(*peer));
+                        }
+                        Action::Delay { delay_ms } => *faults.delays_ms.entry(*peer).or_default() += delay_ms,
+                        _ => {}
+                    }
+                }
+            }
+            if scenario.iterate_faults(member.index).any(|fault| fault.action.is_link_fault()) {
+                member.set_link_faults(&faults)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the shares of each sharing while it signs, to search for them once they are superseded.
+    fn remember_shares(&mut self) {
+        let root = self.context.get_progress().transcript_root;
+        if root != self.sharing.0 {
+            self.sharing = (root, get_time_ms());
+            for member in self.members.values_mut().filter(|member| !member.is_retired) {
+                member
+                    .shares
+                    .extend(read_share(&member.entry.data_directory, &root).map(|share| (root, share)));
+            }
+        }
+    }
+
+    fn retire_leavers(&mut self) -> Result<()> {
+        let now_ms = get_time_ms();
+        while let Some(result) = self.retirement_polls.try_join_next() {
+            let (validator, is_retired) = result?;
+            let member = self.members.get_mut(&validator).expect("members are never removed");
+            let is_overdue = now_ms > member.running_since_ms.max(self.sharing.1) + RETIREMENT_TIMEOUT_MS;
+            if is_overdue && !is_retired && member.is_healthy() {
+                self.context
+                    .recorder
+                    .record_event(Event::Failure(format!("leaver {validator} did not retire")));
+            }
+            if is_retired || (is_overdue && member.is_healthy()) || !member.is_honest {
+                member.retire(&self.context)?;
+            }
+        }
+        if self.retirement_polls.is_empty() && now_ms >= self.next_retirement_poll_ms {
+            self.next_retirement_poll_ms = now_ms + RETIREMENT_POLL_INTERVAL_MS;
+            let leavers = self.members.range(..self.context.get_active_validators().start);
+            for (&validator, member) in leavers.filter(|(_, member)| member.is_running()) {
+                let (context, url) =
+                    (Arc::clone(&self.context), format!("{}/v1/status", member.entry.client_url));
+                self.retirement_polls.spawn(async move {
+                    let status = context.fetch_json::<StatusReport>(url).await;
+                    (validator, status.is_ok_and(|status| status.state == State::Retired))
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn record_census(&self, label: String) {
+        let members = self.members.values().filter(|member| member.entry.data_directory.exists());
+        let disks: Vec<_> =
+            members.map(|member| (member.validator as usize, member.entry.data_directory.clone())).collect();
+        let mut census = Census::take(&self.program, &disks);
+        census.errors.retain(|(validator, _)| !self.members[&(*validator as u32)].has_corrupt_disk());
+        self.context.recorder.record_event(Event::Census { label, census });
+    }
+}

@@ -1,0 +1,81 @@
+//! Decides when each fault of the scenario starts and ends.
+
+use pelagic_protocol::{CeremonyKind, Phase, StatusReport};
+
+use super::context::Context;
+use crate::{
+    record::get_time_ms,
+    scenario::{Action, Fault, TARGET_COLLECTOR},
+};
+
+/// The progress of one fault.
+#[derive(Default)]
+pub struct Trigger {
+    /// The targeted member indices, while an occurrence is in effect.
+    pub active_indices: Option<Vec<usize>>,
+    /// The number of occurrences that have started.
+    pub occurrence_count: usize,
+    /// The end of the occurrence in effect, or else the earliest start of the next.
+    deadline_ms: u64,
+    /// The epoch of the last occurrence.
+    last_epoch: Option<u64>,
+}
+
+impl Trigger {
+    /// Creates the trigger of `fault`. A part that starts after the fault's scheduled end skips it.
+    pub fn new(context: &Context, fault: &Fault) -> Self {
+        let period =
+            fault.duration_rounds.map(|duration| (duration + fault.gap_rounds) * fault.occurrences as u64);
+        let end_ms =
+            fault.at_round.zip(period).and_then(|(round, period)| context.get_due_ms(round + period));
+        let is_past = end_ms.is_some_and(|end_ms| end_ms < get_time_ms());
+        Self { occurrence_count: if is_past { fault.occurrences } else { 0 }, ..Self::default() }
+    }
+
+    /// Starts an occurrence if it is due, and returns its targets.
+    pub fn poll_start(&mut self, context: &Context, fault: &Fault) -> Option<Vec<usize>> {
+        let now_ms = get_time_ms();
+        let status = context.status.borrow();
+        let epoch = status.as_ref().map(|status| status.epoch);
+        let is_due = self.active_indices.is_none()
+            && self.occurrence_count < fault.occurrences
+            && now_ms >= self.deadline_ms
+            && fault
+                .at_round
+                .is_none_or(|round| context.get_due_ms(round).is_some_and(|due_ms| due_ms <= now_ms))
+            && fault.at_height.is_none_or(|height| context.get_progress().height >= height)
+            && fault.at_phase.is_none_or(|phase| {
+                epoch > self.last_epoch
+                    && status.as_ref().is_some_and(|status| has_reached_phase(status, phase))
+            });
+        if !is_due {
+            return None;
+        }
+        let indices = match fault.target.as_str() {
+            TARGET_COLLECTOR => vec![status.as_ref()?.collector_index.into()],
+            group => context.scenario.get_indices(group),
+        };
+        let duration_rounds = if fault.action == Action::Snapshot { Some(0) } else { fault.duration_rounds };
+        let interval_ms = context.scenario.feed.round_interval_ms;
+        self.deadline_ms = duration_rounds.map_or(u64::MAX, |rounds| now_ms + rounds * interval_ms);
+        self.occurrence_count += 1;
+        self.last_epoch = epoch;
+        Some(self.active_indices.insert(indices).clone())
+    }
+
+    /// Ends the occurrence in effect if it is over, and returns its targets.
+    pub fn poll_end(&mut self, context: &Context, fault: &Fault) -> Option<Vec<usize>> {
+        let now_ms = get_time_ms();
+        let indices = self.active_indices.take_if(|_| now_ms >= self.deadline_ms)?;
+        self.deadline_ms = now_ms + fault.gap_rounds * context.scenario.feed.round_interval_ms;
+        Some(indices)
+    }
+}
+
+/// A status shows the previous epoch's handoff until the next one opens.
+fn has_reached_phase(status: &StatusReport, phase: Phase) -> bool {
+    status.ceremony.as_ref().is_some_and(|ceremony| {
+        let is_current = ceremony.phase < Phase::Activated || status.sealed_epoch > Some(status.epoch);
+        ceremony.kind == CeremonyKind::Handoff && is_current && ceremony.phase >= phase
+    })
+}

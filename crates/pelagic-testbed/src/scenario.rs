@@ -1,0 +1,398 @@
+//! The scenario file: committee, block feed, client traffic, groups, faults and expectations.
+//!
+//! Sizes may be relative to the committee and times are in rounds, so one file serves every
+//! committee size and round interval.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use pelagic_protocol::Phase;
+use serde::{Deserialize, Serialize};
+
+/// The built-in fault target that names every member index.
+pub const TARGET_ALL: &str = "all";
+/// The built-in fault target that names the primary collector at the time of the fault.
+pub const TARGET_COLLECTOR: &str = "collector";
+
+/// One run of real processes.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// What the run demonstrates.
+    pub description: String,
+    /// Determines keys, block hashes and every random choice of the feed and the clients.
+    pub seed: u64,
+    /// The number of rounds that the chain runs for.
+    pub rounds: u64,
+    /// The committee and its epochs.
+    #[serde(default)]
+    pub committee: CommitteeSettings,
+    /// The block feed.
+    #[serde(default)]
+    pub feed: FeedSettings,
+    /// The traffic of each client host.
+    #[serde(default)]
+    pub clients: ClientSettings,
+    /// Named sets of member indices. A joiner belongs to the groups of the index that it takes.
+    #[serde(default)]
+    pub groups: BTreeMap<String, Group>,
+    /// Groups that run altered protocol code.
+    #[serde(default)]
+    pub dishonest: Vec<DishonestGroup>,
+    /// Faults, which may overlap.
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    /// What the checker requires besides the promises.
+    #[serde(default)]
+    pub expect: Expectations,
+}
+
+/// The `[committee]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CommitteeSettings {
+    /// The committee size `n`.
+    pub validators: usize,
+    /// Heights per epoch.
+    pub epoch_length: u64,
+    /// The number of rosters that the chain submits, one per epoch.
+    pub handoffs: usize,
+    /// Members replaced by each roster.
+    pub churn: Count,
+}
+
+impl Default for CommitteeSettings {
+    fn default() -> Self {
+        Self { validators: 400, epoch_length: 43_200, handoffs: 0, churn: Count::Relative("10%".to_owned()) }
+    }
+}
+
+/// The `[feed]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FeedSettings {
+    /// The time between rounds.
+    pub round_interval_ms: u64,
+    /// Each validator receives each block after a random delay of up to this much.
+    pub jitter_ms: u64,
+    /// The share of rounds without a block.
+    pub skip_percent: u64,
+    /// The share of heights with two blocks, each of which reaches half of the committee first.
+    pub fork_percent: u64,
+    /// How much later a validator receives the other half's blocks.
+    pub fork_delay_ms: u64,
+    /// The period of bursts; 0 disables them.
+    pub burst_every_rounds: u64,
+    /// A burst withholds the blocks of this many rounds and releases them together.
+    pub burst_rounds: u64,
+    /// The group that receives every block `late_ms` late.
+    pub late_group: Option<String>,
+    /// The delay of `late_group`.
+    pub late_ms: u64,
+}
+
+impl Default for FeedSettings {
+    fn default() -> Self {
+        Self {
+            round_interval_ms: 500,
+            jitter_ms: 0,
+            skip_percent: 0,
+            fork_percent: 0,
+            fork_delay_ms: 100,
+            burst_every_rounds: 0,
+            burst_rounds: 0,
+            late_group: None,
+            late_ms: 0,
+        }
+    }
+}
+
+/// The `[clients]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientSettings {
+    /// Clients that follow the stream, and whose latency is measured.
+    pub subscribers: usize,
+    /// Clients that request `latest`. Half stay with one server; half move with `min_height`.
+    pub pollers: usize,
+    /// Clients that request single heights and ranges, mostly recent ones.
+    pub readers: usize,
+    /// The pause between the requests of one poller or reader.
+    pub request_interval_ms: u64,
+    /// Relay processes of a run on one machine. A hosts file sets them per host instead.
+    pub relays: usize,
+}
+
+impl Default for ClientSettings {
+    fn default() -> Self {
+        Self { subscribers: 8, pollers: 16, readers: 8, request_interval_ms: 100, relays: 1 }
+    }
+}
+
+/// A number of validators: an integer, `"f"`, `"f+1"`, `"f-1"`, or a percentage of `n` rounded up.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(untagged)]
+pub enum Count {
+    /// Independent of the committee size.
+    Absolute(usize),
+    /// Relative to the committee size.
+    Relative(String),
+}
+
+/// The member indices `first`, `first + step`, ..., wrapping around the committee.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// The first index.
+    #[serde(default)]
+    pub first: usize,
+    /// The number of indices.
+    pub count: Count,
+    /// The distance between indices.
+    #[serde(default = "get_one")]
+    pub step: usize,
+}
+
+/// One `[[dishonest]]` entry.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct DishonestGroup {
+    /// The name of a group.
+    pub group: String,
+    /// Simulator behaviors, assigned to the group's members in turn.
+    pub behaviors: Vec<serde_json::Value>,
+}
+
+/// One `[[faults]]` entry. It starts once all of its `at_` conditions hold.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// A group name, `"all"` or `"collector"`.
+    pub target: String,
+    /// What happens to the target.
+    pub action: Action,
+    /// The round whose due time has passed. With no condition, the fault starts before the genesis ceremony.
+    pub at_round: Option<u64>,
+    /// The height that is final.
+    pub at_height: Option<u64>,
+    /// The phase that the present epoch's handoff has reached. Each occurrence needs another handoff.
+    pub at_phase: Option<Phase>,
+    /// How long the fault lasts; by default, until the end of the run.
+    pub duration_rounds: Option<u64>,
+    /// How many times the fault occurs.
+    #[serde(default = "get_one")]
+    pub occurrences: usize,
+    /// The least time between the end of one occurrence and the start of the next.
+    #[serde(default)]
+    pub gap_rounds: u64,
+    /// The fault leaves fewer than `q` validators, so certification must stall while it lasts.
+    #[serde(default)]
+    pub stall: bool,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case", tag = "kind")]
+pub enum Action {
+    /// `SIGKILL`, and a restart when the fault ends.
+    Kill {
+        /// What happens to the data directory before the restart.
+        #[serde(default)]
+        disk: DiskDamage,
+    },
+    /// `SIGSTOP`, and `SIGCONT` when the fault ends.
+    Pause,
+    /// Copies the data directory, for a later `roll_back`.
+    Snapshot,
+    /// Loses messages between the target and the other validators.
+    Partition {
+        /// Which messages are lost.
+        #[serde(default)]
+        direction: Direction,
+    },
+    /// Delays messages between the target and the other validators.
+    Delay {
+        /// The delay in each direction.
+        delay_ms: u64,
+    },
+    /// Slows every sync.
+    SlowDisk {
+        /// The added time.
+        delay_ms: u64,
+    },
+    /// Fails every write with `ENOSPC`. The validator must stop; it restarts when the fault ends.
+    FullDisk,
+    /// Fails every sync with `EIO`. The validator must stop; it restarts when the fault ends.
+    SyncError,
+    /// Makes syncs succeed without effect. This breaks an assumption of P4, to test the checker.
+    IgnoreSyncs,
+    /// Steps the wall clock.
+    ClockStep {
+        /// The signed step.
+        seconds: i64,
+    },
+    /// Cuts the power of each validator just before or after a sync of its ceremony state, and restarts
+    /// it. Each validator starts at a different sync, and advances by one on every restart.
+    CrashAtSyncs {
+        /// The number of distinct crash points to cycle through; each sync has two.
+        crash_points: u64,
+    },
+}
+
+impl Action {
+    /// Returns whether the action alters messages, which the testbed's own node does.
+    pub fn is_link_fault(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Delay { .. })
+    }
+
+    /// Returns whether the action needs the `LD_PRELOAD` library.
+    pub fn needs_shim(&self) -> bool {
+        match self {
+            Self::Kill { disk } => *disk == DiskDamage::PowerLoss,
+            Self::Pause | Self::Snapshot => false,
+            _ => !self.is_link_fault(),
+        }
+    }
+}
+
+/// The state of a killed validator's data directory at its restart.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskDamage {
+    /// Unchanged.
+    #[default]
+    Intact,
+    /// Unsynced writes are lost.
+    PowerLoss,
+    /// Deleted.
+    Wipe,
+    /// Replaced with its last snapshot.
+    RollBack,
+    /// One byte is inverted. A validator that then refuses to run is wiped and restarted.
+    Corrupt,
+}
+
+/// The messages that a partition loses, seen from its target.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// Sent and received ones.
+    #[default]
+    Both,
+    /// Received ones.
+    Inbound,
+    /// Sent ones.
+    Outbound,
+}
+
+/// The `[expect]` table.
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expectations {
+    /// The least number of completed handoffs; by default, every submitted roster.
+    pub handoffs: Option<usize>,
+    /// A group whose every member must be disqualified as a dealer in some ceremony.
+    pub disqualified: Option<String>,
+    /// The limit on the p99 latency of every 30-second window.
+    pub latency_ms: u64,
+    /// The time after a stall within which the backlog must be final.
+    pub recovery_ms: u64,
+}
+
+impl Default for Expectations {
+    fn default() -> Self {
+        Self { handoffs: None, disqualified: None, latency_ms: 2_000, recovery_ms: 15_000 }
+    }
+}
+
+fn get_one() -> usize {
+    1
+}
+
+impl Scenario {
+    /// Reads a scenario file. Call [`Self::validate`] after any overrides.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        toml::from_str(&text).with_context(|| format!("invalid scenario {}", path.display()))
+    }
+
+    /// Checks ranges and group references. The other methods require that this succeeded.
+    pub fn validate(&self) -> Result<()> {
+        let size = self.committee.validators;
+        ensure!((4..=1000).contains(&size), "committee.validators {size} is outside 4..=1000");
+        ensure!(self.committee.epoch_length > 0, "committee.epoch_length must be positive");
+        ensure!(self.feed.round_interval_ms > 0, "feed.round_interval_ms must be positive");
+        ensure!(self.feed.skip_percent < 100, "feed.skip_percent must be below 100");
+        ensure!(
+            self.feed.burst_rounds <= self.feed.burst_every_rounds,
+            "feed.burst_rounds exceeds feed.burst_every_rounds"
+        );
+        self.resolve_count(&self.committee.churn).context("committee.churn")?;
+        for (name, group) in &self.groups {
+            let count = self.resolve_count(&group.count).with_context(|| format!("groups.{name}.count"))?;
+            let mut indices = self.get_indices(name);
+            indices.sort_unstable();
+            indices.dedup();
+            ensure!(indices.len() == count, "groups.{name} repeats an index in a committee of {size}");
+        }
+        let fault_targets =
+            self.faults.iter().map(|fault| &fault.target).filter(|name| *name != TARGET_COLLECTOR);
+        let dishonest_groups = self.dishonest.iter().map(|entry| &entry.group);
+        for name in fault_targets
+            .chain(dishonest_groups)
+            .chain(&self.feed.late_group)
+            .chain(&self.expect.disqualified)
+        {
+            ensure!(name == TARGET_ALL || self.groups.contains_key(name), "group {name:?} is not defined");
+        }
+        for entry in &self.dishonest {
+            ensure!(!entry.behaviors.is_empty(), "dishonest group {:?} has no behaviors", entry.group);
+        }
+        Ok(())
+    }
+
+    /// Returns `f`.
+    pub fn get_fault_bound(&self) -> usize {
+        (self.committee.validators - 1) / 3
+    }
+
+    /// Returns the number of members that each roster replaces.
+    pub fn get_churn(&self) -> usize {
+        self.resolve_count(&self.committee.churn).expect("the scenario is valid")
+    }
+
+    /// Returns the member indices of the group `name`. The collector is any index, so it names them all.
+    pub fn get_indices(&self, name: &str) -> Vec<usize> {
+        let size = self.committee.validators;
+        let Some(group) = self.groups.get(name) else { return (0..size).collect() };
+        let count = self.resolve_count(&group.count).expect("the scenario is valid");
+        (0..count).map(|position| (group.first + position * group.step) % size).collect()
+    }
+
+    /// Returns the behavior of the validator at member `index`, if it is dishonest.
+    pub fn get_behavior(&self, index: usize) -> Option<&serde_json::Value> {
+        self.dishonest.iter().find_map(|entry| {
+            let position = self.get_indices(&entry.group).iter().position(|member| *member == index)?;
+            Some(&entry.behaviors[position % entry.behaviors.len()])
+        })
+    }
+
+    /// Iterates over the faults that can affect member `index`.
+    pub fn iterate_faults(&self, index: usize) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| self.get_indices(&fault.target).contains(&index))
+    }
+
+    fn resolve_count(&self, count: &Count) -> Result<usize> {
+        let text = match count {
+            Count::Absolute(count) => return Ok(*count),
+            Count::Relative(text) => text.as_str(),
+        };
+        Ok(match (text, text.strip_suffix('%').map(str::parse::<usize>)) {
+            ("f", _) => self.get_fault_bound(),
+            ("f+1", _) => self.get_fault_bound() + 1,
+            ("f-1", _) => self.get_fault_bound() - 1,
+            (_, Some(Ok(percent))) => (self.committee.validators * percent).div_ceil(100),
+            _ => bail!("{text:?} is not an integer, \"f\", \"f+1\", \"f-1\" or a percentage"),
+        })
+    }
+}
