@@ -31,13 +31,13 @@ use crate::{NodeConfig, NodeError, StateMachine, create_random_generator};
 
 /// Runs a validator on the calling thread, and returns `Ok` after SIGTERM or SIGINT.
 pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
-    run_node_with(config, Validator::new)
+    run_node_with(config, |startup, store, now| Validator::new(startup, &*store, now))
 }
 
 /// Like [`run_node`], with the state machine that `create_machine` returns instead of a [`Validator`].
 pub fn run_node_with<M: StateMachine>(
     config: NodeConfig,
-    create_machine: impl FnOnce(Startup, &dyn Store, Duration) -> Result<M, StartError>,
+    create_machine: impl FnOnce(Startup, Arc<dyn Store>, Duration) -> Result<M, StartError>,
 ) -> Result<(), NodeError> {
     config.validate().map_err(NodeError::Config)?;
     raise_file_limit();
@@ -67,7 +67,7 @@ pub fn run_node_with<M: StateMachine>(
         seed: create_random_generator().generate_array(),
     };
     let origin = Instant::now();
-    let machine = create_machine(startup, &*directory, Duration::ZERO)?;
+    let machine = create_machine(startup, directory.clone(), Duration::ZERO)?;
 
     let start_error = NodeError::attribute_to_operation("start the node's threads");
     let protocol = create_runtime(Priority::Normal).map_err(&start_error)?;

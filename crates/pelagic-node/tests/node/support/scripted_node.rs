@@ -100,7 +100,7 @@ pub fn run_scripted_node(
     use_store: impl FnOnce(&dyn Store) -> std::io::Result<()>,
 ) -> Result<(), NodeError> {
     run_node_with(config, |startup, store, _| {
-        use_store(store)?;
+        use_store(&*store)?;
         let mut state = script.lock();
         state.journal_records = startup.journal_records;
         state.anchor = startup.anchor;
