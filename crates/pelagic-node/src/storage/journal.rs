@@ -1,7 +1,10 @@
 //! The write-ahead journal of the signing state.
 //!
 //! Two files, `journal-0` and `journal-1`, are filled with zeros once and then overwritten in place, so a
-//! commit is one `pwrite` and one `fdatasync` that changes no file system metadata. A commit is one frame:
+//! commit is one `pwrite` and one `fdatasync` that changes no file system metadata. The write bypasses the
+//! page cache, which is faster when many validators share a disk (`journal/signing-journal.md`).
+//!
+//! A commit is one frame:
 //!
 //! | field | bytes |
 //! | --- | --- |
@@ -20,7 +23,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::files::{FileError, IoContext, replace_file_with_mode, sync_file};
@@ -31,11 +34,19 @@ const INITIAL_FILE_SIZE: usize = 128 << 10;
 /// Bounds the memory for reading a file.
 const MAX_FILE_SIZE: usize = 256 << 20;
 const HEADER_SIZE: usize = 16;
+/// The alignment of the offset, size and address of a direct write.
+const BLOCK_SIZE: usize = 4096;
+#[cfg(target_os = "linux")]
+const DIRECT_FLAG: i32 = rustix::fs::OFlags::DIRECT.bits().cast_signed();
+#[cfg(not(target_os = "linux"))]
+const DIRECT_FLAG: i32 = 0;
 
 pub(crate) struct Journal {
     files: [(PathBuf, File); 2],
     generation: u64,
     end_offset: usize,
+    /// The bytes from the last block boundary to `end_offset`, which the next commit writes again.
+    partial_block: Vec<u8>,
 }
 
 impl Journal {
@@ -53,7 +64,8 @@ impl Journal {
 
     /// Opens the journal for writing and returns its records.
     pub(crate) fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
-        let (journal, records) = Self::load(directory, OpenOptions::new().read(true).write(true))?;
+        let (journal, records) =
+            Self::load(directory, OpenOptions::new().write(true).custom_flags(DIRECT_FLAG))?;
         // A killed process may have left its last commit in the page cache only.
         let (path, file) = journal.get_file();
         sync_file(file, path, File::sync_data)?;
@@ -71,15 +83,19 @@ impl Journal {
         if replace {
             self.generation += 1;
             self.end_offset = 0;
+            self.partial_block.clear();
         }
         let frame = encode_frame(self.generation, self.end_offset, records);
         let (path, file) = self.get_file();
         if self.end_offset + frame.len() > MAX_FILE_SIZE {
             return Err(FileError::invalid(path, format!("it would exceed {MAX_FILE_SIZE} bytes")));
         }
-        file.write_all_at(&frame, self.end_offset as u64).add_context("write", path)?;
+        let content = [&self.partial_block[..], &frame].concat();
+        write_blocks(file, &content, self.end_offset - self.partial_block.len())
+            .add_context("write", path)?;
         sync_file(file, path, File::sync_data)?;
         self.end_offset += frame.len();
+        self.partial_block = get_partial_block(&content);
         Ok(())
     }
 
@@ -92,7 +108,8 @@ impl Journal {
             let path = get_path(directory, index);
             let file = options.open(&path).add_context("open", &path)?;
             let mut content = Vec::with_capacity(INITIAL_FILE_SIZE);
-            (&file).take(MAX_FILE_SIZE as u64).read_to_end(&mut content).add_context("read", &path)?;
+            let reader = File::open(&path).add_context("open", &path)?;
+            reader.take(MAX_FILE_SIZE as u64).read_to_end(&mut content).add_context("read", &path)?;
             if content.len() < INITIAL_FILE_SIZE {
                 return Err(create_corruption_error(&path, content.len()));
             }
@@ -122,12 +139,27 @@ impl Journal {
                 return Err(create_corruption_error(&files[index].0, offset));
             }
         }
-        Ok((Self { files, generation, end_offset }, records))
+        let partial_block = get_partial_block(&contents[index][..end_offset]);
+        Ok((Self { files, generation, end_offset, partial_block }, records))
     }
 }
 
 fn get_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("journal-{index}"))
+}
+
+fn get_partial_block(content: &[u8]) -> Vec<u8> {
+    content.as_chunks::<BLOCK_SIZE>().1.to_vec()
+}
+
+/// Writes `content` at the aligned `offset`, from an aligned buffer, padded with zeros to whole blocks.
+fn write_blocks(file: &File, content: &[u8], offset: usize) -> std::io::Result<()> {
+    let size = content.len().next_multiple_of(BLOCK_SIZE);
+    let mut buffer = vec![0; size + BLOCK_SIZE];
+    let padding = buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
+    let blocks = &mut buffer[padding..padding + size];
+    blocks[..content.len()].copy_from_slice(content);
+    file.write_all_at(blocks, offset as u64)
 }
 
 fn create_corruption_error(path: &Path, offset: usize) -> FileError {
@@ -203,6 +235,10 @@ mod tests {
         (directory, journal)
     }
 
+    fn patch_file(path: &Path, bytes: &[u8], offset: u64) {
+        OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+    }
+
     const COMMITS: [(&[u8], bool); 5] = [
         (b"stale record", false),
         (b"stale tail", false),
@@ -229,7 +265,7 @@ mod tests {
                     assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
                     reopened.commit_records(&[b"next".to_vec()], false).unwrap();
                     assert_eq!(Journal::read_records(directory.path()).unwrap()[3..], [b"next"]);
-                    reopened.get_file().1.write_all_at(&[0; 24], reopened.end_offset as u64 - 24).unwrap();
+                    patch_file(&reopened.get_file().0, &[0; 24], reopened.end_offset as u64 - 24);
                 }
             }
         }
@@ -238,13 +274,28 @@ mod tests {
     #[test]
     fn reports_corruption_of_any_byte_before_the_last_commit() {
         let (directory, journal) = create_journal(&COMMITS);
-        let (path, file) = journal.get_file();
+        let (path, _) = journal.get_file();
         let content = fs::read(path).unwrap();
         for (offset, byte) in (0..).zip(&content[..journal.end_offset - HEADER_SIZE - 8]) {
-            file.write_all_at(&[byte ^ 0x10], offset).unwrap();
+            patch_file(path, &[byte ^ 0x10], offset);
             let message = Journal::read_records(directory.path()).unwrap_err().to_string();
             assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
-            file.write_all_at(&[*byte], offset).unwrap();
+            patch_file(path, &[*byte], offset);
+        }
+    }
+
+    #[test]
+    fn appends_across_block_boundaries_and_restarts() {
+        let (directory, mut journal) = create_journal(&[]);
+        let mut expected = Vec::new();
+        // The first commit ends exactly at a boundary.
+        for (index, size) in (0..).zip([4060, 1, 4000, 100, 9000, 300, 300, 300]) {
+            expected.push(vec![index; size]);
+            journal.commit_records(&[vec![index; size]], false).unwrap();
+            assert_eq!(Journal::read_records(directory.path()).unwrap(), expected);
+            if index % 3 == 0 {
+                journal = Journal::open(directory.path()).unwrap().0;
+            }
         }
     }
 
@@ -272,9 +323,8 @@ mod tests {
         let originals = journal.files.each_ref().map(|(path, _)| fs::read(path).unwrap());
         for iteration in 0..500 {
             let (index, [offset, size]) = (iteration % 2, rng.generate_array());
-            let file = &journal.files[index].1;
-            file.write_all_at(&rng.generate_array::<32>()[..usize::from(size % 32)], u64::from(offset % 96))
-                .unwrap();
+            let path = &journal.files[index].0;
+            patch_file(path, &rng.generate_array::<32>()[..usize::from(size % 32)], u64::from(offset % 96));
             if let Ok(records) = Journal::read_records(directory.path()) {
                 let is_prefix_of = |commits: &[(&[u8], bool)]| {
                     records.len() <= commits.len()
@@ -282,7 +332,7 @@ mod tests {
                 };
                 assert!(is_prefix_of(&COMMITS[2..]) || is_prefix_of(&COMMITS[..2]), "iteration {iteration}");
             }
-            file.write_all_at(&originals[index][..128], 0).unwrap();
+            patch_file(path, &originals[index][..128], 0);
         }
     }
 }
