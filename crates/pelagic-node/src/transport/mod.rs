@@ -12,6 +12,7 @@
 
 mod connection;
 mod dialer;
+mod fan_out;
 mod framing;
 mod handshake;
 mod limits;
@@ -109,6 +110,7 @@ pub(crate) struct Transport {
     metrics: Arc<Metrics>,
     /// Certification peers with messages that [`Self::flush_messages`] has yet to write.
     unflushed_peers: Vec<Arc<peer::Peer>>,
+    fan_out: fan_out::FanOut,
 }
 
 impl Transport {
@@ -142,6 +144,7 @@ impl Transport {
             command_bytes,
             metrics,
             unflushed_peers: Vec::new(),
+            fan_out: fan_out::FanOut::default(),
         };
         (transport, Inbox { certification: certification_inbox, background: background_inbox })
     }
@@ -200,9 +203,7 @@ impl Transport {
 
     /// Writes the queued Certification messages, with one system call per peer.
     pub(crate) fn flush_messages(&mut self) {
-        for peer in self.unflushed_peers.drain(..) {
-            peer.flush_queue(&self.certification.metrics);
-        }
+        self.fan_out.flush_peers(&self.certification, &mut self.unflushed_peers);
     }
 }
 

@@ -175,3 +175,23 @@ fn sends_nothing_to_an_address_that_answers_with_another_key() {
     sender.wait_for_input(|input| matches!(input, Input::PeerUnreachable(peer) if *peer == expected_id));
     assert!(impostor.lock_script().inputs.is_empty());
 }
+
+#[test]
+fn broadcasts_in_order_to_many_peers() {
+    let (network, peers) = (Network::create(), [(); 100].map(|()| RawPeer::generate()));
+    let (member, address) = (&network.members[0], network.members[0].config.peer_listen);
+    let node = ScriptedNode::start_with_peers(
+        &member.config,
+        peers.iter().map(|peer| peer.create_entry(address)).collect(),
+    );
+    let mut connections =
+        peers.each_ref().map(|peer| peer.connect(address, Certification, network.genesis_hash).unwrap());
+    wait_until(|| member.fetch_metric("pelagic_connected_peers") == 100);
+    for number in 0..20 {
+        let recipients = peers.iter().map(RawPeer::get_peer_id).collect();
+        node.emit_effect(Effect::Send { recipients, lane: Certification, payload: vec![number; 300].into() });
+    }
+    for connection in &mut connections {
+        assert!((0..20).all(|number| connection.receive_message() == [number; 300]));
+    }
+}
