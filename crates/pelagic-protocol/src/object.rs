@@ -58,7 +58,8 @@ fn compute_transcript_root(encoded: &[u8]) -> Hash {
 }
 
 impl ObjectId {
-    pub(crate) fn get_blob_name(&self) -> String {
+    /// Returns the name of the blob that stores the object.
+    pub fn get_blob_name(&self) -> String {
         match self {
             Self::Committee(hash) => format!("committee-{hash}"),
             Self::Entry(hash) => format!("entry-{hash}"),

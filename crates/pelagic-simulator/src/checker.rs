@@ -1,0 +1,236 @@
+//! The safety invariants, checked at every message, journal write, stored certificate and erasure.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelagic_certificate::{Certificate, CertificateBody};
+use pelagic_protocol::message::Message;
+use pelagic_protocol::record::Record;
+use pelagic_protocol::statement::{Slot, Statement, Value};
+use pelagic_protocol::{Block, Bytes, Event, Hash, JournalWrite, Lane};
+
+use crate::simulation::Simulation;
+
+#[derive(Default)]
+pub(crate) struct Checker {
+    /// The highest height with a verified receipt.
+    pub final_height: Option<u64>,
+    /// The index of the newest activated sharing under which a height is final.
+    pub final_activation_index: usize,
+    blocks: BTreeSet<Block>,
+    /// Whether each encoded certificate is valid.
+    verdicts: BTreeMap<Vec<u8>, bool>,
+    certified: BTreeMap<u64, Hash>,
+    /// The values for which a certificate exists or the faulty members could complete one.
+    committed: BTreeMap<u64, Value>,
+    /// The nodes that have durably locked on each `(slot, view, value)`.
+    signers: BTreeMap<(Slot, u32, Value), BTreeSet<usize>>,
+    /// The durable vote of each `(node, slot, view)`.
+    votes: BTreeMap<(usize, Slot, u32), Value>,
+    /// The lowest height that each node may publish.
+    minimum_heights: BTreeMap<usize, u64>,
+    highest_published: u64,
+}
+
+/// Returns the transcript root in the name of a share.
+pub(crate) fn parse_share_root(name: &str) -> Option<Hash> {
+    name.strip_prefix("share-")?.rsplit('-').next()?.parse().ok()
+}
+
+impl Checker {
+    pub fn record_block(&mut self, block: Block) {
+        self.blocks.insert(block);
+    }
+
+    /// A node that starts must not serve less than any node has already served.
+    pub fn record_start(&mut self, index: usize) {
+        self.minimum_heights.insert(index, self.highest_published);
+    }
+
+    pub fn get_highest_certified(&self) -> Option<(u64, Hash)> {
+        self.certified.last_key_value().map(|(height, hash)| (*height, *hash))
+    }
+
+    fn check_commit(&mut self, height: u64, value: Value) {
+        let block = Block { height, round: value.round, block_hash: value.hash, parent_hash: value.parent };
+        assert!(self.blocks.contains(&block), "P1: the chain never submitted {block:?}");
+        let known = *self.committed.entry(height).or_insert(value);
+        assert_eq!(known, value, "P1: two blocks are committed at height {height}");
+        for height in [height, height + 1] {
+            if let (Some(parent), Some(child)) =
+                (self.committed.get(&(height - 1)), self.committed.get(&height))
+            {
+                assert_eq!(parent.hash, child.parent, "P1: height {height} does not extend its parent");
+                assert!(parent.round < child.round, "P1: the round of height {height} does not increase");
+            }
+        }
+    }
+}
+
+impl Simulation {
+    /// Returns the highest height with a valid receipt.
+    pub fn get_final_height(&self) -> Option<u64> {
+        self.checker.final_height
+    }
+
+    /// Returns the hash of the block that is certified at `height`.
+    pub fn get_certified_hash(&self, height: u64) -> Option<Hash> {
+        self.checker.certified.get(&height).copied()
+    }
+
+    pub(crate) fn check_message(&mut self, index: usize, lane: Lane, payload: &[u8]) {
+        let (is_honest, message) = (!self.nodes[index].is_dishonest(), Message::decode(payload));
+        assert!(
+            !is_honest || (message.is_ok() && payload.len() <= lane.get_message_limit()),
+            "wire: node {index} sent a malformed or oversized message"
+        );
+        match message {
+            Ok(Message::Certificate { encoded, .. } | Message::Final(encoded)) => {
+                let is_valid = self.check_certificate(&encoded);
+                assert!(is_valid || !is_honest, "P1: node {index} sent an invalid certificate");
+            }
+            Ok(Message::Signed { statement: Statement::Vote { slot, view, value }, .. })
+                if !self.nodes[index].is_faulty() =>
+            {
+                let durable = self.checker.votes.get(&(index, slot, view));
+                assert_eq!(durable, Some(&value), "O1: node {index} sent a vote that is not durable");
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks P1 to P4 for `encoded` if it is a valid certificate, and returns whether it is.
+    pub(crate) fn check_certificate(&mut self, encoded: &[u8]) -> bool {
+        if let Some(is_valid) = self.checker.verdicts.get(encoded) {
+            return *is_valid;
+        }
+        let verify = |certificate: Certificate| {
+            let anchor = self.control_log.anchor.as_ref()?;
+            match certificate.receipt {
+                Some(_) => certificate.verify_final(anchor).ok().map(|verified| verified.into_inner()),
+                None => certificate.verify(anchor).ok().map(|verified| verified.into_inner()),
+            }
+        };
+        let certificate = Certificate::decode(encoded).ok().and_then(verify);
+        self.checker.verdicts.insert(encoded.to_vec(), certificate.is_some());
+        let Some(Certificate { body, receipt, .. }) = certificate else { return false };
+        let value =
+            Value { hash: Bytes(body.block_hash), round: body.round, parent: Bytes(body.parent_hash) };
+        self.checker.check_commit(body.height, value);
+        self.checker.certified.insert(body.height, value.hash);
+        let activation_index = self.check_epoch(&body);
+        if receipt.is_some() {
+            self.checker.final_height = self.checker.final_height.max(Some(body.height));
+            self.checker.final_activation_index = self.checker.final_activation_index.max(activation_index);
+            self.check_durability();
+        }
+        true
+    }
+
+    /// Checks P3, and returns the index of the certificate's sharing.
+    fn check_epoch(&self, body: &CertificateBody) -> usize {
+        let (height, root) = (body.height, Bytes(body.committee_root));
+        assert_eq!(body.epoch, self.genesis.schedule.compute_epoch(height), "P3: epoch of height {height}");
+        let expected = self.get_committee(body.epoch).map(|committee| committee.get_root());
+        assert_eq!(Some(root), expected, "P3: height {height} is certified by another committee");
+        let index = self.control_log.find_activation_index(Bytes(body.transcript_root));
+        let index = index.unwrap_or_else(|| panic!("P3: height {height} names an unactivated sharing"));
+        let receivers = self.control_log.activations[index].open.receivers;
+        assert_eq!(receivers, root, "P3: height {height} names a sharing of another committee");
+        index
+    }
+
+    pub(crate) fn count_faulty_members(&self, log: u64) -> usize {
+        let members = self.list_members(&self.control_log.committees[log as usize]);
+        members.into_iter().filter(|index| self.nodes[*index].is_faulty()).count()
+    }
+
+    /// Checks P4: of the `q` acknowledgements of each final height, all but the faulty ones have a synced copy.
+    pub(crate) fn check_durability(&self) {
+        let correct = self.nodes.iter().filter(|node| !node.is_faulty());
+        let disks: Vec<_> = correct.map(|node| node.disk.lock_contents()).collect();
+        for height in self.parameters.first_height..=self.checker.final_height.unwrap_or(0) {
+            let faulty_count = self.count_faulty_members(self.genesis.schedule.compute_log(height));
+            let expected = self.genesis.committee.get_quorum() - faulty_count;
+            let copy_count = disks.iter().filter(|disk| disk.has_durable_certificate(height)).count();
+            assert!(
+                copy_count >= expected,
+                "P4: final height {height} has {copy_count} synced copies on correct nodes; expected {expected}"
+            );
+        }
+    }
+
+    pub(crate) fn check_journal_write(&mut self, index: usize, write: &JournalWrite) {
+        if write.replace {
+            self.increment_counter("journal_compactions");
+            self.check_durability();
+        }
+        if self.nodes[index].is_faulty() {
+            return;
+        }
+        for record in &write.records {
+            let record = borsh::from_slice(record).expect("journal records decode");
+            let Record::Instance { slot, safety, .. } = record else { continue };
+            if let Some((view, value)) = safety.get_vote() {
+                let known = *self.checker.votes.entry((index, slot, view)).or_insert(value);
+                assert_eq!(known, value, "A1: node {index} voted twice in view {view} of {slot:?}");
+            }
+            if let (Some((view, value)), Slot::Block { height, .. }) = (safety.get_lock(), slot) {
+                let faulty_count = self.count_faulty_members(slot.get_log(&self.genesis.schedule));
+                let signers = self.checker.signers.entry((slot, view, value)).or_default();
+                signers.insert(index);
+                let correct_count = signers.iter().filter(|signer| !self.nodes[**signer].is_faulty()).count();
+                if correct_count + faulty_count >= self.genesis.committee.get_quorum() {
+                    self.checker.check_commit(height, value);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn check_published_height(&mut self, index: usize, height: u64) {
+        if self.nodes[index].is_dishonest() {
+            return;
+        }
+        let is_stored = self.nodes[index].disk.lock_contents().history.contains_key(&height);
+        assert!(is_stored, "P4: node {index} published height {height} without its final certificate");
+        let minimum = self.checker.minimum_heights.insert(index, height).unwrap_or(0);
+        assert!(height >= minimum, "P5: node {index} published height {height} after {minimum} was served");
+        self.checker.highest_published = self.checker.highest_published.max(height);
+    }
+
+    /// Checks that a share of an activated sharing outlives the first final height of a successor.
+    pub(crate) fn check_erasure(&self, index: usize, name: &str) {
+        let activation_index =
+            parse_share_root(name).and_then(|root| self.control_log.find_activation_index(root));
+        assert!(
+            self.nodes[index].is_dishonest()
+                || activation_index.is_none_or(|erased| erased < self.checker.final_activation_index),
+            "E1: node {index} erased {name} before a height was final under a successor"
+        );
+    }
+
+    pub(crate) fn check_event(&mut self, index: usize, event: &Event) {
+        let is_dishonest =
+            |peer| self.indices.get(peer).is_some_and(|sender| self.nodes[*sender].is_dishonest());
+        match event {
+            _ if self.nodes[index].is_dishonest() => {}
+            Event::InvalidMessage { peer, reason } => {
+                assert!(is_dishonest(peer), "blame: node {index} penalized an honest peer: {reason}");
+                self.increment_counter("invalid_messages");
+            }
+            Event::Quarantined { index: member } => {
+                let mut committees = self.control_log.committees.iter();
+                assert!(
+                    committees.any(|committee| is_dishonest(
+                        &committee.get_members()[usize::from(*member)].transport_key
+                    )),
+                    "blame: node {index} quarantined the honest member {member}"
+                );
+                self.increment_counter("quarantines");
+            }
+            Event::ViewAdvanced { .. } => self.increment_counter("view_changes"),
+            Event::TermAdvanced { .. } => self.increment_counter("term_changes"),
+            Event::Variant { .. } => self.increment_counter("variants"),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! One validator's data directory, with the distinction between synced and unsynced writes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::{Mutex, MutexGuard};
+
+use fastrand::Rng;
+use pelagic_protocol::{JournalWrite, Store, read_journal_certificates};
+use zeroize::Zeroizing;
+
+/// A completed write that the checker inspects.
+#[derive(Clone)]
+pub(crate) enum Change {
+    BlobWritten(String),
+    SecretErased(String),
+}
+
+#[derive(Default, Clone)]
+pub(crate) struct Contents {
+    pub blobs: BTreeMap<String, Vec<u8>>,
+    pub secrets: BTreeMap<String, Vec<u8>>,
+    pub journal: Vec<Vec<u8>>,
+    pub history: BTreeMap<u64, Vec<u8>>,
+    pub changes: Vec<Change>,
+    /// How many more writes succeed; `None` is unlimited. It interrupts a job between two writes.
+    pub remaining_write_count: Option<usize>,
+    unsynced_heights: BTreeSet<u64>,
+    journaled_heights: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Disk(Mutex<Contents>);
+
+impl Contents {
+    pub fn insert_history(&mut self, height: u64, encoded: Vec<u8>) {
+        self.history.entry(height).or_insert_with(|| {
+            self.unsynced_heights.insert(height);
+            encoded
+        });
+    }
+
+    pub fn apply_journal_write(&mut self, write: &JournalWrite) {
+        if write.sync_history {
+            self.unsynced_heights.clear();
+        }
+        if write.replace {
+            self.journal.clear();
+            self.journaled_heights.clear();
+        }
+        let certificates = read_journal_certificates(&write.records).expect("journal records decode");
+        self.journaled_heights.extend(certificates.iter().map(|certificate| certificate.body.height));
+        self.journal.extend_from_slice(&write.records);
+    }
+
+    /// Drops none, all, a suffix or an arbitrary subset of the unsynced heights.
+    pub fn drop_unsynced_history(&mut self, rng: &mut Rng) {
+        let heights = std::mem::take(&mut self.unsynced_heights);
+        let (mode, prefix_length) = (rng.u8(..4), rng.usize(..=heights.len()));
+        for (index, height) in heights.into_iter().enumerate() {
+            if mode == 1 || (mode == 2 && index >= prefix_length) || (mode == 3 && rng.bool()) {
+                self.history.remove(&height);
+            }
+        }
+    }
+
+    pub fn has_durable_certificate(&self, height: u64) -> bool {
+        self.journaled_heights.contains(&height)
+            || (self.history.contains_key(&height) && !self.unsynced_heights.contains(&height))
+    }
+
+    pub fn list_history_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let heights: Vec<u64> = self.history.keys().copied().collect();
+        heights.chunk_by(|left, right| left + 1 == *right).map(|run| run[0]..=run[run.len() - 1]).collect()
+    }
+}
+
+impl Disk {
+    pub fn lock_contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("a panic ends the run")
+    }
+
+    fn begin_write(&self) -> io::Result<MutexGuard<'_, Contents>> {
+        let mut contents = self.lock_contents();
+        if let Some(count) = &mut contents.remaining_write_count {
+            *count = count.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        Ok(contents)
+    }
+}
+
+impl Store for Disk {
+    fn read_blob(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.lock_contents().blobs.get(name).cloned())
+    }
+
+    fn write_blob(&self, name: &str, blob: &[u8]) -> io::Result<()> {
+        let mut contents = self.begin_write()?;
+        contents.blobs.insert(name.to_owned(), blob.to_vec());
+        contents.changes.push(Change::BlobWritten(name.to_owned()));
+        Ok(())
+    }
+
+    fn delete_blob(&self, name: &str) -> io::Result<()> {
+        self.begin_write()?.blobs.remove(name);
+        Ok(())
+    }
+
+    fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
+        Ok(self.lock_contents().blobs.keys().filter(|name| name.starts_with(prefix)).cloned().collect())
+    }
+
+    fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
+        let contents = self.lock_contents();
+        Ok(contents.secrets.iter().map(|(name, secret)| (name.clone(), secret.clone().into())).collect())
+    }
+
+    fn write_secret(&self, name: &str, secret: &[u8]) -> io::Result<()> {
+        self.begin_write()?.secrets.insert(name.to_owned(), secret.to_vec());
+        Ok(())
+    }
+
+    fn erase_secret(&self, name: &str) -> io::Result<()> {
+        let mut contents = self.begin_write()?;
+        contents.secrets.remove(name);
+        contents.changes.push(Change::SecretErased(name.to_owned()));
+        Ok(())
+    }
+
+    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
+        let contents = self.lock_contents();
+        let heights = (from_height..=u64::MAX).take(limit);
+        Ok(heights.map_while(|height| contents.history.get(&height).cloned()).collect())
+    }
+}

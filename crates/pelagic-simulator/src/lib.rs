@@ -1,0 +1,20 @@
+//! A seeded, deterministic, virtual-time driver of [`pelagic_protocol::Validator`]. See `docs/simulator.md`.
+//!
+//! A violated invariant is a panic whose message starts with the name of the invariant.
+
+mod chain;
+mod checker;
+mod control_log;
+mod disk;
+mod faults;
+mod liveness;
+mod network;
+mod node;
+mod parameters;
+mod simulation;
+
+pub use liveness::{Outcome, run_seed};
+pub use network::Envelope;
+pub use node::{Node, Role};
+pub use parameters::Parameters;
+pub use simulation::{Simulation, Statistics};

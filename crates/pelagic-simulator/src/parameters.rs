@@ -1,0 +1,112 @@
+//! The parameters of one run, drawn from its seed.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+/// The size, timing and fault rates of one run. Probabilities apply during the fault phase only.
+#[derive(Debug, Clone)]
+pub struct Parameters {
+    /// Determines every random choice of the run.
+    pub seed: u64,
+    /// `n`.
+    pub committee_size: usize,
+    /// The genesis `first_height`.
+    pub first_height: u64,
+    /// The genesis `epoch_length`.
+    pub epoch_length: u64,
+    /// The genesis `round_interval_ms`.
+    pub round_interval_ms: u64,
+    /// The genesis `phase_window_ms`.
+    pub phase_window_ms: u64,
+    /// How many heights the chain builds above the highest certified one; 0 disables block production.
+    pub max_backlog: u64,
+    /// The maximum delay of a message that is not held back.
+    pub max_latency: Duration,
+    /// The maximum duration of a journal write or job that is not stalled.
+    pub max_disk_latency: Duration,
+    /// The duration of the fault phase.
+    pub fault_duration: Duration,
+    /// The mean interval between crashes, partitions, pauses and disk losses.
+    pub fault_interval: Duration,
+    /// The probability that a message is dropped.
+    pub loss_probability: f64,
+    /// The probability that a message is delivered twice.
+    pub duplication_probability: f64,
+    /// The probability that a message, block, journal write or job is delayed by up to two seconds.
+    pub stall_probability: f64,
+    /// The probability that a round has competing blocks. It applies in every phase.
+    pub fork_probability: f64,
+    /// The probability that a roster replaces a member. It applies in every phase.
+    pub churn_probability: f64,
+    /// The number of dishonest validators.
+    pub dishonest_count: usize,
+    /// The number of validators whose disks may be wiped or rolled back.
+    pub unreliable_disk_count: usize,
+    /// Whether to print every event to standard output.
+    pub is_tracing: bool,
+}
+
+pub(crate) fn choose_item<T: Copy>(rng: &mut Rng, items: &[T]) -> T {
+    items[rng.usize(..items.len())]
+}
+
+pub(crate) fn draw_duration(rng: &mut Rng, maximum: Duration) -> Duration {
+    Duration::from_micros(rng.u64(..=maximum.as_micros() as u64))
+}
+
+impl Parameters {
+    /// Returns the parameters of four honest validators without faults, for directed tests.
+    pub fn new_fault_free(seed: u64) -> Self {
+        Self {
+            seed,
+            committee_size: 4,
+            first_height: 1,
+            epoch_length: 12,
+            round_interval_ms: 500,
+            phase_window_ms: 200,
+            max_backlog: 4,
+            max_latency: Duration::from_millis(5),
+            max_disk_latency: Duration::from_millis(2),
+            fault_duration: Duration::ZERO,
+            fault_interval: Duration::from_secs(1),
+            loss_probability: 0.0,
+            duplication_probability: 0.0,
+            stall_probability: 0.0,
+            fork_probability: 0.0,
+            churn_probability: 0.0,
+            dishonest_count: 0,
+            unreliable_disk_count: 0,
+            is_tracing: false,
+        }
+    }
+
+    /// Draws the parameters of `seed`. Each fault kind is absent from some seeds, so that none masks another.
+    pub fn from_seed(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed);
+        let committee_size = choose_item(rng, &[4, 4, 4, 4, 4, 4, 4, 5, 5, 7]);
+        let faulty_count = if rng.u8(..4) == 0 { 0 } else { (committee_size - 1) / 3 };
+        let dishonest_count = 0;
+        Self {
+            seed,
+            committee_size,
+            first_height: choose_item(rng, &[1, 1, 1000]),
+            epoch_length: rng.u64(8..=16),
+            round_interval_ms: choose_item(rng, &[200, 500, 500, 800]),
+            phase_window_ms: choose_item(rng, &[100, 200, 500]),
+            max_backlog: choose_item(rng, &[1, 2, 4, 8, 20]),
+            max_latency: Duration::from_millis(choose_item(rng, &[1, 5, 20, 60])),
+            max_disk_latency: Duration::from_millis(choose_item(rng, &[1, 5, 20])),
+            fault_duration: Duration::from_secs(rng.u64(4..=24)),
+            fault_interval: Duration::from_millis(choose_item(rng, &[400, 1000, 2000, 5000])),
+            loss_probability: choose_item(rng, &[0.0, 0.0, 0.01, 0.05, 0.2]),
+            duplication_probability: choose_item(rng, &[0.0, 0.02, 0.2]),
+            stall_probability: choose_item(rng, &[0.0, 0.0, 0.005, 0.03]),
+            fork_probability: choose_item(rng, &[0.0, 0.05, 0.2, 0.5]),
+            churn_probability: choose_item(rng, &[0.0, 0.5, 1.0]),
+            dishonest_count,
+            unreliable_disk_count: faulty_count - dishonest_count,
+            is_tracing: false,
+        }
+    }
+}
