@@ -37,3 +37,12 @@ comments. The timer is reset only by an event, and any event that is not the nex
 the connection. The cost is that in a real stall every subscriber reconnects once per timeout, which
 is why the default is 10 s and reconnection has jitter. `EventSource` was not used: it hides status
 codes, cannot change endpoints and is missing from Node.js 20.
+
+## An abort that stopped working
+
+Every mock test passed, but against a devnet the example chain node never exited: its stream's socket
+stayed open after `AbortController.abort()`. In Node.js 20, once a garbage collection has run, the
+signal of this request no longer reaches the response body. The stream timeout used the same signal,
+so a stalled endpoint could have held `watch` forever. The mock streams were too short to see a
+collection. The client now cancels the body's reader itself, and the stream tests force a collection
+before each failure.

@@ -25,7 +25,7 @@ export async function fetchJson(
     const response = await exchange.sendRequest(path, "application/json");
     if (response.status === 404) return undefined;
     await exchange.requireSuccess(response);
-    return parseJson(await exchange.readText(response, maxLength));
+    return parseJson(await exchange.readText(maxLength));
   } finally {
     exchange.close();
   }
@@ -52,7 +52,7 @@ export async function* streamJson(
   try {
     const response = await exchange.sendRequest(path, "text/event-stream");
     await exchange.requireSuccess(response);
-    for await (const text of exchange.readChunks(response)) {
+    for await (const text of exchange.readChunks()) {
       parser.feed(text);
       if (events.length === 0) continue;
       // The consumer's processing time is not the endpoint's.
@@ -70,8 +70,14 @@ export async function* streamJson(
 class Exchange {
   readonly #context: RequestContext;
   readonly #controller = new AbortController();
-  readonly #abortRequest = (): void => this.#controller.abort();
+  #reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
+
+  readonly #abortRequest = (): void => {
+    this.#controller.abort();
+    // After a garbage collection, Node.js 20 no longer applies the signal to the response body.
+    this.#reader?.cancel().catch(() => undefined);
+  };
 
   constructor(context: RequestContext) {
     context.signal?.throwIfAborted();
@@ -94,18 +100,20 @@ class Exchange {
     this.#abortRequest();
   }
 
-  sendRequest(path: string, accept: string): Promise<Response> {
+  async sendRequest(path: string, accept: string): Promise<Response> {
     const { fetch, endpoint } = this.#context;
     // An untrusted endpoint must not direct the client's requests to another host.
     const options = { headers: { accept }, redirect: "error" as const };
-    return this.#translateFailure(
+    const response = await this.#translateFailure(
       fetch(endpoint + path, { ...options, signal: this.#controller.signal }),
     );
+    this.#reader = response.body?.getReader();
+    return response;
   }
 
   async requireSuccess(response: Response): Promise<void> {
     if (response.ok) return;
-    const body = await this.readText(response, MAX_CERTIFICATE_JSON_LENGTH)
+    const body = await this.readText(MAX_CERTIFICATE_JSON_LENGTH)
       .then(parseJson)
       .catch(() => undefined);
     const message = getProperty(getProperty(body, "error"), "message");
@@ -115,20 +123,19 @@ class Exchange {
     throw new PelagicError("http_status", `HTTP status ${response.status}${detail}`);
   }
 
-  async readText(response: Response, maxLength: number): Promise<string> {
+  async readText(maxLength: number): Promise<string> {
     let body = "";
-    for await (const text of this.readChunks(response)) {
+    for await (const text of this.readChunks()) {
       body += text;
       if (body.length > maxLength) throw createSizeError(maxLength);
     }
     return body;
   }
 
-  async *readChunks(response: Response): AsyncGenerator<string> {
-    const reader = response.body?.getReader();
+  async *readChunks(): AsyncGenerator<string> {
     const decoder = new TextDecoder();
-    while (reader) {
-      const { done, value } = await this.#translateFailure(reader.read());
+    while (this.#reader) {
+      const { done, value } = await this.#translateFailure(this.#reader.read());
       if (done) return;
       yield decoder.decode(value, { stream: true });
     }
@@ -136,7 +143,10 @@ class Exchange {
 
   async #translateFailure<Result>(operation: Promise<Result>): Promise<Result> {
     try {
-      return await operation;
+      const result = await operation;
+      // A cancelled reader reports the end of the body instead of an error.
+      this.#controller.signal.throwIfAborted();
+      return result;
     } catch (cause) {
       this.#context.signal?.throwIfAborted();
       if (this.#controller.signal.aborted) {

@@ -4,6 +4,9 @@ import { readdirSync } from "node:fs";
 import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import { type TestContext, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { type ClientOptions, type ErrorCode, PelagicClient, WebStorageStore } from "pelagic-client";
 import { DirectoryStore } from "pelagic-client/node";
 import {
@@ -40,6 +43,13 @@ async function startClient(
     ...options,
   });
   return { client, codes };
+}
+
+/** Makes `fetch` release its weakly held state, as it does during any long stream. */
+async function collectGarbage(): Promise<void> {
+  setFlagsFromString("--expose-gc");
+  await setImmediate();
+  runInNewContext("gc()");
 }
 
 function replyWith(body: unknown, status = 200): Handler {
@@ -222,7 +232,10 @@ for (const [name, code, injectFailure] of STREAM_FAILURES) {
     const received: string[] = [];
     for await (const { height, encoded } of client.watch({ from: 1 })) {
       received.push(encoded);
-      if (height === 2n) injectFailure(responses[0] as ServerResponse);
+      if (height === 2n) {
+        await collectGarbage();
+        injectFailure(responses[0] as ServerResponse);
+      }
       if (height === 5n) break;
     }
     assert.deepEqual(
@@ -254,6 +267,7 @@ for (const method of ["abort", "return"]) {
     const controller = new AbortController();
     const stream = client.watch({ from: 1, signal: controller.signal });
     await stream.next();
+    await collectGarbage();
     if (method === "abort") {
       const pendingItem = stream.next();
       controller.abort();
