@@ -35,7 +35,6 @@ const CONFIG_FILE: &str = "node.toml";
 pub const ANCHOR_FILE: &str = "anchor.json";
 /// The name of the [`crate::manifest::Manifest`] in a deployment's directory.
 pub const MANIFEST_FILE: &str = "devnet.json";
-const SEED_COUNT: u32 = 4;
 
 /// Returns the source of one validator's keys and chain token.
 pub type KeySource<'a> = &'a (dyn Fn(u32) -> RandomGenerator + Sync);
@@ -280,17 +279,8 @@ pub fn create_chain_token(path: &Path, rng: &mut RandomGenerator) -> Result<()> 
 
 fn build_config(plan: &Plan, validator: u32) -> NodeConfig {
     let ports = plan.get_ports(validator);
-    // A joiner's seeds are the newest members at the time it joins: they are the last to leave.
-    let seeds = match validator.checked_sub(plan.get_committee_size().into()) {
-        Some(joiner_number) => {
-            let committee = plan.get_committee(joiner_number / u32::from(plan.churn.max(1)));
-            let candidates = committee.rev().take((SEED_COUNT * u32::from(plan.churn)) as usize);
-            let stride = usize::from(plan.churn.max(1));
-            let seeds = candidates.skip(joiner_number as usize % stride).step_by(stride);
-            seeds.map(|seed| plan.get_peer_address(seed)).collect()
-        }
-        None => Vec::new(),
-    };
+    let is_joiner = validator >= plan.get_committee_size().into();
+    let seeds = if is_joiner { plan.list_seed_addresses(validator) } else { Vec::new() };
     let peer_listen = plan.get_host(validator).get_listen_address(ports.peer);
     let chain_address =
         if peer_listen.ip().is_loopback() { peer_listen.ip() } else { Ipv4Addr::LOCALHOST.into() };

@@ -17,6 +17,7 @@ pub const COMMITTEE_SIZES: std::ops::RangeInclusive<u16> = 4..=1000;
 pub const FIRST_HEIGHT: u64 = 1;
 /// The time between two rounds of the Pelagic Chain.
 pub const DEFAULT_ROUND_INTERVAL_MS: u64 = 500;
+const SEED_INDEX_COUNT: u32 = 3;
 const PORTS_PER_VALIDATOR: u32 = 3;
 /// A joiner runs beside its leaver, so successive holders of an index alternate between port sets.
 const PORT_SETS_PER_INDEX: u32 = 2;
@@ -156,6 +157,17 @@ impl Plan {
         self.get_host(validator).format_address(self.get_ports(validator).peer)
     }
 
+    /// Returns both peer addresses of three other committee indices. Whoever holds an index listens
+    /// on one of them, so the list stays valid however many handoffs pass.
+    pub fn list_seed_addresses(&self, validator: u32) -> Vec<String> {
+        let size = u32::from(self.get_committee_size());
+        let indices =
+            (1..=SEED_INDEX_COUNT).map(|step| (validator + step * size / (SEED_INDEX_COUNT + 1)) % size);
+        let holders =
+            indices.flat_map(|index| (0..PORT_SETS_PER_INDEX).map(move |port_set| index + port_set * size));
+        holders.map(|holder| self.get_peer_address(holder)).collect()
+    }
+
     /// Returns the URL of the client API of `validator`.
     pub fn get_client_url(&self, validator: u32) -> String {
         format!("http://{}", self.get_host(validator).format_address(self.get_ports(validator).client))
@@ -202,6 +214,17 @@ mod tests {
         assert_eq!(host_indices, [0, 1, 2, 1, 2, 1, 1].repeat(2));
         let addresses: BTreeSet<_> = (3..17).map(|validator| plan.get_peer_address(validator)).collect();
         assert_eq!(addresses.len(), 14);
+    }
+
+    #[test]
+    fn seeds_name_three_other_members_after_any_number_of_handoffs() {
+        let plan = Plan { churn: 1, ..Plan::new_local(4, 9000) };
+        let seeds = plan.list_seed_addresses(5);
+        for handoff_count in 0..20 {
+            let is_seed = |&member: &u32| seeds.contains(&plan.get_peer_address(member));
+            let indices = plan.get_roster(handoff_count).into_iter().filter(is_seed).map(|member| member % 4);
+            assert_eq!(indices.collect::<Vec<_>>(), [0, 2, 3]);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Enough to submit a block to 400 validators within about a millisecond per 40 of them.
+/// Spreads the submission of a block over several cores, and leaves the rest to the validators.
 const MAX_WORKER_COUNT: usize = 8;
 
 #[derive(Args)]
@@ -57,7 +57,7 @@ pub fn run_future<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     runtime.block_on(future)
 }
 
-/// Raises the limit on open files to the hard limit. The usual soft limit is too low for 400 peers.
+/// Raises the limit on open files to the hard limit. The usual soft limit is too low for 400 validators.
 pub fn raise_file_limit() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
 }

@@ -10,7 +10,7 @@ use pelagic_node::files::read_anchor_file;
 use pelagic_relay::RelayOptions;
 
 use crate::exit::UsageContext;
-use crate::runtime::{listen_for_shutdown, raise_file_limit, run_future};
+use crate::runtime::{listen_for_shutdown, run_future};
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -30,14 +30,12 @@ pub struct RelayArguments {
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = NodeConfig::load(&arguments.config).mark_usage_error()?;
-    raise_file_limit()?;
     exit_with_supervisor()?;
     Ok(pelagic_node::run_node(config)?)
 }
 
 pub fn run_relay(arguments: RelayArguments) -> Result<()> {
     let anchor = read_anchor_file(&arguments.anchor).mark_usage_error()?;
-    raise_file_limit()?;
     run_future(async {
         let shutdown = listen_for_shutdown()?;
         tokio::select! {

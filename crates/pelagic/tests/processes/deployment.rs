@@ -53,18 +53,28 @@ fn independent_operators_share_only_public_identities() {
 
 #[test]
 #[cfg_attr(not(target_os = "linux"), ignore = "only Linux routes all of 127.0.0.0/8 by default")]
-fn provisioned_hosts_simulate_one_chain_through_handoffs_and_a_restart() {
+fn provisioned_hosts_simulate_one_chain_through_handoffs_a_restart_and_a_disk_loss() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
     let addresses = ["127.0.0.1", "127.0.0.2"];
-    workspace.write_file("hosts.txt", addresses.join("\n"));
+    workspace.write_file("hosts.txt", "127.0.0.1 5\n127.0.0.2 2\n");
     workspace.expect_success(&format!(
-        "provision --hosts hosts.txt --output-directory hosts --validators 4 --base-port {} \
+        "provision --hosts hosts.txt --output-directory hosts --base-port {} \
          --round-interval-ms 100 --epoch-length 80 --handoffs 2",
         ports.base_port
     ));
     let has_keys =
         |address, name| workspace.join(format!("hosts/{address}/validators/{name}/identity.json")).exists();
-    assert_eq!(addresses.map(|address| has_keys(address, "validator-0005")), [false, true]);
+    assert_eq!(addresses.map(|address| has_keys(address, "validator-0008")), [false, true]);
+
+    let mut copy_command = std::process::Command::new("cp");
+    assert!(
+        copy_command
+            .arg("-R")
+            .args(["hosts/127.0.0.2", "spare"].map(|path| workspace.join(path)))
+            .status()
+            .unwrap()
+            .success()
+    );
 
     let genesis_time_ms = get_unix_time().as_millis() + 1000;
     let start_host = |address| {
@@ -80,9 +90,21 @@ fn provisioned_hosts_simulate_one_chain_through_handoffs_and_a_restart() {
 
     let directory = workspace.join("hosts/127.0.0.2");
     let nodes = read_manifest(&directory).nodes;
-    assert_eq!(nodes.iter().map(|node| &node.name).collect::<Vec<_>>(), ["validator-0003", "validator-0005"]);
+    assert_eq!(nodes.iter().map(|node| &node.name).collect::<Vec<_>>(), ["validator-0003", "validator-0008"]);
+    let oracle = Oracle::load(&directory.join("anchor.json"));
     let height = nodes[1].wait_for_height(161);
-    let certificates =
-        fetch_chain(&nodes[1].client_url, &Oracle::load(&directory.join("anchor.json")), 1..=height);
+    let certificates = fetch_chain(&nodes[1].client_url, &oracle, 1..=height);
     assert!(certificates.iter().all(|certificate| certificate.round + 1 == certificate.height));
+
+    // The replacement starts from the genesis committee, two handoffs behind.
+    hosts[1].stop(Signal::INT);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(workspace.join("spare"), &directory).unwrap();
+    std::fs::copy(workspace.join("hosts/127.0.0.1/anchor.json"), directory.join("anchor.json")).unwrap();
+    hosts[1] = start_host(addresses[1]);
+    nodes[1].wait_for_status("has a share", TIMEOUT, |status| status["has_share"] == true);
+    assert_eq!(
+        fetch_chain(&nodes[1].client_url, &oracle, 1..=height + 20)[..certificates.len()],
+        certificates
+    );
 }

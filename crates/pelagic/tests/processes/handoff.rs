@@ -139,3 +139,22 @@ fn shares_move_when_the_chain_submits_no_roster() {
     });
     assert_eq!(reshared_certificate.committee_root, first_certificate.committee_root);
 }
+
+#[test]
+fn unfinished_handoff_carries_over_and_succeeds_in_a_later_epoch() {
+    let mut devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 80");
+    devnet.process.wait_for_output("submitted the roster of epoch 1");
+    // The sitting committee keeps its quorum, and the next one lacks it.
+    let nodes = devnet.list_nodes();
+    [1, 4].iter().for_each(|&index| devnet.kill_node(&nodes[index]));
+    let certificates = devnet.fetch_chain(&nodes[2], 80..=81);
+    assert_eq!(certificates[0].committee_root, certificates[1].committee_root);
+    devnet.process.wait_for_output("epoch 1: carried over");
+    devnet.process.wait_for_output("submitted the roster of epoch 2");
+
+    let _restarted = [1, 4].map(|index| nodes[index].restart());
+    devnet.wait_for_handoffs(1);
+    nodes[4].wait_for_status("is a member with a share", TIMEOUT, |status| {
+        status["member_index"] == 0 && status["has_share"] == true
+    });
+}
