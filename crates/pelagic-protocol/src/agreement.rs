@@ -364,7 +364,8 @@ impl Validator {
     pub(crate) fn advance_instances(&mut self) {
         self.create_block_instances();
         for slot in self.agreement.instances.keys().copied().collect::<Vec<_>>() {
-            if self.can_sign(slot.get_log(&self.genesis.schedule)) {
+            let is_final = matches!(slot, Slot::Block { height, .. } if height <= self.heights.get_highest_final_height());
+            if !is_final && self.can_sign(slot.get_log(&self.genesis.schedule)) {
                 self.answer_sign_requests(slot);
                 self.cast_vote(slot);
                 self.propose_value(slot);

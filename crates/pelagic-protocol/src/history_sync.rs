@@ -14,6 +14,8 @@ use crate::validator::Validator;
 const MAX_BATCH_SIZE: u64 = 1000;
 /// Larger batches are verified in the background.
 const MAX_INLINE_BATCH_SIZE: usize = 4;
+/// After this many unanswered requests, the next final certificate may exist on no peer.
+const MAX_CATCH_UP_ATTEMPTS: u32 = 4;
 const FORWARD: usize = 0;
 const BACKWARD: usize = 1;
 
@@ -56,6 +58,10 @@ impl HistorySync {
 
     pub fn is_missing_from(&self, height: u64) -> bool {
         self.missing.last().is_some_and(|range| *range.end() >= height)
+    }
+
+    pub fn is_catch_up_failing(&self) -> bool {
+        self.fetches[FORWARD].failure_count > MAX_CATCH_UP_ATTEMPTS
     }
 
     pub fn count_missing(&self) -> u64 {

@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - R1: a validator signs nothing until `q` members of every sitting committee have answered a fresh nonce, and it
-//!   has caught up with what they reported.
+//!   has tried to catch up with what they reported. It never votes at or below a height that it knows to be final.
 //! - R2: it serves no `latest` until the highest certificate that they reported is final.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -196,7 +196,8 @@ impl Validator {
             return;
         }
         let highest_final = self.heights.get_highest_final_height();
-        let is_current = self.heights.final_height == highest_final
+        // A power loss can drop a receipt from every disk, and only recovered validators can sign it again.
+        let is_current = (self.heights.final_height == highest_final || self.history.is_catch_up_failing())
             && self
                 .heights
                 .highest_final
@@ -224,6 +225,8 @@ impl Validator {
     fn finish_recovery(&mut self) {
         self.enter_term(self.find_credible_claim(|(_, term)| *term).unwrap_or(0), None);
         self.recovery.is_recovered = true;
+        self.recovery.required_height =
+            self.recovery.required_height.max(self.heights.get_highest_final_height());
         self.recovery.replies.clear();
         self.outbox.report_event(Event::Recovered);
         self.prune_instances();
