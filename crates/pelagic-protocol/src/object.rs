@@ -66,24 +66,32 @@ impl ObjectId {
             Self::Sharing(hash) => format!("sharing-{hash}"),
         }
     }
+
+    /// Returns whether `encoded` hashes to this identifier. It does no curve arithmetic.
+    pub(crate) fn matches_encoding(&self, encoded: &[u8]) -> bool {
+        match *self {
+            Self::Committee(root) => borsh::from_slice::<Vec<PublicIdentity>>(encoded).is_ok_and(|members| {
+                members.len() <= usize::from(u16::MAX) && compute_committee_root(&members) == root
+            }),
+            Self::Entry(hash) => compute_entry_hash(encoded) == hash,
+            Self::Sharing(root) => compute_transcript_root(encoded) == root,
+        }
+    }
 }
 
 impl Object {
     /// Decodes `encoded` if it is the object `id`. The hash is checked before any curve arithmetic.
     pub fn decode(id: ObjectId, encoded: &[u8]) -> Option<Self> {
+        if !id.matches_encoding(encoded) {
+            return None;
+        }
         match id {
-            ObjectId::Committee(root) => {
-                let members: Vec<PublicIdentity> = borsh::from_slice(encoded).ok()?;
-                let is_match =
-                    members.len() <= usize::from(u16::MAX) && compute_committee_root(&members) == root;
-                Some(Self::Committee(Arc::new(is_match.then(|| Committee::new_unchecked(members))?.ok()?)))
-            }
-            ObjectId::Entry(hash) => Some(Self::Entry(Arc::new(
-                (compute_entry_hash(encoded) == hash).then(|| borsh::from_slice(encoded))?.ok()?,
+            ObjectId::Committee(_) => Some(Self::Committee(Arc::new(
+                Committee::new_unchecked(borsh::from_slice(encoded).ok()?).ok()?,
             ))),
-            ObjectId::Sharing(root) => {
-                let record: SharingRecord =
-                    (compute_transcript_root(encoded) == root).then(|| borsh::from_slice(encoded))?.ok()?;
+            ObjectId::Entry(_) => Some(Self::Entry(Arc::new(borsh::from_slice(encoded).ok()?))),
+            ObjectId::Sharing(_) => {
+                let record: SharingRecord = borsh::from_slice(encoded).ok()?;
                 let public = Arc::new(PublicSharing::decode(&record.public_sharing).ok()?);
                 Some(Self::Sharing(Arc::new(Sharing { record, public })))
             }

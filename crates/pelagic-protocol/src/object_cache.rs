@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::bytes::{Hash, PeerId};
 use crate::io::Lane;
 use crate::job::JobQueue;
-use crate::message::Message;
+use crate::message::{Message, Misbehavior};
 use crate::object::{Object, ObjectId, ObjectKind, Sharing};
 use crate::store::Store;
 use crate::validator::Validator;
@@ -120,14 +120,19 @@ impl Validator {
         Hash::from_object_id(id)
     }
 
-    pub(crate) fn handle_object(&mut self, id: ObjectId, encoded: Vec<u8>) {
+    pub(crate) fn handle_object(&mut self, id: ObjectId, encoded: Vec<u8>) -> Result<(), Misbehavior> {
         if self.objects.is_absent(&id) {
+            // Other replies are dropped while the job runs, so only the right bytes may start it.
+            if !id.matches_encoding(&encoded) {
+                return Err(Misbehavior::Inconsistent("object that does not match its hash"));
+            }
             self.load_object(id, move |store| {
                 let object = Object::decode(id, &encoded);
                 object.as_ref().map(|_| store.write_blob(&id.get_blob_name(), &encoded)).transpose()?;
                 Ok(object)
             });
         }
+        Ok(())
     }
 
     pub(crate) fn serve_object(&mut self, peer: PeerId, id: ObjectId) {
