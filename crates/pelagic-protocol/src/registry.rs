@@ -1,4 +1,4 @@
-//! Encryption key registrations: this validator's own, and the newest verified one of each peer.
+//! Encryption key registrations: this validator's own, and the verified ones of its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +17,8 @@ const MAX_FORWARDED_COUNT: usize = 4096;
 #[derive(Default)]
 pub(crate) struct Registry {
     pub own: Option<KeyRegistration>,
-    verified: BTreeMap<PeerId, KeyRegistration>,
+    /// At most two per owner: for the next ceremony, and for the latest one that it has registered for.
+    verified: BTreeMap<(PeerId, CeremonyKey), KeyRegistration>,
     /// Unverified, as sent by their owners.
     direct: BTreeMap<PeerId, KeyRegistration>,
     /// Unverified, as sent by the members in `asked`.
@@ -52,11 +53,11 @@ pub(crate) fn verify_registrations(
 
 impl Registry {
     pub fn find_registration(&self, owner: &PeerId, ceremony: CeremonyKey) -> Option<&KeyRegistration> {
-        self.verified.get(owner).filter(|registration| registration.ceremony == ceremony)
+        self.verified.get(&(*owner, ceremony))
     }
 
     pub fn has_refresh_request(&self, ceremony: CeremonyKey, is_member: impl Fn(&PeerId) -> bool) -> bool {
-        self.verified.iter().any(|(owner, registration)| {
+        self.verified.iter().any(|((owner, _), registration)| {
             registration.needs_share && registration.ceremony == ceremony && is_member(owner)
         })
     }
@@ -66,7 +67,7 @@ impl Registry {
     }
 
     pub fn retain_owners(&mut self, admitted: &BTreeMap<PeerId, AuthenticationKey>) {
-        self.verified.retain(|owner, _| admitted.contains_key(owner));
+        self.verified.retain(|(owner, _), _| admitted.contains_key(owner));
     }
 
     pub fn insert_direct(&mut self, owner: PeerId, registration: KeyRegistration) {
@@ -90,11 +91,21 @@ impl Registry {
 
     /// An owner's own message also wins a tie, which a disk loss during a stall produces.
     fn supersedes(&self, owner: &PeerId, registration: &KeyRegistration, is_direct: bool) -> bool {
-        self.verified.get(owner).is_none_or(|known| {
-            let ordering =
-                (registration.ceremony, registration.get_rank()).cmp(&(known.ceremony, known.get_rank()));
+        self.find_registration(owner, registration.ceremony).is_none_or(|known| {
+            let ordering = registration.get_rank().cmp(&known.get_rank());
             ordering.is_gt() || (is_direct && ordering.is_eq() && known != registration)
         })
+    }
+
+    /// Never evicts a registration for `next_ceremony`: voters may require the leader to include it.
+    fn insert_verified(&mut self, owner: PeerId, registration: KeyRegistration, next_ceremony: CeremonyKey) {
+        self.verified.insert((owner, registration.ceremony), registration);
+        let from_first = self.verified.range((owner, CeremonyKey { log: 0, number: 0 })..);
+        let mut keys: Vec<_> = from_first.map(|(key, _)| *key).take_while(|key| key.0 == owner).collect();
+        keys.pop();
+        for key in keys.iter().filter(|key| key.1 != next_ceremony) {
+            self.verified.remove(key);
+        }
     }
 }
 
@@ -117,13 +128,14 @@ impl Validator {
             JobQueue::Arithmetic,
             move |_| Ok((verify_registrations(&genesis_hash, &registrations, &mut rng), registrations)),
             move |validator, (verdicts, registrations)| {
-                let registry = &mut validator.registry;
+                let (registry, next_ceremony) =
+                    (&mut validator.registry, validator.control.get_next_ceremony());
                 registry.is_verifying = false;
                 for (((owner, _, registration), is_valid), is_direct) in
                     registrations.into_iter().zip(verdicts).zip(are_direct)
                 {
                     if is_valid && registry.supersedes(&owner, &registration, is_direct) {
-                        registry.verified.insert(owner, registration);
+                        registry.insert_verified(owner, registration, next_ceremony);
                     }
                 }
             },
@@ -194,8 +206,32 @@ impl Validator {
 
     pub(crate) fn serve_registrations(&mut self, peer: PeerId, owners: &[PeerId]) {
         let owners = owners.iter().take(usize::from(self.genesis.committee.get_size()));
-        let registrations =
-            owners.filter_map(|owner| Some((*owner, self.registry.verified.get(owner)?.clone()))).collect();
+        let ceremony = self.control.get_next_ceremony();
+        let registrations = owners
+            .filter_map(|owner| Some((*owner, self.registry.find_registration(owner, ceremony)?.clone())))
+            .collect();
         self.outbox.send_message([peer], Message::Registrations(registrations));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_registration(log: u64) -> KeyRegistration {
+        let proof = Registration { encryption_key: [0; 48], possession_proof: [0; 80], signature: [0; 80] };
+        KeyRegistration { ceremony: CeremonyKey { log, number: 0 }, height: 0, needs_share: false, proof }
+    }
+
+    #[test]
+    fn keeps_registration_for_next_ceremony_beside_latest_one() {
+        let (mut registry, next_ceremony) = (Registry::default(), CeremonyKey { log: 5, number: 0 });
+        for log in [7, 5, 9, 4, 8] {
+            let registration = create_registration(log);
+            assert!(registry.supersedes(&PeerId::ZERO, &registration, false));
+            registry.insert_verified(PeerId::ZERO, registration, next_ceremony);
+        }
+        let logs: Vec<u64> = registry.verified.keys().map(|(_, ceremony)| ceremony.log).collect();
+        assert_eq!(logs, [5, 9]);
     }
 }
