@@ -1,5 +1,6 @@
 //! Fetches final certificates from peers: forward to catch up, and backward to backfill.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -16,13 +17,15 @@ const MAX_BATCH_SIZE: u64 = 1000;
 const MAX_INLINE_BATCH_SIZE: usize = 4;
 /// After this many unanswered requests, the next final certificate may exist on no peer.
 const MAX_CATCH_UP_ATTEMPTS: u32 = 4;
+/// A reply that outlives its timeout still counts, until this many later requests have been sent.
+const MAX_REQUEST_COUNT: usize = 16;
 const FORWARD: usize = 0;
 const BACKWARD: usize = 1;
 
 #[derive(Default)]
 struct Fetch {
-    /// The peer asked, and the lowest height asked for.
-    request: Option<(PeerId, u64)>,
+    /// The newest unanswered requests: the peer asked, and the lowest height asked for.
+    requests: VecDeque<(PeerId, u64)>,
     retry_at: Duration,
     failure_count: u32,
     is_verifying: bool,
@@ -108,12 +111,10 @@ impl Validator {
         });
         let Some(peer) = preferred.or_else(|| self.choose_source()) else { return };
         let timeout = self.terms.pace.get_fetch_timeout(failure_count / 4);
-        self.history.fetches[direction] = Fetch {
-            request: Some((peer, from_height)),
-            retry_at: self.now + timeout,
-            failure_count: failure_count + 1,
-            is_verifying: false,
-        };
+        let fetch = &mut self.history.fetches[direction];
+        (fetch.retry_at, fetch.failure_count) = (self.now + timeout, failure_count + 1);
+        fetch.requests.truncate(MAX_REQUEST_COUNT - 1);
+        fetch.requests.push_front((peer, from_height));
         self.outbox.send_message([peer], Message::FetchHistory { from_height, limit: count as u16 });
         self.schedule_control(timeout);
     }
@@ -128,14 +129,10 @@ impl Validator {
     pub(crate) fn handle_history(&mut self, peer: PeerId, encoded: &[Vec<u8>]) -> Result<(), Misbehavior> {
         let (Some(first), Some(anchor)) = (encoded.first(), self.anchor.clone()) else { return Ok(()) };
         let from_height = Certificate::decode(first)?.body.height;
-        // A reply that outlived its timeout still counts: any peer may be the one that is slow.
-        let is_expected = |fetch: &Fetch| {
-            !fetch.is_verifying
-                && fetch.request.is_some_and(|(asked, height)| {
-                    height == from_height && (asked == peer || fetch.failure_count > 1)
-                })
-        };
+        let is_expected =
+            |fetch: &Fetch| !fetch.is_verifying && fetch.requests.contains(&(peer, from_height));
         let Some(direction) = self.history.fetches.iter().position(is_expected) else { return Ok(()) };
+        self.history.fetches[direction].requests.retain(|request| *request != (peer, from_height));
         let certificates = encoded
             .iter()
             .take(MAX_BATCH_SIZE as usize)
