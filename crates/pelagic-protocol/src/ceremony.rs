@@ -61,6 +61,8 @@ pub(crate) struct Ceremonies {
     pub early_responses: BTreeMap<PeerId, (Hash, Vec<Complaint>)>,
     /// The sharings of which each peer claims a share.
     pub holders: BTreeMap<PeerId, Vec<Hash>>,
+    /// The ceremony for which each peer has reported a lost decryption key.
+    pub lost_keys: BTreeMap<PeerId, CeremonyKey>,
     /// Live sharings whose share this validator has failed to derive.
     unobtainable: BTreeSet<Hash>,
 }
@@ -70,6 +72,7 @@ impl Ceremonies {
         self.early_dealings.retain(|peer, _| admitted.contains_key(peer));
         self.early_responses.retain(|peer, _| admitted.contains_key(peer));
         self.holders.retain(|peer, _| admitted.contains_key(peer));
+        self.lost_keys.retain(|peer, _| admitted.contains_key(peer));
     }
 
     pub fn is_holder(&self, peer: &PeerId, root: &Hash) -> bool {
@@ -117,13 +120,20 @@ impl Validator {
                 roots.insert(0, sharing);
                 roots.truncate(MAX_CLAIMED_SHARINGS);
             }
+            Contribution::LostKey { ceremony } => drop(self.ceremonies.lost_keys.insert(peer, ceremony)),
         }
         Ok(())
     }
 
     pub(crate) fn resend_contribution(&mut self, peer: PeerId, stage: Stage) {
         let workspace = self.get_running_workspace();
+        let keyless = workspace
+            .map(|workspace| workspace.transcript.key)
+            .filter(|key| self.find_receiver_key(*key).is_none());
         let contribution = match stage {
+            Stage::Qualify | Stage::Activate if keyless.is_some() => {
+                keyless.map(|ceremony| Contribution::LostKey { ceremony })
+            }
             Stage::Open(_) | Stage::Refresh => {
                 self.accept_invitation();
                 return self.send_own_registration(peer);

@@ -75,6 +75,8 @@ pub enum Contribution {
     Response { close: Hash, complaints: Vec<Complaint> },
     /// The sender's share of this sharing is durable.
     Ready { sharing: Hash },
+    /// The sender has lost the decryption key that the Open entry lists, so nobody should wait for it.
+    LostKey { ceremony: CeremonyKey },
 }
 
 /// The kind of log entry that validators are gathering contributions for.

@@ -257,9 +257,10 @@ impl Validator {
             Some(root) => self.ceremonies.is_holder(&workspace.receivers.get_peer(receiver), root),
             None => responses.responders.contains(&receiver),
         };
-        let unheard =
+        let mut unheard =
             list_unheard(&workspace.receivers, &|receiver| has_key(receiver) && !has_answered(receiver));
         let has_quorum = transcript.encryption_keys.iter().flatten().count() - unheard.len() >= quorum;
+        unheard.retain(|peer| self.ceremonies.lost_keys.get(peer) != Some(&transcript.key));
         Some(Tally { has_quorum, is_settled: responses.is_settled(), unheard, items })
     }
 
