@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_crypto::bls::PublicKey;
-use pelagic_protocol::entry::{Entry, Open};
+use pelagic_protocol::entry::{CeremonyKey, Entry, Open};
 use pelagic_protocol::object::ObjectId;
 use pelagic_protocol::statement::{Multisignature, Statement};
 use pelagic_protocol::{CeremonyKind, Committee, Genesis, Hash, Store};
@@ -27,6 +28,8 @@ pub(crate) struct ControlLog {
     pub activations: Vec<Activation>,
     /// The Open entry of the running ceremony.
     pub running: Option<Open>,
+    /// When each ceremony opened.
+    pub opened_at: BTreeMap<CeremonyKey, Duration>,
     pub rosters: BTreeMap<Hash, Arc<Committee>>,
     decisions: BTreeMap<(u64, usize), Hash>,
 }
@@ -38,6 +41,7 @@ impl ControlLog {
             committees: vec![genesis.committee.clone()],
             activations: Vec::new(),
             running: None,
+            opened_at: BTreeMap::new(),
             rosters: BTreeMap::from([(genesis.committee.get_root(), genesis.committee.clone())]),
             decisions: BTreeMap::new(),
         }
@@ -70,12 +74,13 @@ impl ControlLog {
     }
 
     /// Returns the name under which `entry` is counted.
-    fn apply_entry(&mut self, entry: Entry, genesis: &Genesis) -> Option<&'static str> {
+    fn apply_entry(&mut self, entry: Entry, genesis: &Genesis, now: Duration) -> Option<&'static str> {
         match entry {
             Entry::Open(open) => {
                 assert!(self.rosters.contains_key(&open.receivers), "log: Open names an unknown roster");
                 let source = self.activations.last().map_or(Hash::ZERO, |activation| activation.root);
                 assert_eq!(open.source, source, "log: Open does not name the last activated sharing");
+                self.opened_at.insert(open.key, now);
                 self.running = Some(open);
                 None
             }
@@ -148,7 +153,7 @@ impl Simulation {
             assert_eq!(log, self.control_log.get_newest_log(), "log: an entry follows the Seal");
             let entry: Entry = self.read_blob(index, &ObjectId::Entry(value.hash).get_blob_name());
             trace!(self, "entry {position} of log {log} is {:.200}", format!("{entry:?}"));
-            if let Some(name) = self.control_log.apply_entry(entry, &self.genesis) {
+            if let Some(name) = self.control_log.apply_entry(entry, &self.genesis, self.now) {
                 self.increment_counter(name);
             }
         }

@@ -11,6 +11,7 @@ mod liveness;
 mod network;
 mod node;
 mod parameters;
+mod participant;
 mod simulation;
 
 pub use liveness::{Outcome, run_seed};

@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::entry::Open;
+use pelagic_dishonest::Behavior;
+use pelagic_protocol::CeremonyKind;
 
 use crate::checker::parse_share_root;
+use crate::control_log::Activation;
+use crate::node::{Node, Role};
 use crate::parameters::Parameters;
 use crate::simulation::{Simulation, Statistics, trace};
 
 /// Longer than several views at the maximum backoff.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long after the fault phase a node may still be catching up.
+const RECOVERY_DURATION: Duration = Duration::from_secs(5);
 const CONVERGENCE_TIMEOUT_SECONDS: u32 = 120;
 
 /// The result of a run that violated no invariant.
@@ -31,7 +36,7 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     trace!(
         simulation,
         "{:?}",
-        simulation.nodes.iter().map(|node| (node.get_peer(), node.role)).collect::<Vec<_>>()
+        simulation.nodes.iter().map(|node| (node.get_peer(), &node.role)).collect::<Vec<_>>()
     );
     simulation.advance_time(simulation.parameters.fault_duration);
     trace!(simulation, "the liveness phase starts");
@@ -67,23 +72,35 @@ impl Simulation {
         true
     }
 
-    /// Returns whether more than `f` holders of the sharing in use are faulty or were left out of its ceremony.
+    /// Returns whether more than `f` receivers of the sharing in use are faulty or have no share through no
+    /// defect of the protocol: the fault phase kept their key out of the Open entry, or delayed their complaint.
     fn is_fault_bound_exceeded(&self) -> bool {
         let log = self.genesis.schedule.compute_log(self.get_final_height().map_or(0, |height| height + 1));
-        let activated = self.control_log.activations.iter().map(|activation| &activation.open);
-        let is_usable = |open: &&Open| {
-            open.key.log < log
-                || (open.key.log == log && open.kind == pelagic_protocol::CeremonyKind::Refresh)
-        };
-        let Some(open) = activated.rev().find(is_usable).or(self.control_log.running.as_ref()) else {
+        let activation = self.control_log.activations.iter().rev().find(|Activation { open, .. }| {
+            open.key.log < log || (open.key.log == log && open.kind == CeremonyKind::Refresh)
+        });
+        let open = activation.map(|activation| &activation.open).or(self.control_log.running.as_ref());
+        let Some(open) = open.filter(|open| {
+            self.control_log.opened_at[&open.key] < self.parameters.fault_duration + RECOVERY_DURATION
+        }) else {
             return false;
         };
-        let members = self.list_members(&self.control_log.rosters[&open.receivers]);
-        let is_available = |(index, registration): &(usize, &Option<_>)| {
-            !self.nodes[*index].is_faulty() && registration.is_some()
+        let has_cheating_dealer = self
+            .list_members(&self.control_log.rosters[&open.dealers])
+            .into_iter()
+            .any(|index| matches!(self.nodes[index].role, Role::Dishonest(Behavior::BadSubShares { .. })));
+        let is_cheated = |node: &Node| {
+            let has_share = |root| {
+                node.disk.lock_contents().secrets.keys().any(|name| parse_share_root(name) == Some(root))
+            };
+            has_cheating_dealer && activation.is_some_and(|activation| !has_share(activation.root))
         };
-        members.into_iter().zip(&open.registrations).filter(is_available).count()
-            < self.genesis.committee.get_quorum()
+        let receivers = self.list_members(&self.control_log.rosters[&open.receivers]);
+        let available = receivers.into_iter().zip(&open.registrations).filter(|(index, registration)| {
+            let node = &self.nodes[*index];
+            !node.is_faulty() && registration.is_some() && !is_cheated(node)
+        });
+        available.count() < self.genesis.committee.get_quorum()
     }
 
     /// Stops the chain, and requires every honest node to catch up, backfill and erase.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, Event, IdentityKeys, Input, Job, JobQueue, JournalWrite, Lane,
     PeerId, PublicIdentity, RosterError, Startup, State, StatusReport, Validator,
@@ -13,6 +14,7 @@ use pelagic_protocol::{
 
 use crate::disk::{Contents, Disk};
 use crate::parameters::{choose_item, draw_duration};
+use crate::participant::Participant;
 use crate::simulation::{ProcessEvent, Simulation, trace};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
@@ -20,17 +22,19 @@ const TICK_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_EFFECT_COUNT: usize = 100_000;
 
 /// Which faults a node may have besides crashes. At most `f` nodes are not `Correct`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Role {
     /// It follows the protocol and keeps its synced writes.
     Correct,
     /// It follows the protocol, but its disk may be wiped or rolled back.
     UnreliableDisk,
+    /// It deviates from the protocol in every phase.
+    Dishonest(Behavior),
 }
 
 /// The state that a crash discards.
 pub(crate) struct Process {
-    validator: Validator,
+    validator: Participant,
     started_at: Duration,
     /// The earliest scheduled [`ProcessEvent::PollEffects`].
     poll_at: Option<Duration>,
@@ -55,7 +59,7 @@ pub struct Node {
     /// How many invalid messages and partials it has reported.
     pub invalid_message_count: u64,
     pub(crate) anchor: Option<TrustAnchor>,
-    pub(crate) disk: Disk,
+    pub(crate) disk: Arc<Disk>,
     pub(crate) backups: Vec<Contents>,
     pub(crate) has_lost_disk: bool,
     pub(crate) process: Option<Process>,
@@ -72,7 +76,7 @@ impl Node {
             role: Role::Correct,
             invalid_message_count: 0,
             anchor: None,
-            disk: Disk::default(),
+            disk: Arc::default(),
             backups: Vec::new(),
             has_lost_disk: false,
             process: None,
@@ -102,7 +106,7 @@ impl Node {
     }
 
     pub(crate) fn is_dishonest(&self) -> bool {
-        false
+        matches!(self.role, Role::Dishonest(_))
     }
 
     /// Returns whether it counts toward `f`.
@@ -134,8 +138,16 @@ impl Simulation {
         };
         trace!(self, "node {index} starts with history {:?}", startup.history_ranges);
         drop(contents);
-        let validator = Validator::new(startup, &node.disk, Duration::ZERO)
-            .unwrap_or_else(|error| panic!("restart: node {index} cannot start: {error}"));
+        let validator = match node.role.clone() {
+            Role::Dishonest(behavior) => {
+                DishonestValidator::new(behavior, startup, node.disk.clone(), Duration::ZERO)
+                    .map(|validator| Participant::Dishonest(validator.into()))
+            }
+            _ => Validator::new(startup, &*node.disk, Duration::ZERO)
+                .map(|validator| Participant::Honest(validator.into())),
+        };
+        let validator =
+            validator.unwrap_or_else(|error| panic!("restart: node {index} cannot start: {error}"));
         node.incarnation += 1;
         node.process = Some(Process {
             validator,
@@ -168,7 +180,7 @@ impl Simulation {
             self.apply_journal_write(index, &write);
         }
         for job in process.jobs.values_mut().filter_map(VecDeque::pop_front) {
-            let disk = &self.nodes[index].disk;
+            let disk = &*self.nodes[index].disk;
             disk.lock_contents().remaining_write_count = Some(self.rng.usize(..3));
             let is_interrupted = job.run(disk).is_err();
             disk.lock_contents().remaining_write_count = None;
@@ -238,7 +250,7 @@ impl Simulation {
                     self.schedule_disk_event(index, ProcessEvent::RunJob(queue));
                 }
                 let output = job
-                    .run(&self.nodes[index].disk)
+                    .run(&*self.nodes[index].disk)
                     .unwrap_or_else(|error| panic!("storage: a job of node {index} failed: {error}"));
                 self.check_disk_changes(index);
                 self.deliver_input(index, Input::JobCompleted(output));
@@ -253,7 +265,7 @@ impl Simulation {
     }
 
     /// Returns the validator and its clock, whose origin is the start of the process.
-    fn get_validator(&mut self, index: usize) -> (&mut Validator, Duration) {
+    fn get_validator(&mut self, index: usize) -> (&mut Participant, Duration) {
         let now = self.now;
         let process = self.get_process(index);
         (&mut process.validator, now - process.started_at)

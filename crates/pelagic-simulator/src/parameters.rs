@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use pelagic_dishonest::{Behavior, list_behaviors};
+
+use crate::node::Role;
 
 /// The size, timing and fault rates of one run. Probabilities apply during the fault phase only.
 #[derive(Debug, Clone)]
@@ -39,10 +42,8 @@ pub struct Parameters {
     pub fork_probability: f64,
     /// The probability that a roster replaces a member. It applies in every phase.
     pub churn_probability: f64,
-    /// The number of dishonest validators.
-    pub dishonest_count: usize,
-    /// The number of validators whose disks may be wiped or rolled back.
-    pub unreliable_disk_count: usize,
+    /// The roles of at most `f` random genesis members.
+    pub faulty_roles: Vec<Role>,
     /// Whether to print every event to standard output.
     pub is_tracing: bool,
 }
@@ -53,6 +54,12 @@ pub(crate) fn choose_item<T: Copy>(rng: &mut Rng, items: &[T]) -> T {
 
 pub(crate) fn draw_duration(rng: &mut Rng, maximum: Duration) -> Duration {
     Duration::from_micros(rng.u64(..=maximum.as_micros() as u64))
+}
+
+fn draw_faulty_role(rng: &mut Rng) -> Role {
+    let behaviors = list_behaviors().into_iter().filter(|behavior| *behavior != Behavior::Mixed);
+    let behavior = rng.choice(behaviors.collect::<Vec<_>>()).filter(|_| rng.u8(..3) > 0);
+    behavior.map_or(Role::UnreliableDisk, Role::Dishonest)
 }
 
 impl Parameters {
@@ -75,8 +82,7 @@ impl Parameters {
             stall_probability: 0.0,
             fork_probability: 0.0,
             churn_probability: 0.0,
-            dishonest_count: 0,
-            unreliable_disk_count: 0,
+            faulty_roles: Vec::new(),
             is_tracing: false,
         }
     }
@@ -85,18 +91,20 @@ impl Parameters {
     pub fn from_seed(seed: u64) -> Self {
         let rng = &mut Rng::with_seed(!seed);
         let committee_size = choose_item(rng, &[4, 4, 4, 4, 4, 4, 4, 5, 5, 7]);
-        let faulty_count = if rng.u8(..4) == 0 { 0 } else { (committee_size - 1) / 3 };
-        let dishonest_count = 0;
+        let faulty_count = if rng.u8(..6) == 0 { 0 } else { (committee_size - 1) / 3 };
+        let (latency_ms, disk_latency_ms) =
+            (choose_item(rng, &[1, 5, 20, 60]), choose_item(rng, &[1, 5, 20]));
         Self {
             seed,
             committee_size,
             first_height: choose_item(rng, &[1, 1, 1000]),
             epoch_length: rng.u64(8..=16),
             round_interval_ms: choose_item(rng, &[200, 500, 500, 800]),
-            phase_window_ms: choose_item(rng, &[100, 200, 500]),
+            // The window covers a fetch, a verification and a response, as the synchrony assumption requires.
+            phase_window_ms: choose_item(rng, &[100, 200, 500]) + 4 * (latency_ms + disk_latency_ms),
             max_backlog: choose_item(rng, &[1, 2, 4, 8, 20]),
-            max_latency: Duration::from_millis(choose_item(rng, &[1, 5, 20, 60])),
-            max_disk_latency: Duration::from_millis(choose_item(rng, &[1, 5, 20])),
+            max_latency: Duration::from_millis(latency_ms),
+            max_disk_latency: Duration::from_millis(disk_latency_ms),
             fault_duration: Duration::from_secs(rng.u64(4..=24)),
             fault_interval: Duration::from_millis(choose_item(rng, &[400, 1000, 2000, 5000])),
             loss_probability: choose_item(rng, &[0.0, 0.0, 0.01, 0.05, 0.2]),
@@ -104,8 +112,7 @@ impl Parameters {
             stall_probability: choose_item(rng, &[0.0, 0.0, 0.005, 0.03]),
             fork_probability: choose_item(rng, &[0.0, 0.05, 0.2, 0.5]),
             churn_probability: choose_item(rng, &[0.0, 0.5, 1.0]),
-            dishonest_count,
-            unreliable_disk_count: faulty_count - dishonest_count,
+            faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),
             is_tracing: false,
         }
     }

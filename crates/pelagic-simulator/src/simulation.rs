@@ -12,7 +12,7 @@ use crate::chain::Chain;
 use crate::checker::Checker;
 use crate::control_log::ControlLog;
 use crate::network::{Envelope, Network};
-use crate::node::{Node, Role};
+use crate::node::Node;
 use crate::parameters::{Parameters, draw_duration};
 
 const MAX_STALL: Duration = Duration::from_secs(2);
@@ -82,9 +82,8 @@ impl Simulation {
             (0..parameters.committee_size).map(|index| Node::new(index, &mut entropy)).collect();
         let mut order: Vec<usize> = (0..nodes.len()).collect();
         rng.shuffle(&mut order);
-        for index in order.into_iter().skip(parameters.dishonest_count).take(parameters.unreliable_disk_count)
-        {
-            nodes[index].role = Role::UnreliableDisk;
+        for (index, role) in order.into_iter().zip(&parameters.faulty_roles) {
+            nodes[index].role = role.clone();
         }
         let file = GenesisFile {
             version: GENESIS_VERSION,
