@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
+use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_node::{NodeConfig, StateMachine, run_node_with};
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, Input, PeerId, RosterError, StatusReport, Validator,
@@ -45,16 +46,53 @@ impl LinkFaults {
     }
 }
 
-/// Runs the validator of `config_path`. `behavior` is the JSON of a simulator behavior.
+/// Runs the validator of `config_path`. `behavior` is the JSON of a [`Behavior`].
 pub fn run_faulty_node(config_path: &Path, behavior: Option<&str>) -> Result<()> {
     pelagic_devnet::process::exit_with_supervisor()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let config = NodeConfig::load(config_path)?;
     let path = config_path.with_file_name(LINK_FAULTS_FILE);
-    anyhow::ensure!(behavior.is_none(), "dishonest behaviors are not linked");
+    let behavior: Option<Behavior> = behavior.map(serde_json::from_str).transpose()?;
     Ok(run_node_with(config, |startup, store, now| {
-        Ok(FaultyLinks::new(Box::new(Validator::new(startup, store, now)?), path))
+        let machine: Box<dyn StateMachine> = match behavior {
+            Some(behavior) => Box::new(Dishonest(DishonestValidator::new(behavior, startup, store, now)?)),
+            None => Box::new(Validator::new(startup, &*store, now)?),
+        };
+        Ok(FaultyLinks::new(machine, path))
     })?)
+}
+
+struct Dishonest(DishonestValidator);
+
+impl StateMachine for Dishonest {
+    fn handle_input(&mut self, now: Duration, input: Input) {
+        self.0.handle_input(now, input);
+    }
+
+    fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+        self.0.poll_effect(now)
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.0.get_deadline()
+    }
+
+    fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError> {
+        self.0.submit_block(now, block)
+    }
+
+    fn submit_roster(
+        &mut self,
+        now: Duration,
+        epoch: u64,
+        roster: Arc<Committee>,
+    ) -> Result<(), RosterError> {
+        self.0.submit_roster(now, epoch, roster)
+    }
+
+    fn get_status(&self) -> StatusReport {
+        self.0.get_status()
+    }
 }
 
 enum DelayedMessage {

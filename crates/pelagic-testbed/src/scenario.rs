@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
+use pelagic_dishonest::Behavior;
 use pelagic_protocol::Phase;
 use serde::{Deserialize, Serialize};
 
@@ -159,8 +160,8 @@ pub struct Group {
 pub struct DishonestGroup {
     /// The name of a group.
     pub group: String,
-    /// Simulator behaviors, assigned to the group's members in turn.
-    pub behaviors: Vec<serde_json::Value>,
+    /// Behaviors, assigned to the group's members in turn.
+    pub behaviors: Vec<Behavior>,
 }
 
 /// One `[[faults]]` entry. It starts once all of its `at_` conditions hold.
@@ -370,7 +371,7 @@ impl Scenario {
     }
 
     /// Returns the behavior of the validator at member `index`, if it is dishonest.
-    pub fn get_behavior(&self, index: usize) -> Option<&serde_json::Value> {
+    pub fn get_behavior(&self, index: usize) -> Option<&Behavior> {
         self.dishonest.iter().find_map(|entry| {
             let position = self.get_indices(&entry.group).iter().position(|member| *member == index)?;
             Some(&entry.behaviors[position % entry.behaviors.len()])

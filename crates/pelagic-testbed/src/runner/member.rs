@@ -68,7 +68,8 @@ impl Member {
         let behavior = context.scenario.get_behavior(index);
         if behavior.is_some() || actions.iter().any(Action::is_link_fault) {
             LinkFaults::default().write_file(&directory)?;
-            entry.command.extend(behavior.map(|behavior| format!("--behavior={behavior}")));
+            let json = behavior.map(serde_json::to_string).transpose()?;
+            entry.command.extend(json.map(|json| format!("--behavior={json}")));
         } else {
             entry.command[0] = program.to_string_lossy().into_owned();
         }
