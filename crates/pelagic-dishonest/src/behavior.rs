@@ -52,8 +52,10 @@ pub enum Behavior {
     SlowCollector { delay_ms: u64 },
     /// Sends its messages as a collector or leader to `percent` of the recipients, rounded up.
     SelectiveCollector { percent: u8 },
-    /// Sends conflicting sign requests and proposals, and votes like [`Self::DoubleVotes`].
+    /// Sends conflicting sign requests and proposals for blocks, and votes like [`Self::DoubleVotes`].
     EquivocatingCollector,
+    /// Like [`Self::EquivocatingCollector`], and also proposes conflicting log entries.
+    EquivocatingLeader,
     /// Omits registrations, dealings and complaints from the log entries that it proposes.
     CensoringLeader,
     /// Resends old messages of any sender.
@@ -87,6 +89,7 @@ pub fn list_behaviors() -> Vec<Behavior> {
         Behavior::SlowCollector { delay_ms: 100 },
         Behavior::SelectiveCollector { percent: 70 },
         Behavior::EquivocatingCollector,
+        Behavior::EquivocatingLeader,
         Behavior::CensoringLeader,
         Behavior::Replays,
         Behavior::MalformedFrames,
@@ -130,7 +133,8 @@ impl Behavior {
             Self::SilentCollector => deliver(Collector, 0, 0),
             Self::SlowCollector { delay_ms } => deliver(Collector, 100, delay_ms),
             Self::SelectiveCollector { percent } => deliver(Collector, percent, 0),
-            Self::EquivocatingCollector => Box::<EquivocatingCollector>::default(),
+            Self::EquivocatingCollector => Box::new(EquivocatingCollector::new(false)),
+            Self::EquivocatingLeader => Box::new(EquivocatingCollector::new(true)),
             Self::CensoringLeader => Box::new(CensoringLeader),
             Self::Replays => Box::<Replays>::default(),
             Self::MalformedFrames => Box::new(MalformedFrames),

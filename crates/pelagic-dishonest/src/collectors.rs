@@ -48,6 +48,8 @@ struct PendingRequest {
 
 #[derive(Default)]
 pub(crate) struct EquivocatingCollector {
+    /// Whether it also equivocates on log entries, which tends to end its term before the first block.
+    includes_entries: bool,
     voter: DoubleVotes,
     /// Unverified votes on blocks, by statement and member index.
     votes: BTreeMap<Statement, BTreeMap<u16, G1Affine>>,
@@ -55,6 +57,10 @@ pub(crate) struct EquivocatingCollector {
 }
 
 impl EquivocatingCollector {
+    pub fn new(includes_entries: bool) -> Self {
+        Self { includes_entries, ..Self::default() }
+    }
+
     /// Once the votes on `slot` form a second quorum, sends both requests to both halves in opposite orders.
     fn send_conflicting_request(&mut self, context: &mut Context, slot: Slot) -> Option<()> {
         let first = &self.requests.get(&slot)?.quorum;
@@ -116,7 +122,9 @@ impl Strategy for EquivocatingCollector {
                 trim_map(&mut self.requests);
                 self.send_conflicting_request(context, slot);
             }
-            Message::Proposal { slot, view, value, .. } => {
+            Message::Proposal { slot, view, value, .. }
+                if self.includes_entries || matches!(slot, Slot::Block { .. }) =>
+            {
                 let conflicting = censor_proposal(context, &message).unwrap_or_else(|| {
                     let value = context.list_conflicting_values(slot, value)[0];
                     Message::Proposal { slot, view, value, support: None }

@@ -105,6 +105,11 @@ impl Node {
         self.process.as_ref()?.published_height
     }
 
+    /// Returns whether a certificate of `height` would survive a power loss.
+    pub fn has_durable_certificate(&self, height: u64) -> bool {
+        self.disk.lock_contents().has_durable_certificate(height)
+    }
+
     pub(crate) fn is_dishonest(&self) -> bool {
         matches!(self.role, Role::Dishonest(_))
     }

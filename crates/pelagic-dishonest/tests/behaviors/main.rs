@@ -36,7 +36,9 @@ fn is_partial_valid(partial: &Partial) -> bool {
     let digest = partial.digest.0;
     let signed = if partial.step == ShareStep::Sign { digest } else { compute_receipt_digest(&digest) };
     let signature = Signature::from_uncompressed(&partial.signature.0).unwrap();
-    PublicKey::from_bytes(&partial.share_key.0).unwrap().verify_signature(&HashedMessage::hash(&signed), &signature)
+    PublicKey::from_bytes(&partial.share_key.0)
+        .unwrap()
+        .verify_signature(&HashedMessage::hash(&signed), &signature)
 }
 
 /// Returns each vote key signature of the subject, with the correct one.
@@ -87,7 +89,9 @@ fn is_commit(message: &Message) -> bool {
 
 fn count_complainers(run: &Run) -> usize {
     let find_complainer = |transmission: &Transmission| match &transmission.message {
-        Some(Message::Contribution(Contribution::Response { close, complaints })) if !complaints.is_empty() => {
+        Some(Message::Contribution(Contribution::Response { close, complaints }))
+            if !complaints.is_empty() =>
+        {
             Some((*close, transmission.sender))
         }
         _ => None,
@@ -107,7 +111,7 @@ fn bad_sub_shares_disqualify_the_dealer_in_every_ceremony() {
             };
             // Three ceremonies, with three of seven receivers in each.
             count_complainers(run) == 9
-                && run.list_entries().iter().filter_map(is_disqualifying).all(|is_listed| is_listed)
+                && run.list_entries().iter().filter_map(is_disqualifying).min() == Some(true)
         });
     }
 }
@@ -129,9 +133,7 @@ fn equivocating_dealer_sends_two_valid_dealings_in_every_ceremony() {
 #[test]
 fn wrong_secret_dealings_are_in_no_close() {
     assert_symptom(Behavior::WrongSecretDealings, Voter, |run| {
-        let includes_subject = |entry: &Entry| {
-            matches!(entry, Entry::Close(dealings) if dealings.iter().any(|(dealer, _)| usize::from(*dealer) == run.subject))
-        };
+        let includes_subject = |entry: &Entry| matches!(entry, Entry::Close(dealings) if dealings.iter().any(|(dealer, _)| usize::from(*dealer) == run.subject));
         let is_dealing = |message: &Message| {
             matches!(message, Message::Contribution(Contribution::Dealing { dealing: Some(_), .. }))
         };
@@ -146,7 +148,8 @@ fn false_complaints_accuse_every_dealer_and_disqualify_none() {
             Message::Contribution(Contribution::Response { complaints, .. }) => Some(complaints.len()),
             _ => None,
         });
-        let disqualifies = |entry: &Entry| matches!(entry, Entry::Qualify(complaints) if !complaints.is_empty());
+        let disqualifies =
+            |entry: &Entry| matches!(entry, Entry::Qualify(complaints) if !complaints.is_empty());
         count_complainers(run) == 3
             && counts.all(|count| count == COMMITTEE_SIZE)
             && !run.list_entries().iter().any(disqualifies)
@@ -200,7 +203,9 @@ fn withheld_votes_leave_partials_intact() {
 fn double_votes_are_validly_signed() {
     assert_symptom(Behavior::DoubleVotes, Voter, |run| {
         let extract_vote = |message: &Message| match *message {
-            Message::Signed { statement: Statement::Vote { slot, view, value }, .. } => Some(((slot, view), value)),
+            Message::Signed { statement: Statement::Vote { slot, view, value }, .. } => {
+                Some(((slot, view), value))
+            }
             _ => None,
         };
         has_conflict(run, extract_vote)
@@ -224,7 +229,9 @@ fn old_shares_sign_in_a_later_epoch() {
         let first_key = iterate_partials(run).next().unwrap().share_key;
         let schedule = run.simulation.genesis.schedule;
         iterate_partials(run).any(|partial| {
-            schedule.compute_epoch(partial.height) == 1 && partial.share_key == first_key && is_partial_valid(partial)
+            schedule.compute_epoch(partial.height) == 1
+                && partial.share_key == first_key
+                && is_partial_valid(partial)
         })
     });
 }
@@ -258,15 +265,16 @@ fn slow_collector_delays_its_aggregates() {
 #[test]
 fn selective_collector_omits_recipients() {
     assert_symptom(Behavior::SelectiveCollector { percent: 60 }, Collector, |run| {
-        let mut requests = run.iterate_sent().filter(|sent| sent.message.as_ref().is_some_and(is_sign_request));
+        let mut requests =
+            run.iterate_sent().filter(|sent| sent.message.as_ref().is_some_and(is_sign_request));
         let first = requests.next().unwrap();
         1 + requests.take_while(|request| request.sent_at == first.sent_at).count() == 4
     });
 }
 
 #[test]
-fn equivocating_collector_sends_conflicting_proposals() {
-    assert_symptom(Behavior::EquivocatingCollector, Collector, |run| {
+fn equivocating_leader_sends_conflicting_proposals() {
+    assert_symptom(Behavior::EquivocatingLeader, Collector, |run| {
         has_conflict(run, |message| match *message {
             Message::Proposal { slot, view, value, .. } => Some(((slot, view), value)),
             _ => None,
@@ -289,7 +297,9 @@ fn equivocating_collector_sends_conflicting_valid_sign_requests() {
 #[test]
 fn censoring_leader_proposes_an_incomplete_open() {
     assert_symptom(Behavior::CensoringLeader, Collector, |run| {
-        run.list_entries().iter().any(|entry| matches!(entry, Entry::Open(open) if open.registrations.contains(&None)))
+        run.list_entries()
+            .iter()
+            .any(|entry| matches!(entry, Entry::Open(open) if open.registrations.contains(&None)))
     });
 }
 
@@ -304,7 +314,9 @@ fn replays_repeat_certificates_of_the_collector() {
 
 #[test]
 fn malformed_frames_do_not_decode() {
-    assert_symptom(Behavior::MalformedFrames, Voter, |run| run.iterate_sent().any(|sent| sent.message.is_none()));
+    assert_symptom(Behavior::MalformedFrames, Voter, |run| {
+        run.iterate_sent().any(|sent| sent.message.is_none())
+    });
 }
 
 #[test]

@@ -4,10 +4,10 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
+use pelagic_protocol::compute_collector_order;
 use pelagic_protocol::entry::Entry;
 use pelagic_protocol::message::Message;
 use pelagic_protocol::object::ObjectId;
-use pelagic_protocol::compute_collector_order;
 use pelagic_simulator::{Parameters, Role, Simulation};
 
 pub const COMMITTEE_SIZE: usize = 7;
@@ -48,7 +48,8 @@ impl Run {
         simulation.nodes[subject].role = behavior.map_or(Role::Correct, Role::Dishonest);
         let (sender, receiver) = mpsc::channel();
         simulation.set_message_filter(move |envelope| sender.send(envelope.clone()).is_ok());
-        let (mut transmissions, target_height) = (Vec::new(), simulation.genesis.schedule.compute_first_height(2));
+        let (mut transmissions, target_height) =
+            (Vec::new(), simulation.genesis.schedule.compute_first_height(2));
         let has_finished = simulation.run_until(TIMEOUT, |simulation| {
             transmissions.extend(receiver.try_iter().map(|envelope| Transmission {
                 sent_at: simulation.now,
