@@ -228,8 +228,10 @@ impl Validator {
         let own_height = self.heights.certificates.keys().next_back().copied().unwrap_or(0);
         self.recovery.required_height = self.recovery.required_height.max(own_height);
         self.recovery.is_recovered = true;
+        // This validator is one of the `q` that replied, so its own certificates count as reported.
+        let own_height = self.heights.certificates.keys().next_back().copied().unwrap_or(0);
         self.recovery.required_height =
-            self.recovery.required_height.max(self.heights.get_highest_final_height());
+            self.recovery.required_height.max(own_height).max(self.heights.get_highest_final_height());
         self.recovery.replies.clear();
         self.outbox.report_event(Event::Recovered);
         self.prune_instances();
