@@ -89,12 +89,27 @@ impl Simulation {
                 assert!(is_valid || !is_honest, "P1: node {index} sent an invalid certificate");
             }
             Ok(Message::Signed { statement: Statement::Vote { slot, view, value }, .. })
-                if !self.nodes[index].is_faulty() =>
+                if !self.nodes[index].is_faulty() && !self.is_durably_decided(index, slot) =>
             {
                 let durable = self.checker.votes.get(&(index, slot, view));
                 assert_eq!(durable, Some(&value), "O1: node {index} sent a vote that is not durable");
             }
             _ => {}
+        }
+    }
+
+    /// Returns whether the disk of node `index` ends the instance `slot`. Compaction then drops its signing state.
+    fn is_durably_decided(&self, index: usize, slot: Slot) -> bool {
+        match slot {
+            Slot::Block { height, parent } => {
+                let contents = self.nodes[index].disk.lock_contents();
+                let is_orphan = self.get_certified_hash(height - 1).is_some_and(|hash| hash != parent);
+                contents.has_durable_certificate(height)
+                    || (is_orphan && contents.has_durable_certificate(height - 1))
+            }
+            Slot::Entry { log, index: position } => {
+                self.count_stored_decisions(index, log) > position as usize
+            }
         }
     }
 

@@ -14,6 +14,9 @@ use pelagic_protocol::{CeremonyKind, Committee, Genesis, Hash, Store};
 use crate::disk::Change;
 use crate::simulation::{Simulation, trace};
 
+/// The committee root, the first sharing and the decisions of a stored log.
+type LogFile = (Hash, Hash, Vec<Multisignature>);
+
 /// An activated sharing.
 pub(crate) struct Activation {
     pub root: Hash,
@@ -134,6 +137,11 @@ impl Simulation {
         }
     }
 
+    pub(crate) fn count_stored_decisions(&self, index: usize, log: u64) -> usize {
+        let blob = self.nodes[index].disk.read_blob(&format!("log-{log}")).expect("reads are infallible");
+        blob.map_or(0, |blob| borsh::from_slice::<LogFile>(&blob).expect("stored blobs decode").2.len())
+    }
+
     fn read_blob<T: borsh::BorshDeserialize>(&self, index: usize, name: &str) -> T {
         let blob = self.nodes[index].disk.read_blob(name).expect("reads are infallible");
         let blob = blob.unwrap_or_else(|| panic!("storage: node {index} lacks the blob {name}"));
@@ -141,7 +149,7 @@ impl Simulation {
     }
 
     fn check_log_file(&mut self, index: usize, log: u64, name: &str) {
-        let (committee, _sharing, decisions): (Hash, Hash, Vec<Multisignature>) = self.read_blob(index, name);
+        let (committee, _sharing, decisions): LogFile = self.read_blob(index, name);
         let expected = self.control_log.committees.get(log as usize).map(|committee| committee.get_root());
         assert_eq!(Some(committee), expected, "P3: node {index} has another committee for log {log}");
         for (position, decision) in decisions.iter().enumerate() {

@@ -6,6 +6,7 @@ mod chain;
 mod checker;
 mod control_log;
 mod disk;
+pub mod explorer;
 mod faults;
 mod liveness;
 mod network;
@@ -13,6 +14,8 @@ mod node;
 mod parameters;
 mod participant;
 mod simulation;
+
+use pelagic_protocol::safety;
 
 pub use liveness::{Outcome, run_seed};
 pub use network::Envelope;
