@@ -18,6 +18,7 @@ mod handshake;
 mod limits;
 mod listener;
 mod noise;
+mod pacing;
 mod peer;
 mod router;
 
@@ -212,16 +213,19 @@ async fn execute_commands(
     mut commands: mpsc::UnboundedReceiver<BackgroundCommand>,
     command_bytes: Arc<AtomicUsize>,
 ) {
-    let mut unflushed_peers = Vec::new();
     while let Some(command) = commands.recv().await {
         match command {
             BackgroundCommand::SetPeers(peers) => router.set_peers(&peers),
+            BackgroundCommand::Send { recipients, payload } if pacing::is_bulk(&recipients, &payload) => {
+                let (router, command_bytes) = (router.clone(), command_bytes.clone());
+                tokio::spawn(async move {
+                    pacing::send_paced(&router, recipients, &payload).await;
+                    command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
+                });
+            }
             BackgroundCommand::Send { recipients, payload } => {
                 command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
-                router.queue_message(&recipients, &payload, &mut unflushed_peers);
-                for peer in unflushed_peers.drain(..) {
-                    peer.flush_queue(&router.metrics);
-                }
+                router.send_message(&recipients, &payload);
             }
         }
     }

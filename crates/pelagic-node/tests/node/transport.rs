@@ -195,3 +195,31 @@ fn broadcasts_in_order_to_many_peers() {
         assert!((0..20).all(|number| connection.receive_message() == [number; 300]));
     }
 }
+
+#[test]
+fn paces_a_large_broadcast_and_delivers_all_of_it() {
+    let (network, peers) = (Network::create(), [(); 40].map(|()| RawPeer::generate()));
+    let (member, address) = (&network.members[0], network.members[0].config.peer_listen);
+    let node = ScriptedNode::start_with_peers(
+        &member.config,
+        peers.iter().map(|peer| peer.create_entry(address)).collect(),
+    );
+    let mut connections =
+        peers.each_ref().map(|peer| peer.connect(address, Background, network.genesis_hash).unwrap());
+    wait_until(|| member.fetch_metric("pelagic_connected_peers") == 40);
+    let recipients: Vec<_> = peers.iter().map(RawPeer::get_peer_id).collect();
+    let create_effect = |size| Effect::Send {
+        recipients: recipients.clone(),
+        lane: Background,
+        payload: create_payload(size).into(),
+    };
+    let start = std::time::Instant::now();
+    node.lock_script().effects.extend([100_000, 1].map(create_effect));
+    for connection in &mut connections {
+        let mut payloads = [(); 2].map(|()| connection.receive_message());
+        payloads.sort();
+        assert!(payloads == [1, 100_000].map(create_payload));
+    }
+    // At 8 MB/s, the last of five batches starts after 400 ms.
+    assert!(start.elapsed().as_millis() >= 400);
+}
