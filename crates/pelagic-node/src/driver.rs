@@ -207,7 +207,8 @@ impl<M: StateMachine> Driver<M> {
         if write.sync_history {
             self.sync_history()?;
         }
-        self.resources.journal.commit_records(&write.records, write.replace)?;
+        let Resources { directory, journal, .. } = &mut self.resources;
+        directory.gate.run_commit(|| journal.commit_records(&write.records, write.replace))?;
         self.resources.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
         self.persisted_sequence = write.sequence;
         for (_, reply) in self.pending_replies.extract_if(.., |(sequence, _)| *sequence <= write.sequence) {

@@ -16,6 +16,10 @@ pub use crate::identity_file::{create_identity_file, read_identity_file};
 /// The largest text file that [`read_text_file`] accepts. A genesis file of 1,000 members is about 1 MiB.
 pub const MAX_TEXT_FILE_SIZE: u64 = 16 << 20;
 
+/// A large file is synced in chunks, so that it never fills the disk's queue ahead of the journal.
+const MIN_CHUNK_SIZE: usize = 128 << 10;
+const MAX_CHUNK_COUNT: usize = 64;
+
 /// The suffix of a file that is still being written.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -119,7 +123,7 @@ pub fn write_anchor_file(path: &Path, anchor: &TrustAnchor) -> Result<(), FileEr
 
 /// Durably creates `path` with mode 0600. Fails if it exists.
 pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_synced(OpenOptions::new().create_new(true).mode(0o600), path, &[content])?;
+    write_synced(OpenOptions::new().create_new(true).mode(0o600), path, &[content], &|| {})?;
     sync_parent_directory(path)
 }
 
@@ -130,10 +134,26 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Like [`replace_file`], for the concatenation of `parts` and the permission bits `mode`.
 pub(crate) fn replace_file_with_mode(path: &Path, parts: &[&[u8]], mode: u32) -> Result<(), FileError> {
+    replace_file_gradually(path, parts, mode, &|| {})
+}
+
+/// Like [`replace_file_with_mode`], and calls `wait_for_disk` before each of a bounded number of syncs.
+pub(crate) fn replace_file_gradually(
+    path: &Path,
+    parts: &[&[u8]],
+    mode: u32,
+    wait_for_disk: &dyn Fn(),
+) -> Result<(), FileError> {
     let mut temporary_path = path.as_os_str().to_owned();
     temporary_path.push(TEMPORARY_SUFFIX);
-    write_synced(OpenOptions::new().create(true).truncate(true).mode(mode), temporary_path.as_ref(), parts)?;
+    write_synced(
+        OpenOptions::new().create(true).truncate(true).mode(mode),
+        temporary_path.as_ref(),
+        parts,
+        wait_for_disk,
+    )?;
     fs::rename(&temporary_path, path).add_context("replace", path)?;
+    wait_for_disk();
     sync_parent_directory(path)
 }
 
@@ -167,10 +187,24 @@ pub(crate) fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn write_synced(options: &mut OpenOptions, path: &Path, parts: &[&[u8]]) -> Result<(), FileError> {
+fn write_synced(
+    options: &mut OpenOptions,
+    path: &Path,
+    parts: &[&[u8]],
+    wait_for_disk: &dyn Fn(),
+) -> Result<(), FileError> {
     let mut file = options.write(true).open(path).add_context("create", path)?;
+    let size: usize = parts.iter().map(|part| part.len()).sum();
+    let chunk_size = MIN_CHUNK_SIZE.max(size / MAX_CHUNK_COUNT);
     for part in parts {
-        file.write_all(part).add_context("write", path)?;
+        for (index, chunk) in part.chunks(chunk_size).enumerate() {
+            if index > 0 {
+                wait_for_disk();
+                sync_file(&file, path, File::sync_data)?;
+            }
+            file.write_all(chunk).add_context("write", path)?;
+        }
     }
+    wait_for_disk();
     sync_file(&file, path, File::sync_all)
 }

@@ -3,11 +3,13 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
+use super::disk_gate::DiskGate;
 use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, replace_file_with_mode, sync_file,
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, replace_file_gradually, sync_file,
     sync_parent_directory,
 };
 
@@ -16,11 +18,12 @@ const MAX_BLOB_SIZE: u64 = 64 << 20;
 
 pub(crate) struct BlobDirectory {
     directory: PathBuf,
+    gate: Arc<DiskGate>,
 }
 
 impl BlobDirectory {
-    pub(super) fn new(directory: PathBuf) -> Self {
-        Self { directory }
+    pub(super) fn new(directory: PathBuf, gate: Arc<DiskGate>) -> Self {
+        Self { directory, gate }
     }
 
     pub(super) fn get_directory(&self) -> &Path {
@@ -44,7 +47,8 @@ impl BlobDirectory {
 
     /// Atomically and durably creates or replaces `name`, with mode 0600.
     pub(crate) fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        replace_file_with_mode(&self.get_path(name), &[content, &compute_checksum(name, content)], 0o600)
+        let parts = [content, &compute_checksum(name, content)];
+        replace_file_gradually(&self.get_path(name), &parts, 0o600, &|| self.gate.wait_until_open())
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.
@@ -68,6 +72,7 @@ impl BlobDirectory {
 
     /// Durably overwrites and deletes `name`, if it exists.
     pub(super) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+        self.gate.wait_until_open();
         erase_file(&self.get_path(name))
     }
 

@@ -11,6 +11,7 @@
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 
 mod blobs;
+mod disk_gate;
 mod journal;
 
 use std::fs::{File, TryLockError};
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 pub(crate) use self::blobs::BlobDirectory;
+use self::disk_gate::DiskGate;
 pub(crate) use self::journal::Journal;
 use crate::NodeError;
 use crate::files::{
@@ -60,6 +62,7 @@ pub(crate) struct DataDirectory {
     blobs: BlobDirectory,
     secrets: BlobDirectory,
     pub(crate) rosters: BlobDirectory,
+    pub(crate) gate: Arc<DiskGate>,
     history: OnceLock<Arc<History>>,
 }
 
@@ -118,9 +121,18 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(NodeError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", path)?,
         }
+        let gate = Arc::new(DiskGate::new());
         let [blobs, secrets, rosters] =
-            ["blobs", "secrets", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
-        Ok(Self { path: path.to_owned(), _lock: lock, blobs, secrets, rosters, history: OnceLock::new() })
+            ["blobs", "secrets", "rosters"].map(|name| BlobDirectory::new(path.join(name), gate.clone()));
+        Ok(Self {
+            path: path.to_owned(),
+            _lock: lock,
+            blobs,
+            secrets,
+            rosters,
+            gate,
+            history: OnceLock::new(),
+        })
     }
 
     fn read_owner(&self) -> Result<Option<Owner>, FileError> {

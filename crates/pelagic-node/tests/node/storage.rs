@@ -78,6 +78,9 @@ fn stores_blobs_and_detects_their_corruption() {
     }
     assert_eq!(store.read_blob("log-1").unwrap().unwrap(), b"new");
     assert_eq!(store.read_blob("log-2").unwrap().unwrap(), b"");
+    let chunked: Vec<u8> = (0..300_000).map(|index| (index % 251) as u8).collect();
+    store.write_blob("archive", &chunked).unwrap();
+    assert!(store.read_blob("archive").unwrap() == Some(chunked));
     for _ in 0..2 {
         store.delete_blob("log-2").unwrap();
     }

@@ -1,0 +1,70 @@
+//! Makes blob writes yield the disk to the journal.
+//!
+//! A disk serves requests roughly in order, so a ceremony's megabytes would delay a vote's four kilobytes.
+//! The validators on one disk commit at the same moments, so each yielding to its own journal protects all
+//! of them (`journal/node-runtime.md`). Every wait scales with the duration of a commit, so a disk that is
+//! fast enough for both costs the ceremony nothing.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+/// The gate stays closed for this many commit durations after a commit, to cover the gap to the next step.
+const HOLD_FACTOR: u64 = 2;
+/// A writer waits at most this many commit durations, so that back-to-back heights cannot starve it.
+const WAIT_FACTOR: u64 = 10;
+const MAX_WAIT: Duration = Duration::from_millis(200);
+const POLL_COUNT: u32 = 20;
+
+/// Times are in microseconds since `origin`. No lock is shared with the low-priority threads.
+pub(crate) struct DiskGate {
+    origin: Instant,
+    closed_until: AtomicU64,
+    /// A moving average.
+    commit_duration: AtomicU64,
+}
+
+impl DiskGate {
+    pub(super) fn new() -> Self {
+        Self { origin: Instant::now(), closed_until: AtomicU64::new(0), commit_duration: AtomicU64::new(0) }
+    }
+
+    /// Runs `commit` with the gate closed.
+    pub(crate) fn run_commit<T>(&self, commit: impl FnOnce() -> T) -> T {
+        let start = self.read_clock();
+        self.closed_until.store(u64::MAX, Ordering::Relaxed);
+        let result = commit();
+        let end = self.read_clock();
+        let average = (3 * self.commit_duration.load(Ordering::Relaxed) + (end - start)) / 4;
+        self.commit_duration.store(average, Ordering::Relaxed);
+        self.closed_until.store(end + HOLD_FACTOR * average, Ordering::Relaxed);
+        result
+    }
+
+    /// Blocks until the gate opens or the wait limit passes.
+    pub(super) fn wait_until_open(&self) {
+        let limit =
+            MAX_WAIT.min(Duration::from_micros(WAIT_FACTOR * self.commit_duration.load(Ordering::Relaxed)));
+        let deadline = Instant::now() + limit;
+        while self.read_clock() < self.closed_until.load(Ordering::Relaxed) && Instant::now() < deadline {
+            std::thread::sleep(limit / POLL_COUNT);
+        }
+    }
+
+    fn read_clock(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delays_a_writer_during_a_commit_but_not_forever() {
+        let gate = DiskGate::new();
+        gate.run_commit(|| std::thread::sleep(Duration::from_millis(4)));
+        let start = Instant::now();
+        gate.run_commit(|| gate.wait_until_open());
+        assert!(start.elapsed() >= Duration::from_millis(WAIT_FACTOR));
+    }
+}
