@@ -20,6 +20,8 @@ const STALL_WINDOW_COUNT: u32 = 16;
 const REFRESH_WINDOW_COUNT: u32 = 4;
 /// How many unheard participants are asked again at a time.
 const PULL_COUNT: usize = 48;
+/// The same for dealings, which are hundreds of times larger than other contributions.
+const DEALING_PULL_COUNT: usize = 8;
 
 /// What a voter has heard for one stage.
 pub(crate) struct Tally {
@@ -40,6 +42,8 @@ pub(crate) struct Window {
     /// The view, term and time of the last inventory sent.
     reported: Option<((u32, u64), Duration)>,
     pull_at: Option<Duration>,
+    /// How many participants were unheard at the last `pull_at`.
+    unheard_count: usize,
 }
 
 /// The state of the head of the log. It is reset at every entry.
@@ -275,9 +279,16 @@ impl Validator {
         if !tally.unheard.is_empty() && self.is_reached(*window.pull_at.get_or_insert(first_pull_at)) {
             window.pull_at = Some(now + interval);
             self.schedule_control(interval);
-            let offset = (self.rng.generate_u64() % tally.unheard.len() as u64) as usize;
-            let peers = tally.unheard[offset..].iter().chain(&tally.unheard[..offset]).take(PULL_COUNT);
-            self.outbox.send_message(peers.copied(), Message::FetchContribution(stage));
+            // While dealings keep arriving, the others are under way, and a pull would only duplicate them.
+            let previous_count = std::mem::replace(&mut window.unheard_count, tally.unheard.len());
+            if stage != Stage::Close
+                || previous_count.saturating_sub(tally.unheard.len()) <= 2 * DEALING_PULL_COUNT
+            {
+                let pull_count = if stage == Stage::Close { DEALING_PULL_COUNT } else { PULL_COUNT };
+                let offset = (self.rng.generate_u64() % tally.unheard.len() as u64) as usize;
+                let peers = tally.unheard[offset..].iter().chain(&tally.unheard[..offset]).take(pull_count);
+                self.outbox.send_message(peers.copied(), Message::FetchContribution(stage));
+            }
         }
         if tally.has_quorum && window.closed.is_none() {
             let closes_at = *window.quorum_at.get_or_insert(now) + duration;
