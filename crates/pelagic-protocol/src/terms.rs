@@ -112,10 +112,20 @@ impl Validator {
 
     /// Signs a demotion of the current primary of the committee of `log`.
     pub(crate) fn demote_primary(&mut self, log: u64) {
-        let (term, attempt) = (self.terms.term, self.terms.demotion_count);
-        self.terms.demotion_count += 1;
         // Without a timeout the collectors are alive, and the set of aggregators need not grow.
-        let attempt = if self.terms.is_suspicious || self.terms.has_joined { attempt } else { 0 };
+        self.send_demotion(log, self.terms.is_suspicious || self.terms.has_joined);
+    }
+
+    /// Demotes the leader of a view that timed out. A retry only repeats a demotion of the current term.
+    pub(crate) fn demote_leader(&mut self, log: u64, is_retry: bool) {
+        if !is_retry || self.terms.demotion_count > 0 {
+            self.send_demotion(log, true);
+        }
+    }
+
+    fn send_demotion(&mut self, log: u64, has_timed_out: bool) {
+        let (term, attempt) = (self.terms.term, if has_timed_out { self.terms.demotion_count } else { 0 });
+        self.terms.demotion_count += 1;
         self.send_statement(
             self.list_aggregators(log, term.saturating_add(1), attempt),
             Statement::Demotion { log, term },

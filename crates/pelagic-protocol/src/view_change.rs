@@ -15,8 +15,8 @@ impl Validator {
         let mut recipients = self.list_aggregators(log, self.terms.term, attempt);
         recipients.extend(aggregator.filter(|aggregator| !recipients.contains(aggregator)));
         self.send_statement(recipients, Statement::Timeout { slot, view }, true);
-        if attempt == 0 && (view > 0 || matches!(slot, Slot::Entry { .. })) {
-            self.demote_primary(log);
+        if view > 0 || matches!(slot, Slot::Entry { .. }) {
+            self.demote_leader(log, attempt > 0);
         }
     }
 
