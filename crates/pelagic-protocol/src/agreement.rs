@@ -260,6 +260,10 @@ impl Validator {
             self.verify_aggregate(peer, group, false)?;
         }
         self.enter_view(slot, view.saturating_add(1), ViewProof::Split(groups));
+        if view > 0 {
+            // The leader equivocated. It could repeat that forever, because each new view restarts the timers.
+            self.demote_primary(slot.get_log(&self.genesis.schedule));
+        }
         Ok(())
     }
 
