@@ -11,6 +11,8 @@ use crate::scalar::SecretScalar;
 
 /// The domain separation tag of signatures.
 pub const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+/// The domain separation tag of signatures that are summed over one message, whose keys prove possession.
+pub const MULTISIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// The domain separation tag of proofs of possession.
 pub const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
@@ -22,6 +24,11 @@ impl HashedMessage {
     /// Hashes `message` under [`SIGNATURE_TAG`].
     pub fn hash(message: &[u8]) -> Self {
         Self(hash_to_g1(message, SIGNATURE_TAG))
+    }
+
+    /// Hashes `message` under [`MULTISIGNATURE_TAG`].
+    pub fn hash_for_multisignature(message: &[u8]) -> Self {
+        Self(hash_to_g1(message, MULTISIGNATURE_TAG))
     }
 
     /// Returns the generator of G1. Its signature is the signer's G1 key, which ties that to a G2 key.

@@ -157,7 +157,7 @@ impl Validator {
             return Ok(false);
         };
         let is_valid = peer == self.own_peer || {
-            let message = self.hash_digest(aggregate.statement.compute_digest(&self.genesis.hash));
+            let message = self.hash_statement(&aggregate.statement);
             (!is_quorum || aggregate.count_signers() >= committee.get_quorum())
                 && aggregate.verify_signature(&committee, &message)
         };
@@ -490,7 +490,7 @@ impl Validator {
     /// Signs `statement` with the vote key, if this validator may, and sends it once its state is durable.
     pub(crate) fn send_statement(&mut self, recipients: Vec<PeerId>, statement: Statement, is_retry: bool) {
         if self.can_sign(statement.get_log(&self.genesis.schedule)) {
-            let hashed = self.hash_digest(statement.compute_digest(&self.genesis.hash));
+            let hashed = self.hash_statement(&statement);
             let signature = Bytes(sign_message(&self.keys.vote_key, &hashed).to_uncompressed());
             self.outbox.send_after_persist(recipients, Message::Signed { statement, signature, is_retry });
         }

@@ -371,7 +371,7 @@ impl Validator {
     }
 
     fn aggregate_statement(&mut self, statement: Statement, threshold: usize) -> Option<Multisignature> {
-        let message = self.hash_digest(statement.compute_digest(&self.genesis.hash));
+        let message = self.hash_statement(&statement);
         let epoch = self.epochs.get_mut(&statement.get_log(&self.genesis.schedule))?;
         let group =
             self.collector.statements.get_mut(&Topic::from_statement(&statement))?.get_group(&statement)?;

@@ -96,7 +96,7 @@ impl Statement {
 
     /// Returns the curve point that is signed, bound to the chain by `genesis_hash`.
     pub fn hash_to_curve(&self, genesis_hash: &Hash) -> HashedMessage {
-        HashedMessage::hash(&self.compute_digest(genesis_hash).0)
+        HashedMessage::hash_for_multisignature(&self.compute_digest(genesis_hash).0)
     }
 
     pub(crate) fn compute_digest(&self, genesis_hash: &Hash) -> Hash {

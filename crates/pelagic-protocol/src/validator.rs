@@ -30,6 +30,7 @@ use crate::recovery::Recovery;
 use crate::registry::Registry;
 use crate::secrets::Secrets;
 use crate::stages::Stages;
+use crate::statement::Statement;
 use crate::terms::Terms;
 
 /// Background messages arrive in bursts of `n`, and are processed together after this delay.
@@ -180,12 +181,25 @@ impl Validator {
         self.outbox.report_event(Event::InvalidMessage { peer, reason: misbehavior.to_string() });
     }
 
-    /// Hashes `digest` to the curve. Each digest is first signed and then verified, so recent results are kept.
+    /// Hashes a certificate or receipt `digest` to the curve.
     pub(crate) fn hash_digest(&mut self, digest: Hash) -> HashedMessage {
+        self.hash_with_cache(digest, HashedMessage::hash)
+    }
+
+    pub(crate) fn hash_statement(&mut self, statement: &Statement) -> HashedMessage {
+        self.hash_with_cache(
+            statement.compute_digest(&self.genesis.hash),
+            HashedMessage::hash_for_multisignature,
+        )
+    }
+
+    /// Each digest is first signed and then verified, so recent results are kept. Callers compute `digest`
+    /// themselves, and its domain tag determines `hash`.
+    fn hash_with_cache(&mut self, digest: Hash, hash: fn(&[u8]) -> HashedMessage) -> HashedMessage {
         if let Some((_, message)) = self.hashed_digests.iter().find(|(other, _)| *other == digest) {
             return message.clone();
         }
-        let message = HashedMessage::hash(&digest.0);
+        let message = hash(&digest.0);
         self.hashed_digests.truncate(HASHED_DIGEST_COUNT - 1);
         self.hashed_digests.push_front((digest, message.clone()));
         message
