@@ -57,6 +57,8 @@ pub(crate) struct Instance {
 pub(crate) struct Agreement {
     pub instances: BTreeMap<Slot, Instance>,
     pub timers: Timers,
+    /// Peers whose demotions of a past term were verified since the last heartbeat. Those can be replayed forever.
+    pub answered_laggards: BTreeSet<PeerId>,
     /// Whether a vote, signature or acknowledgement may have become possible.
     pub has_changes: bool,
 }
@@ -203,6 +205,7 @@ impl Validator {
             }
             Statement::Demotion { log, term } => {
                 if self.are_demotions_relevant(term, is_quorum)
+                    && (term >= self.terms.term || self.agreement.answered_laggards.insert(peer))
                     && self.verify_aggregate(peer, &aggregate, false)?
                 {
                     self.handle_demotions(peer, aggregate, log, term, is_quorum);

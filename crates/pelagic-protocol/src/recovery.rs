@@ -259,6 +259,7 @@ impl Validator {
             self.send_heartbeat();
             self.repeat_demotion();
             self.objects.evict_idle(self.now);
+            self.agreement.answered_laggards.clear();
             self.muted.retain(|_, until| self.now < *until);
             self.schedule_control(Duration::ZERO);
         }
