@@ -5,7 +5,7 @@
 
 use zeroize::{Zeroizing, zeroize_bytes};
 
-use crate::chacha20::{KEY_SIZE, NONCE_SIZE, apply_keystream};
+use crate::chacha20::{KEY_SIZE, NONCE_SIZE, apply_keystream, xor_bytes};
 
 const BUFFER_SIZE: usize = 512;
 
@@ -57,6 +57,13 @@ impl RandomGenerator {
         Self::from_seed(self.generate_array())
     }
 
+    /// Mixes `entropy` into the state, so that the seed alone no longer determines later output.
+    pub fn add_entropy(&mut self, entropy: &[u8; KEY_SIZE]) {
+        self.buffer[KEY_SIZE..].fill(0);
+        xor_bytes(&mut self.buffer[..KEY_SIZE], entropy);
+        self.refill_buffer();
+    }
+
     fn refill_buffer(&mut self) {
         let mut key = Zeroizing::new([0; KEY_SIZE]);
         key.swap_with_slice(&mut self.buffer[..KEY_SIZE]);
@@ -74,5 +81,21 @@ impl Drop for RandomGenerator {
 impl core::fmt::Debug for RandomGenerator {
     fn fmt(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
         formatter.write_str("RandomGenerator(<redacted>)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn output_depends_on_seed_and_added_entropy() {
+        let outputs = [(1, 1), (1, 2), (2, 1)].map(|(seed, entropy)| {
+            let mut generator = RandomGenerator::from_seed([seed; KEY_SIZE]);
+            generator.generate_u64();
+            generator.add_entropy(&[entropy; KEY_SIZE]);
+            generator.generate_u64()
+        });
+        assert!(outputs[0] != outputs[1] && outputs[0] != outputs[2]);
     }
 }

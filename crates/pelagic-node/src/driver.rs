@@ -20,6 +20,7 @@ use pelagic_http::Server;
 use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
+use zeroize::Zeroizing;
 
 use crate::commands::Command;
 use crate::events::report_event;
@@ -32,6 +33,8 @@ use crate::{NodeError, StateMachine};
 
 /// The longest sleep, which bounds the delay until a history failure on another thread is noticed.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// How often the state machine gets fresh entropy.
+const RESEED_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the effects act on.
 pub(crate) struct Resources {
@@ -87,7 +90,12 @@ impl<M: StateMachine> Driver<M> {
         mut commands: mpsc::UnboundedReceiver<Command>,
     ) -> Result<(), NodeError> {
         let mut timer = pin!(sleep(Duration::ZERO));
+        let mut reseed_at = Instant::now();
         loop {
+            if Instant::now() >= reseed_at {
+                reseed_at = Instant::now() + RESEED_INTERVAL;
+                self.machine.add_entropy(&Zeroizing::new(crate::create_random_generator().generate_array()));
+            }
             self.check_history()?;
             self.execute_effects()?;
             // Moving the timer later would be wasted work: an early wake-up is harmless.

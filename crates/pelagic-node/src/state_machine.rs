@@ -20,6 +20,8 @@ pub trait StateMachine: Send + 'static {
     -> Result<(), RosterError>;
     /// See [`Validator::get_status`].
     fn get_status(&self) -> StatusReport;
+    /// See [`Validator::add_entropy`]. A harness without secrets to protect may ignore it.
+    fn add_entropy(&mut self, _entropy: &[u8; 32]) {}
 }
 
 impl StateMachine for Validator {
@@ -50,5 +52,9 @@ impl StateMachine for Validator {
 
     fn get_status(&self) -> StatusReport {
         Self::get_status(self)
+    }
+
+    fn add_entropy(&mut self, entropy: &[u8; 32]) {
+        Self::add_entropy(self, entropy);
     }
 }

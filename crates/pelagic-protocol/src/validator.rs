@@ -169,6 +169,12 @@ impl Validator {
             .fold(self.recovery.heartbeat_at, Duration::min)
     }
 
+    /// Mixes fresh `entropy` into the random generator. A driver calls it regularly: a stale copy of
+    /// [`crate::Startup::seed`] in memory would otherwise reproduce every erased key and dealing.
+    pub fn add_entropy(&mut self, entropy: &[u8; 32]) {
+        self.rng.add_entropy(entropy);
+    }
+
     pub(crate) fn schedule_control(&mut self, delay: Duration) {
         let deadline = self.now + delay;
         self.control_at = Some(self.control_at.map_or(deadline, |scheduled| scheduled.min(deadline)));
