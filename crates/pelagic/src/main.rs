@@ -18,6 +18,10 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
+/// Returns a ceremony's 20 MiB of dealings to the system, which glibc keeps (`journal/node-runtime.md`).
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// The Pelagic Chain finality certifier.
 #[derive(Parser)]
 #[command(name = "pelagic", version, max_term_width = 110, after_help = "Start with: pelagic devnet")]
