@@ -18,7 +18,7 @@ pub const MAX_TEXT_FILE_SIZE: u64 = 16 << 20;
 
 /// A large file is synced in chunks, so that it never fills the disk's queue ahead of the journal.
 const MIN_CHUNK_SIZE: usize = 128 << 10;
-const MAX_CHUNK_COUNT: usize = 64;
+const MAX_CHUNK_COUNT: usize = 16;
 
 /// The suffix of a file that is still being written.
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 const HOLD_FACTOR: u64 = 2;
 /// A writer waits at most this many commit durations, so that back-to-back heights cannot starve it.
 const WAIT_FACTOR: u64 = 10;
-const MAX_WAIT: Duration = Duration::from_millis(200);
+const MAX_WAIT: Duration = Duration::from_millis(100);
 const POLL_COUNT: u32 = 20;
 
 /// Times are in microseconds since `origin`. No lock is shared with the low-priority threads.
