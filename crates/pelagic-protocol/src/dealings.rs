@@ -57,7 +57,9 @@ pub(crate) struct Dealings {
     source: Option<PeerId>,
     fetch_at: Option<Duration>,
     fetch_count: u32,
+    /// When a peer was last asked for each dealer's dealing for the first time, and every such dealer and peer.
     solicited_at: BTreeMap<u16, Duration>,
+    solicited_peers: BTreeSet<(u16, PeerId)>,
     archived_close: Option<Hash>,
 }
 
@@ -226,7 +228,9 @@ impl Validator {
             !dealings.by_dealer.contains_key(dealer) && !is_expected
         };
         let lacking: Vec<u16> = dealers.filter(is_lacking).collect();
-        dealings.solicited_at.extend(lacking.iter().map(|dealer| (*dealer, now)));
+        // A peer that reports a dealing and never supplies it may delay requests to the others only once.
+        let is_first_request = |dealer: &&u16| dealings.solicited_peers.insert((**dealer, peer));
+        dealings.solicited_at.extend(lacking.iter().filter(is_first_request).map(|dealer| (*dealer, now)));
         if !lacking.is_empty() {
             self.fetch_dealings(key, peer, lacking.into_iter().map(|dealer| (dealer, None)).collect());
         }
@@ -245,7 +249,9 @@ impl Validator {
             return;
         };
         if dealings.asked.remove(&peer) && !encoded.is_empty() && dealings.unverified.len() < committee_size {
-            dealings.unverified.extend(encoded.into_iter().take(committee_size));
+            // No valid dealing is shorter, so one reply cannot fill the queue with tiny ones.
+            let is_plausible = |dealing: &Vec<u8>| dealing.len() >= 64 * committee_size;
+            dealings.unverified.extend(encoded.into_iter().filter(is_plausible).take(committee_size));
             dealings.source = Some(peer);
         }
     }

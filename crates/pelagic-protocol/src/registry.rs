@@ -24,6 +24,8 @@ pub(crate) struct Registry {
     /// Unverified, as sent by the members in `asked`.
     forwarded: Vec<(PeerId, KeyRegistration)>,
     asked: BTreeSet<PeerId>,
+    /// The senders of `forwarded`. Each adds to it once, so that none can crowd out the others.
+    forwarders: BTreeSet<PeerId>,
     is_verifying: bool,
     /// The ceremony for which a member has asked this validator to register.
     invited_to: Option<CeremonyKey>,
@@ -77,13 +79,14 @@ impl Registry {
     }
 
     pub fn insert_forwarded(&mut self, sender: &PeerId, registrations: Vec<(PeerId, KeyRegistration)>) {
-        if self.asked.remove(sender) {
+        if self.asked.remove(sender) && !self.forwarders.contains(sender) {
             for item in registrations.into_iter().take(MAX_FORWARDED_COUNT / 4) {
                 if self.forwarded.len() < MAX_FORWARDED_COUNT
                     && self.supersedes(&item.0, &item.1, false)
                     && !self.forwarded.contains(&item)
                 {
                     self.forwarded.push(item);
+                    self.forwarders.insert(*sender);
                 }
             }
         }
@@ -124,6 +127,7 @@ impl Validator {
             .unzip();
         let (genesis_hash, mut rng) = (self.genesis.hash, self.rng.fork());
         self.registry.is_verifying = true;
+        self.registry.forwarders.clear();
         self.spawn_job(
             JobQueue::Arithmetic,
             move |_| Ok((verify_registrations(&genesis_hash, &registrations, &mut rng), registrations)),
