@@ -16,6 +16,8 @@ use crate::validator::Validator;
 const IDLE_LIFETIME: Duration = Duration::from_secs(20);
 const MAX_SERVING_JOB_COUNT: usize = 32;
 const MAX_SERVING_JOBS_PER_PEER: usize = 4;
+/// For all guests together, since a guest's key costs nothing to make.
+const MAX_GUEST_JOB_COUNT: usize = 12;
 
 enum Content {
     /// A job is reading, checking or writing it.
@@ -155,7 +157,9 @@ impl Validator {
         build_reply: impl FnOnce(&dyn Store) -> io::Result<Option<Message>> + Send + 'static,
     ) {
         let served = &mut self.objects.served_peers;
+        let is_guest = |peer: &&PeerId| !self.admitted.contains_key(peer);
         if served.len() >= MAX_SERVING_JOB_COUNT
+            || (is_guest(&&peer) && served.iter().filter(is_guest).count() >= MAX_GUEST_JOB_COUNT)
             || served.iter().filter(|other| **other == peer).count() >= MAX_SERVING_JOBS_PER_PEER
         {
             return;
