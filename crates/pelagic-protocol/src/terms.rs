@@ -16,6 +16,8 @@ use crate::validator::Validator;
 
 /// A primary and three backups.
 const COLLECTOR_COUNT: usize = 4;
+/// Most failed terms are due to a faulty collector, not to a slow network, so their duration grows slowly.
+const FAILED_TERMS_PER_DOUBLING: u32 = 8;
 
 pub(crate) struct Terms {
     pub term: u64,
@@ -136,8 +138,8 @@ impl Validator {
     /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
     pub(crate) fn suspect_primary(&mut self, log: u64) {
         self.terms.is_suspicious = true;
-        let minimum_duration =
-            self.terms.pace.get_step_timeout() * (1 << self.terms.failed_count.saturating_sub(2).min(6));
+        let minimum_duration = self.terms.pace.get_step_timeout()
+            * (1 << (self.terms.failed_count / FAILED_TERMS_PER_DOUBLING).min(6));
         if self.now >= self.terms.started_at + minimum_duration {
             self.demote_primary(log);
         }
