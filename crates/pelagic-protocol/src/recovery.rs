@@ -224,9 +224,6 @@ impl Validator {
 
     fn finish_recovery(&mut self) {
         self.enter_term(self.find_credible_claim(|(_, term)| *term).unwrap_or(0), None);
-        // This validator counts toward the poll's quorum, so its own certificates count as reported.
-        let own_height = self.heights.certificates.keys().next_back().copied().unwrap_or(0);
-        self.recovery.required_height = self.recovery.required_height.max(own_height);
         self.recovery.is_recovered = true;
         // This validator is one of the `q` that replied, so its own certificates count as reported.
         let own_height = self.heights.certificates.keys().next_back().copied().unwrap_or(0);
