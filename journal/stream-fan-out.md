@@ -31,6 +31,11 @@ with two relay tiers and all clients on loopback. Three runs each.
 The first row also uses the collecting generator. In the other two the relays' CPU includes the reads. A subscriber
 costs about 0.4 KB in the relay, and 10.2 KB of kernel slab for both ends together, the client's epoll entry included.
 
+Fed by a real devnet of 400 validators (`pelagic-load tree --warm-up-s 16 --duration-s 30`), the same 200,000
+subscribers missed none of 12 million deliveries, and no answer was wrong; one of 645,000 reads timed out. Other jobs
+held that machine's load average above 300, so its latency (added p50 253 ms, p99 2.7 s) says little. An earlier
+attempt under similar load ended with an error whose message was not kept.
+
 ## What limits it
 
 A profile of a relay under stream load has 98% of its samples inside `send`. On loopback the sender also runs the
