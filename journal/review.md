@@ -29,7 +29,7 @@ Most of these have one cause: an unverified message occupied a resource that the
 - A coalition can force a carry-over. Each late complaint against one of its own dealers costs a phase window, and several members together can still crowd the leader's fetches. Certification continues.
 - A member that shows its refresh request to only some voters can make the log's views time out, which lengthens the view timer for the next entry.
 - Rate limits are per peer, and there is no shared budget for verifications.
-- A member that makes no progress for 10 s in fetching a missed ceremony erases its decryption key and needs a refresh.
+- A member that makes no progress for 10 s in fetching a missed ceremony erases its decryption key and needs a refresh. Fixed later: it asks for the refresh, but keeps the key and goes on fetching.
 - Stored entries, committees and sharings are never deleted.
 
 ## Cryptography

@@ -65,6 +65,8 @@ pub(crate) struct Ceremonies {
     pub lost_keys: BTreeMap<PeerId, CeremonyKey>,
     /// Live sharings whose share this validator has failed to derive.
     unobtainable: BTreeSet<Hash>,
+    /// Live sharings whose dealings have not arrived in time. The fetch continues, and the key is kept.
+    overdue: BTreeSet<Hash>,
 }
 
 impl Ceremonies {
@@ -187,7 +189,7 @@ impl Validator {
     }
 
     /// Returns whether this validator may yet derive its share of the activated sharing `root`.
-    pub(crate) fn is_share_obtainable(&self, root: &Hash) -> bool {
+    fn is_share_obtainable(&self, root: &Hash) -> bool {
         let has_key = match self.find_origin(root) {
             Some(origin) => self.secrets.get_key(&origin).is_some(),
             None => self.secrets.has_key_before(self.control.get_next_ceremony()),
@@ -195,18 +197,24 @@ impl Validator {
         has_key && !self.ceremonies.unobtainable.contains(root)
     }
 
+    /// Returns whether this validator expects to derive its share of the activated sharing `root` soon.
+    pub(crate) fn is_share_expected(&self, root: &Hash) -> bool {
+        self.is_share_obtainable(root) && !self.ceremonies.overdue.contains(root)
+    }
+
     pub(crate) fn needs_refresh(&self) -> bool {
         let root = self.control.find_newest_sharing();
         let is_idle_member = self.control.log > 0
             && self.get_current_epoch().own_index.is_some()
             && self.control.get_running().is_none();
-        is_idle_member && !self.secrets.has_share(&root) && !self.is_share_obtainable(&root)
+        is_idle_member && !self.secrets.has_share(&root) && !self.is_share_expected(&root)
     }
 
     pub(crate) fn advance_ceremonies(&mut self) {
         let live: Vec<Hash> = self.epochs.values().flat_map(|epoch| epoch.sharings.iter().copied()).collect();
         self.ceremonies.activated.retain(|root, _| live.contains(root));
         self.ceremonies.unobtainable.retain(|root| live.contains(root));
+        self.ceremonies.overdue.retain(|root| live.contains(root));
         for root in &live {
             // A collector needs the public shares to identify invalid partials.
             self.request_object::<Sharing>(*root, None);
@@ -299,11 +307,14 @@ impl Validator {
             || self.verify_complaints(key, &ceremony)
             || self.derive_sharing(key, &ceremony);
         self.archive_dealings(key);
-        if let Some(root) = transcript.root.filter(|_| !has_started)
-            && (is_stuck || self.get_workspace(key).get_current_derivation().is_some())
-        {
+        let root = transcript.root.filter(|_| !has_started)?;
+        if self.get_workspace(key).get_current_derivation().is_some() {
             self.ceremonies.unobtainable.insert(root);
-            if is_stuck {
+        }
+        if is_stuck {
+            self.ceremonies.overdue.insert(root);
+            if self.secrets.has_share(&root) || !self.is_share_obtainable(&root) {
+                // Only the archive is incomplete.
                 self.ceremonies.workspaces.remove(&key);
             }
         }

@@ -306,7 +306,7 @@ impl Validator {
         };
         let share = self.secrets.get_share(&transcript.source).cloned();
         if share.is_none() && transcript.kind != CeremonyKind::Genesis {
-            if matches!(own, OwnDealing::Undecided) && !self.is_share_obtainable(&transcript.source) {
+            if matches!(own, OwnDealing::Undecided) && !self.is_share_expected(&transcript.source) {
                 self.get_workspace(key).dealings.own = OwnDealing::Abstained;
                 self.outbox.send_message(
                     self.list_audience(),
