@@ -10,7 +10,7 @@ certificate must follow a healed partition within 2 s.
 
 These follow from the numbers above. The alternatives were rejected by calculation, not built.
 
-**Two sockets per pair, not one multiplexed connection.** A 76 KB dealing in a socket buffer delays the vote
+**Two sockets per pair, not one multiplexed connection.** A 39 KB dealing in a socket buffer delays the vote
 behind it, and a lost segment of it blocks the vote for a retransmission timeout. The Certification lane is
 dialed on demand, so without faults it has about 400 connections in all, not 80,000.
 
@@ -19,7 +19,7 @@ one sized for a 64 KiB Noise message 50 MiB. Reads go to the stack, and only an 
 is kept. A broadcast shares one payload among all queues and encrypts 16 KiB at a time.
 
 **Backpressure before the read.** A connection reserves a slot in the protocol's queue before it reads, so a
-burst of 400 dealings waits in the kernel. Reading first would hold 30 MB in blocked tasks.
+burst of 400 dealings waits in the kernel. Reading first would hold 15 MB in blocked tasks.
 
 **No heartbeats.** One ping per connection every 5 s would be 32,000 wake-ups per second on one machine, more
 than certification itself (5,600). `TCP_USER_TIMEOUT` finds a dead connection when it is used, and also ends
@@ -44,3 +44,8 @@ With refusal, 1,024 idle connections would lock every validator out.
 
 An admitted peer can hold one incomplete 1 MiB message per connection, so 133 dishonest members can pin
 133 MiB. A shared reassembly budget would let the same members stall honest transfers, which is worse.
+
+## Check
+
+Seven validators ran in a network namespace whose routing silently discarded all peer packets for 2 to 28 s.
+Nothing was certified meanwhile, and the first certificate came 370, 126, 83, 131 and 96 ms after healing.

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | the caller of [`run_node`] | normal | the state machine, the journal, Certification sockets, the chain API |
 //! | `listener` | normal | accepting peers, Certification handshakes, signals |
+//! | `fan-out`, on collectors only | normal | the socket writes of a Certification broadcast |
 //! | `background` | low | Background sockets and handshakes, rosters, relays |
 //! | `arithmetic`, `storage` | low | the protocol's jobs |
 //! | those of `pelagic-http` | | the client API |

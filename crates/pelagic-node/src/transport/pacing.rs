@@ -1,6 +1,6 @@
 //! Spreads a large Background broadcast, such as a dealing, over time.
 //!
-//! A dealing to 400 peers is 30 MB. In one burst it fills the uplink's queue, or on a shared machine the
+//! A dealing to 400 peers is 15 MB. In one burst it fills the uplink's queue, or on a shared machine the
 //! CPUs, ahead of the votes, and the receivers must buffer what they cannot verify yet
 //! (`journal/node-runtime.md`).
 
