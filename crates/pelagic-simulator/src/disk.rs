@@ -64,6 +64,14 @@ impl Contents {
         }
     }
 
+    pub fn drop_unsynced_heights(&mut self, heights: &[u64]) {
+        for height in heights {
+            assert!(self.unsynced_heights.contains(height), "height {height} is absent or synced");
+            self.history.remove(height);
+        }
+        self.unsynced_heights.clear();
+    }
+
     pub fn has_durable_certificate(&self, height: u64) -> bool {
         self.journaled_heights.contains(&height)
             || (self.history.contains_key(&height) && !self.unsynced_heights.contains(&height))

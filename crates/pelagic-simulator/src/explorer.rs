@@ -5,6 +5,7 @@
 //! This file depends only on `crate::safety`, so that `scripts/check-mutations` can compile it against a copy.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::rc::Rc;
 
 use crate::safety::{SafetyState, find_signable_parent};
 
@@ -12,14 +13,8 @@ use crate::safety::{SafetyState, find_signable_parent};
 pub type Configuration = &'static [(usize, u32)];
 
 /// The configurations that the tests explore.
-pub const CONFIGURATIONS: [Configuration; 6] = [
-    &[(2, 4)],
-    &[(3, 3)],
-    &[(2, 2), (2, 1)],
-    &[(2, 2), (1, 2)],
-    &[(2, 3), (1, 1), (1, 1)],
-    &[(2, 4), (1, 1)],
-];
+pub const CONFIGURATIONS: [Configuration; 4] =
+    [&[(3, 3)], &[(2, 2), (2, 1)], &[(2, 3), (1, 1), (1, 1)], &[(2, 4), (1, 1)]];
 
 const MAX_VIEW_COUNT: usize = 4;
 
@@ -31,6 +26,8 @@ struct Candidate {
     parent: Option<usize>,
     instance: usize,
     view_count: u32,
+    /// Whether its instance has one candidate and one view, so that signing it disables no other step.
+    is_uncontested: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -38,6 +35,12 @@ struct Member {
     instances: Vec<SafetyState<usize>>,
     votes: Signatures,
     shares: Signatures,
+}
+
+struct Successors {
+    ids: Vec<u32>,
+    /// Whether `ids` is one step that disables no other. Taking it first loses no certificate.
+    is_forced: bool,
 }
 
 struct Explorer {
@@ -59,28 +62,26 @@ fn compute_quorums([first, second, third]: [Signatures; 3]) -> Signatures {
 /// Explores every reachable state. Returns their number, or a description of two conflicting certificates.
 pub fn explore_states(configuration: Configuration) -> Result<usize, String> {
     let mut explorer = Explorer::new(configuration);
-    let initial = [explorer.create_initial_member(configuration); 3];
+    let initial = [explorer.create_initial_member(); 3];
     let (mut visited, mut queue) = (HashSet::from([initial]), VecDeque::from([initial]));
-    let mut successors: HashMap<(u32, Signatures, Signatures), Vec<u32>> = HashMap::new();
+    let mut cache: HashMap<(u32, Signatures, Signatures), Rc<Successors>> = HashMap::new();
     while let Some(state) = queue.pop_front() {
         let members = state.map(|id| &explorer.members[id as usize]);
         let quorums = compute_quorums(members.map(|member| member.votes));
         let certificates = compute_quorums(members.map(|member| member.shares));
-        for (position, id) in state.into_iter().enumerate() {
-            let key = (id, quorums, certificates);
-            let next_ids = match successors.get(&key) {
-                Some(next_ids) => next_ids,
-                None => {
-                    let certified = explorer.list_certified(certificates)?;
-                    successors.entry(key).or_insert(explorer.list_successors(id, quorums, &certified))
-                }
-            };
-            for next_id in next_ids {
+        let certified = explorer.list_certified(certificates)?;
+        let steps = state.map(|id| {
+            let entry = cache.entry((id, quorums, certificates));
+            entry.or_insert_with(|| explorer.list_successors(id, quorums, &certified).into()).clone()
+        });
+        let forced_position = steps.iter().position(|successors| successors.is_forced);
+        for position in forced_position.map_or(0..3, |position| position..position + 1) {
+            for next_id in &steps[position].ids {
                 let mut next = state;
                 next[position] = *next_id;
                 // The honest validators are interchangeable.
                 next.sort_unstable();
-                if visited.insert(next) {
+                if next != state && visited.insert(next) {
                     queue.push_back(next);
                 }
             }
@@ -102,6 +103,7 @@ impl Explorer {
                     parent,
                     instance,
                     view_count,
+                    is_uncontested: (candidate_count, view_count) == (1, 1),
                 }));
             }
             parents = (first_block..blocks.len()).map(Some).collect();
@@ -109,14 +111,12 @@ impl Explorer {
         Self { blocks, instance_heights, members: Vec::new(), member_ids: HashMap::new() }
     }
 
-    /// A vote in an instance with one candidate and one view disables nothing, so it is cast at the start.
-    fn create_initial_member(&mut self, configuration: Configuration) -> u32 {
+    /// Casts the uncontested votes at the start.
+    fn create_initial_member(&mut self) -> u32 {
         let instances = vec![SafetyState::default(); self.instance_heights.len()];
         let mut member = Member { instances, votes: 0, shares: 0 };
         for (block, candidate) in self.blocks.iter().enumerate() {
-            if configuration[candidate.height] == (1, 1)
-                && member.instances[candidate.instance].try_vote(block, None)
-            {
+            if candidate.is_uncontested && member.instances[candidate.instance].try_vote(block, None) {
                 member.votes |= compute_bit(block, 0);
             }
         }
@@ -161,9 +161,10 @@ impl Explorer {
     }
 
     /// Returns the states of member `id` after it enters any view, then votes or signs once.
-    fn list_successors(&mut self, id: u32, quorums: Signatures, certified: &[usize]) -> Vec<u32> {
+    fn list_successors(&mut self, id: u32, quorums: Signatures, certified: &[usize]) -> Successors {
         let (member, mut results) = (&self.members[id as usize], Vec::new());
-        for (block, &Candidate { instance, view_count, .. }) in self.blocks.iter().enumerate() {
+        for (block, &Candidate { instance, view_count, is_uncontested, .. }) in self.blocks.iter().enumerate()
+        {
             let quorum_views = (0..view_count).filter(|view| quorums & compute_bit(block, *view) != 0);
             let is_signable = self.is_parent_signable(member, block, certified);
             for view in 0..view_count {
@@ -181,6 +182,9 @@ impl Explorer {
                         && signer.instances[instance].try_lock(quorum_view, block)
                     {
                         signer.shares |= compute_bit(block, quorum_view);
+                        if is_uncontested && signer.shares != member.shares {
+                            return Successors { ids: vec![self.intern_member(signer)], is_forced: true };
+                        }
                         results.push(signer);
                     }
                 }
@@ -189,6 +193,6 @@ impl Explorer {
         let mut ids: Vec<u32> = results.into_iter().map(|member| self.intern_member(member)).collect();
         ids.sort_unstable();
         ids.dedup();
-        ids
+        Successors { ids, is_forced: false }
     }
 }

@@ -8,6 +8,13 @@ use crate::parameters::{choose_item, draw_duration};
 use crate::simulation::{Event, Simulation, trace};
 
 impl Simulation {
+    /// Crashes node `index` and empties its disk. It counts toward `f` from then on.
+    pub fn wipe_disk(&mut self, index: usize) {
+        self.crash_node(index);
+        *self.nodes[index].disk.lock_contents() = Contents::default();
+        self.nodes[index].has_lost_disk = true;
+    }
+
     pub(crate) fn schedule_fault(&mut self) {
         let delay = draw_duration(&mut self.rng, self.parameters.fault_interval * 2);
         if self.now + delay < self.parameters.fault_duration {

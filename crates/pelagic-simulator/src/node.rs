@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::TrustAnchor;
+use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_protocol::{
@@ -36,6 +36,7 @@ pub enum Role {
 pub(crate) struct Process {
     validator: Participant,
     started_at: Duration,
+    clock_offset: Duration,
     /// The earliest scheduled [`ProcessEvent::PollEffects`].
     poll_at: Option<Duration>,
     addresses: BTreeSet<PeerId>,
@@ -58,7 +59,8 @@ pub struct Node {
     pub role: Role,
     /// How many invalid messages and partials it has reported.
     pub invalid_message_count: u64,
-    pub(crate) anchor: Option<TrustAnchor>,
+    /// The trust anchor beside its keys.
+    pub anchor: Option<TrustAnchor>,
     pub(crate) disk: Arc<Disk>,
     pub(crate) backups: Vec<Contents>,
     pub(crate) has_lost_disk: bool,
@@ -110,6 +112,16 @@ impl Node {
         self.disk.lock_contents().has_durable_certificate(height)
     }
 
+    /// Returns its durable journal records.
+    pub fn read_journal(&self) -> Vec<Vec<u8>> {
+        self.disk.lock_contents().journal.clone()
+    }
+
+    /// Returns the final certificate of `height` in its history.
+    pub fn read_certificate(&self, height: u64) -> Option<Certificate> {
+        Certificate::decode(self.disk.lock_contents().history.get(&height)?).ok()
+    }
+
     pub(crate) fn is_dishonest(&self) -> bool {
         matches!(self.role, Role::Dishonest(_))
     }
@@ -157,6 +169,7 @@ impl Simulation {
         node.process = Some(Process {
             validator,
             started_at: self.now,
+            clock_offset: Duration::ZERO,
             poll_at: None,
             addresses: BTreeSet::new(),
             journal_writes: VecDeque::new(),
@@ -172,6 +185,17 @@ impl Simulation {
 
     /// Cuts the power of node `index`. A journal write or job in progress completes in part.
     pub fn crash_node(&mut self, index: usize) {
+        self.kill_process(index);
+        self.nodes[index].disk.lock_contents().drop_unsynced_history(&mut self.rng);
+    }
+
+    /// Like [`Self::crash_node`], except that exactly `lost_heights`, which must be unsynced, leave the history.
+    pub fn crash_node_with_loss(&mut self, index: usize, lost_heights: &[u64]) {
+        self.kill_process(index);
+        self.nodes[index].disk.lock_contents().drop_unsynced_heights(lost_heights);
+    }
+
+    fn kill_process(&mut self, index: usize) {
         let Some(mut process) = self.nodes[index].process.take() else { return };
         trace!(self, "node {index} crashes");
         self.increment_counter("crashes");
@@ -193,8 +217,13 @@ impl Simulation {
                 self.increment_counter("interrupted_jobs");
             }
         }
-        self.nodes[index].disk.lock_contents().drop_unsynced_history(&mut self.rng);
         self.check_disk_changes(index);
+    }
+
+    /// Moves the clock of node `index`, which must be running, forward by `duration`.
+    pub fn advance_clock(&mut self, index: usize, duration: Duration) {
+        self.get_process(index).clock_offset += duration;
+        self.schedule_poll(index, Duration::ZERO);
     }
 
     /// Submits `block` to node `index`, which must be running.
@@ -273,7 +302,7 @@ impl Simulation {
     fn get_validator(&mut self, index: usize) -> (&mut Participant, Duration) {
         let now = self.now;
         let process = self.get_process(index);
-        (&mut process.validator, now - process.started_at)
+        (&mut process.validator, now - process.started_at + process.clock_offset)
     }
 
     /// Some inputs are batched with those that follow within a millisecond.

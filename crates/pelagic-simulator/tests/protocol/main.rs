@@ -1,0 +1,9 @@
+//! Tests of the protocol under the simulator.
+
+mod ceremonies;
+mod epochs;
+mod fuzz;
+mod refusals;
+mod restarts;
+mod seeds;
+mod support;

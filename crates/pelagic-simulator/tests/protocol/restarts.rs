@@ -1,0 +1,123 @@
+//! Power losses at the points where a signature or a receipt could be forgotten.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pelagic_protocol::Hash;
+use pelagic_protocol::message::{Message, Partial, ShareStep};
+use pelagic_protocol::statement::Statement;
+use pelagic_simulator::{Parameters, Simulation};
+
+use crate::support::{
+    HANDOFF_HEIGHT, Traffic, create_block, create_idle_cluster, list_collectors, record_traffic,
+    stop_chain_at, wait_for_height, wait_until,
+};
+
+/// Returns the first partial signature of each sender on a certificate of `height`.
+fn collect_partials(traffic: &Traffic, height: u64) -> BTreeMap<usize, Partial> {
+    let traffic = traffic.borrow();
+    let partials = traffic.iter().rev().filter_map(|(envelope, message)| match message {
+        Message::Partial(partial) if (partial.height, partial.step) == (height, ShareStep::Sign) => {
+            Some((envelope.sender, partial.clone()))
+        }
+        _ => None,
+    });
+    partials.collect()
+}
+
+/// Drops every partial, and cuts the power of all nodes once `signer_count` have sent one for `height`.
+fn crash_after_signing(
+    simulation: &mut Simulation,
+    height: u64,
+    signer_count: usize,
+) -> BTreeMap<usize, Partial> {
+    let traffic = record_traffic(simulation, |message| !matches!(message, Message::Partial(_)));
+    wait_until(simulation, |_| collect_partials(&traffic, height).len() >= signer_count);
+    (0..4).for_each(|index| simulation.crash_node(index));
+    assert_eq!(simulation.get_certified_hash(height), None);
+    collect_partials(&traffic, height)
+}
+
+#[test]
+fn signer_refuses_another_block_after_power_loss() {
+    let mut simulation = create_idle_cluster();
+    let [signed, other] = [1, 2].map(|hash_byte| create_block(1, 1, hash_byte, Hash::ZERO));
+    for index in 0..4 {
+        simulation.submit_block(index, signed).unwrap();
+    }
+    let (signer, _) = crash_after_signing(&mut simulation, 1, 1).pop_first().unwrap();
+    // Without partials, the instance goes through several views in which the other block is a candidate.
+    let traffic = record_traffic(&mut simulation, |message| !matches!(message, Message::Partial(_)));
+    for index in 0..4 {
+        simulation.start_node(index);
+        simulation.submit_block(index, other).unwrap();
+        simulation.submit_block(index, create_block(2, 2, 3, other.block_hash)).unwrap();
+    }
+    simulation.advance_time(Duration::from_secs(10));
+    let votes: Vec<(u32, Hash)> = (traffic.take().into_iter())
+        .filter_map(|(envelope, message)| match message {
+            Message::Signed { statement: Statement::Vote { view, value, .. }, .. }
+                if envelope.sender == signer && value.round == 1 =>
+            {
+                Some((view, value.hash))
+            }
+            _ => None,
+        })
+        .collect();
+    assert!(votes.iter().any(|(view, _)| *view > 0), "{votes:?}");
+    assert!(votes.iter().all(|(_, hash)| *hash == signed.block_hash), "{votes:?}");
+    simulation.set_message_filter(|_| true);
+    wait_for_height(&mut simulation, 1);
+    assert_eq!(simulation.get_certified_hash(1), Some(signed.block_hash));
+}
+
+#[test]
+fn restarted_nodes_resend_identical_partials() {
+    for height in [3, HANDOFF_HEIGHT] {
+        let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+        stop_chain_at(&mut simulation, height - 1);
+        simulation.parameters.max_backlog = 1;
+        let expected = crash_after_signing(&mut simulation, height, 3);
+        let traffic = record_traffic(&mut simulation, |_| true);
+        (0..4).for_each(|index| simulation.start_node(index));
+        wait_for_height(&mut simulation, height + 2);
+        let mut resent = collect_partials(&traffic, height);
+        // The collector's own first partial never crossed the network.
+        resent.retain(|sender, _| expected.contains_key(sender));
+        assert!(resent.len() >= 2, "height {height}: {resent:?}");
+        for (sender, partial) in resent {
+            assert_eq!(Some(&partial), expected.get(&sender), "height {height}, node {sender}");
+        }
+        assert!((1..=height + 2).all(|height| simulation.get_certified_hash(height).is_some()));
+    }
+}
+
+#[test]
+fn receipt_lost_on_every_disk_is_signed_again() {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    stop_chain_at(&mut simulation, 5);
+    (0..4).for_each(|index| simulation.crash_node_with_loss(index, &[4]));
+    (0..4).for_each(|index| simulation.start_node(index));
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes.iter().all(|node| node.get_published_height() == Some(5))
+    });
+    assert!(simulation.nodes.iter().all(|node| node.read_certificate(4).is_some()));
+}
+
+#[test]
+fn node_that_alone_holds_the_highest_certificate_serves_nothing_lower() {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    let [wiped, absent, holder, outdated] = list_collectors(&simulation)[..] else { unreachable!() };
+    stop_chain_at(&mut simulation, 2);
+    simulation.crash_node(outdated);
+    stop_chain_at(&mut simulation, 4);
+    assert_eq!(simulation.nodes[holder].get_published_height(), Some(4));
+    simulation.crash_node_with_loss(absent, &[]);
+    simulation.crash_node_with_loss(holder, &[4]);
+    simulation.wipe_disk(wiped);
+    [wiped, outdated, holder].into_iter().for_each(|index| simulation.start_node(index));
+    simulation.advance_time(Duration::from_secs(5));
+    assert_eq!(simulation.nodes[holder].get_published_height(), None);
+    simulation.start_node(absent);
+    wait_until(&mut simulation, |simulation| simulation.nodes[holder].get_published_height() == Some(4));
+}
