@@ -75,7 +75,10 @@ impl Simulation {
     /// Returns whether more than `f` receivers of the sharing in use are faulty or have no share through no
     /// defect of the protocol: the fault phase kept their key out of the Open entry, or delayed their complaint.
     fn is_fault_bound_exceeded(&self) -> bool {
-        let log = self.genesis.schedule.compute_log(self.get_final_height().map_or(0, |height| height + 1));
+        // A receipt that a power loss dropped from every disk needs its own epoch's shares again.
+        let honest = self.nodes.iter().filter(|node| !node.is_dishonest());
+        let stored_height = honest.filter_map(|node| node.get_status()?.final_height).max();
+        let log = self.genesis.schedule.compute_log(stored_height.map_or(0, |height| height + 1));
         let activation = self.control_log.activations.iter().rev().find(|Activation { open, .. }| {
             open.key.log < log || (open.key.log == log && open.kind == CeremonyKind::Refresh)
         });

@@ -6,8 +6,11 @@ use pelagic_simulator::{Parameters, Role, Simulation, Statistics, run_seed};
 
 use crate::support::{list_collectors, wait_for_height};
 
-/// Seeds that have failed. A protocol change alters their schedules, so each cause also has a directed test.
-const REGRESSION_SEEDS: [u64; 10] = [9, 38, 59, 760, 952, 1344, 1435, 2115, 2364, 2502];
+/// Seeds that have failed. A protocol change alters their schedules, so each protocol defect also has a directed test.
+const REGRESSION_SEEDS: &[u64] = &[
+    9, 38, 59, 760, 952, 1344, 1435, 2115, 2364, 2480, 2502, 3540, 4905, 5678, 6758, 9358, 10329, 10670,
+    11317, 11944, 12334, 14001, 15401, 16173, 17066, 17105, 18138, 19560, 19909, 20699,
+];
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Statistics {
     let mut totals = Statistics::new();
@@ -44,7 +47,7 @@ fn fixed_seeds_pass_and_exercise_faults() {
 
 #[test]
 fn regression_seeds_pass() {
-    assert!(run_seeds(REGRESSION_SEEDS)["final_heights"] > 0);
+    assert!(run_seeds(REGRESSION_SEEDS.iter().copied())["final_heights"] > 0);
 }
 
 #[test]
