@@ -39,11 +39,6 @@ impl KeySet {
         &self.keys[usize::from(index)]
     }
 
-    /// Returns all keys, by member index.
-    pub fn get_keys(&self) -> &[PublicKey] {
-        &self.keys
-    }
-
     /// Sums the keys of the members in `bitmap`, where member `index` is bit `index % 8` of byte `index / 8`.
     ///
     /// Returns `None` if `bitmap` has the wrong length or a bit set past the last member, or if the sum is
