@@ -38,7 +38,7 @@ Three needed a second attempt:
 
 ## 400 validators, commit 60a2cf0
 
-One quiet 32-core virtual machine (AMD EPYC), 500 ms rounds, 32 clients and a relay. The genesis ceremony took 33 to 50 s there with everyone present. P1 to P5 and P6's liveness passed in all eight runs; seven failed on time.
+One quiet 32-core virtual machine (AMD EPYC), 500 ms rounds, 32 clients and a relay. The genesis ceremony took 33 to 38 s there from Open to Seal, with every member taking part. P1 to P5 and P6's liveness passed in all eight runs; seven failed on time.
 
 | Scenario | p50 | Worst window p99 | Failure |
 | --- | --- | --- | --- |
