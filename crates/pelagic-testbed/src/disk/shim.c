@@ -102,7 +102,8 @@ static void append_undo_entry(const struct data_file *file, enum undo_kind kind,
 
 /* Logs the bytes that a change of `length` bytes at `offset` destroys. The caller holds `undo_mutex`. */
 static void save_previous_bytes(int fd, struct data_file *file, uint64_t offset, uint64_t length) {
-    require_success(statx(fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &file->status) == 0, "statx");
+    require_success(statx(fd, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &file->status) == 0,
+                    "statx");
     uint64_t available = file->status.stx_size > offset ? file->status.stx_size - offset : 0;
     if (length > available)
         length = available;
@@ -203,7 +204,9 @@ int ftruncate64(int fd, off64_t size) {
     return result;
 }
 
-ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) { return pwrite64(fd, bytes, length, offset); }
+ssize_t pwrite(int fd, const void *bytes, size_t length, off_t offset) {
+    return pwrite64(fd, bytes, length, offset);
+}
 
 int ftruncate(int fd, off_t size) { return ftruncate64(fd, size); }
 
