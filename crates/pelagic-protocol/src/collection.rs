@@ -7,6 +7,9 @@ use pelagic_crypto::bls::{Signature, UncheckedSignature};
 
 /// A sender's older subjects are evicted, which bounds the memory that it can claim.
 const SUBJECTS_PER_SENDER: usize = 2;
+/// How long a group must be short of its threshold before quarantined signatures are tried. Trying them costs a
+/// search for the invalid ones, which must not happen whenever honest signatures are merely late.
+const QUARANTINE_RETRY_DELAY: Duration = Duration::from_secs(3);
 
 /// One member's signature, with `extra` data for checking it individually.
 pub(crate) struct Submission<X> {
@@ -21,6 +24,7 @@ pub(crate) struct Group<X> {
     pub submissions: Vec<Submission<X>>,
     /// When the result was first available, or last announced.
     pub marked_at: Option<Duration>,
+    created_at: Duration,
 }
 
 /// The signatures of one step of one height, log entry or term.
@@ -37,10 +41,10 @@ pub(crate) trait Combiner<X> {
     fn find_invalid(&mut self, submissions: &[&Submission<X>]) -> Option<Vec<usize>>;
 }
 
-/// Members that have sent an invalid signature. Their signatures are ignored unless `is_lifted`.
+/// Members that have sent an invalid signature. Their signatures are the last resort.
 pub(crate) struct Quarantine<'a> {
     pub indices: &'a mut BTreeSet<u16>,
-    pub is_lifted: bool,
+    pub now: Duration,
     pub added: Vec<u16>,
 }
 
@@ -74,10 +78,11 @@ impl<S: Ord + Copy, X> Collection<S, X> {
                 }
             }
         }
-        let group = self
-            .groups
-            .entry(subject)
-            .or_insert_with(|| Group { submissions: Vec::with_capacity(1), marked_at: None });
+        let group = self.groups.entry(subject).or_insert_with(|| Group {
+            submissions: Vec::with_capacity(1),
+            marked_at: None,
+            created_at: now,
+        });
         if is_repeat
             && let Some(previous) = group.submissions.iter_mut().find(|submission| submission.index == index)
         {
@@ -125,7 +130,7 @@ impl<X> Group<X> {
                 submission.is_cleared || !quarantine.indices.contains(&submission.index)
             };
             let mut selected: Vec<&Submission<X>> = self.submissions.iter().filter(is_trusted).collect();
-            if selected.len() < threshold && quarantine.is_lifted {
+            if selected.len() < threshold && quarantine.now >= self.created_at + QUARANTINE_RETRY_DELAY {
                 selected = self.submissions.iter().collect();
             }
             if selected.len() < threshold {

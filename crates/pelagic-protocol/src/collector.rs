@@ -375,11 +375,7 @@ impl Validator {
         let epoch = self.epochs.get_mut(&statement.get_log(&self.genesis.schedule))?;
         let group =
             self.collector.statements.get_mut(&Topic::from_statement(&statement))?.get_group(&statement)?;
-        let mut quarantine = Quarantine {
-            indices: &mut epoch.quarantined,
-            is_lifted: self.terms.is_suspicious,
-            added: Vec::new(),
-        };
+        let mut quarantine = Quarantine { indices: &mut epoch.quarantined, now: self.now, added: Vec::new() };
         let mut combiner = VoteCombiner { committee: &epoch.committee, message, rng: &mut self.rng };
         let result = group.combine_signatures(threshold, &mut quarantine, &mut combiner);
         quarantine.added.into_iter().for_each(|index| self.outbox.report_event(Event::Quarantined { index }));
@@ -445,11 +441,7 @@ impl Validator {
         let epoch = self.epochs.get_mut(&self.genesis.schedule.compute_log(height))?;
         let group = self.collector.partials.get_mut(&(height, step))?.get_group(&subject)?;
         let threshold = epoch.committee.get_quorum();
-        let mut quarantine = Quarantine {
-            indices: &mut epoch.quarantined,
-            is_lifted: self.terms.is_suspicious,
-            added: Vec::new(),
-        };
+        let mut quarantine = Quarantine { indices: &mut epoch.quarantined, now: self.now, added: Vec::new() };
         let mut combiner = ShareCombiner {
             group_key: self.anchor.as_ref()?.get_group_key(),
             threshold,

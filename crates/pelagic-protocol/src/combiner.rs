@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use pelagic_crypto::bls::{HashedMessage, PreparedPublicKey, PublicKey, Signature};
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_crypto::threshold::{aggregate_signatures, combine_partials, find_invalid_signatures};
+use pelagic_crypto::threshold::{
+    aggregate_signatures, combine_partials, decode_public_keys, find_invalid_signatures,
+};
 use pelagic_dkg::PublicSharing;
 
 use crate::bytes::Bytes;
@@ -50,13 +52,18 @@ pub(crate) struct ShareCombiner<'a> {
 impl ShareCombiner<'_> {
     /// Adds to `share_keys` each claimed G2 key that has the same discrete logarithm as the member's public share.
     fn learn_share_keys(&mut self, sharing: &PublicSharing, submissions: &[&Submission<Bytes<96>>]) {
-        let claims: Vec<(u16, PublicKey)> = submissions
-            .iter()
-            .filter(|submission| !self.share_keys.contains_key(&submission.index))
-            .filter_map(|submission| {
-                Some((submission.index, PublicKey::from_bytes(&submission.extra.0).ok()?))
-            })
-            .collect();
+        let unknown =
+            submissions.iter().filter(|submission| !self.share_keys.contains_key(&submission.index));
+        let (indices, encodings): (Vec<u16>, Vec<[u8; 96]>) =
+            unknown.map(|submission| (submission.index, submission.extra.0)).unzip();
+        let claims: Vec<(u16, PublicKey)> = match decode_public_keys(&encodings) {
+            Ok(keys) => indices.into_iter().zip(keys).collect(),
+            Err(_) => indices
+                .into_iter()
+                .zip(&encodings)
+                .filter_map(|(index, encoding)| Some((index, PublicKey::from_bytes(encoding).ok()?)))
+                .collect(),
+        };
         let pairs: Vec<_> =
             claims.iter().map(|(index, key)| (sharing.get_public_share(*index).into(), *key)).collect();
         let mismatched = find_invalid_signatures(&HashedMessage::from_generator(), &pairs, self.rng);

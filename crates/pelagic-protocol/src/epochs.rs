@@ -106,8 +106,13 @@ impl Validator {
         if own_index.is_some() && !std::mem::replace(&mut self.has_been_member, true) {
             self.outbox.append_record(&Record::Membership);
         }
+        let offenders = self
+            .epochs
+            .values()
+            .flat_map(|epoch| epoch.quarantined.iter().map(|index| epoch.committee.get_peer(*index)));
+        let quarantined = offenders.filter_map(|peer| committee.find_index(&peer)).collect();
         let sharings = if sharing == Hash::ZERO { Vec::new() } else { vec![sharing] };
-        self.epochs.insert(log, Epoch { committee, own_index, sharings, quarantined: BTreeSet::new() });
+        self.epochs.insert(log, Epoch { committee, own_index, sharings, quarantined });
     }
 
     /// Retires the sharings and committees that the final heights have superseded, and updates the admitted peers.

@@ -129,7 +129,7 @@ impl Validator {
         self.registry.is_verifying = true;
         self.registry.forwarders.clear();
         self.spawn_job(
-            JobQueue::Arithmetic,
+            JobQueue::Storage,
             move |_| Ok((verify_registrations(&genesis_hash, &registrations, &mut rng), registrations)),
             move |validator, (verdicts, registrations)| {
                 let (registry, next_ceremony) =

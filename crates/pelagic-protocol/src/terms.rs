@@ -18,6 +18,9 @@ use crate::validator::Validator;
 const COLLECTOR_COUNT: usize = 4;
 /// Most failed terms are due to a faulty collector, not to a slow network, so their duration grows slowly.
 const FAILED_TERMS_PER_DOUBLING: u32 = 8;
+/// A new collector may need a while to find the invalid signatures, so a term that follows short ones lasts longer.
+const SHORT_TERM: Duration = Duration::from_secs(5);
+const MAX_SHORT_TERM_DOUBLINGS: u32 = 2;
 
 pub(crate) struct Terms {
     pub term: u64,
@@ -34,6 +37,8 @@ pub(crate) struct Terms {
     started_at: Duration,
     /// Terms entered since a height last made progress.
     failed_count: u32,
+    /// Consecutive terms shorter than [`SHORT_TERM`].
+    short_count: u32,
 }
 
 /// Returns the member indices in the order in which they become the primary collector.
@@ -58,6 +63,7 @@ impl Terms {
             demotion_count: 0,
             started_at: now,
             failed_count: 0,
+            short_count: 0,
         }
     }
 
@@ -138,8 +144,9 @@ impl Validator {
     /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
     pub(crate) fn suspect_primary(&mut self, log: u64) {
         self.terms.is_suspicious = true;
-        let minimum_duration = self.terms.pace.get_step_timeout()
-            * (1 << (self.terms.failed_count / FAILED_TERMS_PER_DOUBLING).min(6));
+        let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS)
+            + self.terms.failed_count / FAILED_TERMS_PER_DOUBLING;
+        let minimum_duration = self.terms.pace.get_step_timeout() * (1 << exponent.min(6));
         if self.now >= self.terms.started_at + minimum_duration {
             self.demote_primary(log);
         }
@@ -207,6 +214,7 @@ impl Validator {
             return;
         }
         let terms = &mut self.terms;
+        terms.short_count = if self.now < terms.started_at + SHORT_TERM { terms.short_count + 1 } else { 0 };
         (terms.term, terms.proof, terms.started_at) = (term, proof, self.now);
         (terms.is_suspicious, terms.has_joined, terms.demotion_count) = (false, false, 0);
         terms.failed_count += 1;
