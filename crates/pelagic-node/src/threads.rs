@@ -12,6 +12,9 @@ use crate::NodeError;
 use crate::commands::DriverHandle;
 use crate::storage::DataDirectory;
 
+/// How much nicer than the protocol thread a low-priority thread is.
+const BACKGROUND_NICENESS: i32 = 10;
+
 /// The scheduling priority of a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Priority {
@@ -20,26 +23,16 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    /// Applies the priority to the calling thread. Only Linux keeps a nice value per thread.
+    /// Applies the priority to the calling thread, which inherited the process's.
     fn apply_to_thread(self) {
-        #[cfg(target_os = "linux")]
+        // Only Linux keeps a nice value per thread.
         if self == Self::Low
-            && let Err(error) = lower_thread_priority()
+            && cfg!(target_os = "linux")
+            && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
         {
             tracing::warn!(%error, "cannot lower the priority of a background thread");
         }
     }
-}
-
-/// Sets nice 15, and `SCHED_BATCH` so that a wake-up preempts nothing. At nice 10 the ceremony threads of
-/// validators that share a host delay the votes; `SCHED_IDLE` starves them (`journal/node-runtime.md`).
-#[cfg(target_os = "linux")]
-fn lower_thread_priority() -> Result<(), thread_priority::Error> {
-    use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
-    // The library maps its scale of 0 to 99 onto the nice values 19 to -20.
-    let priority = ThreadPriority::Crossplatform(10u8.try_into().expect("10 is within the scale"));
-    let policy = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Batch);
-    thread_priority::set_thread_priority_and_policy(thread_priority::thread_native_id(), priority, policy)
 }
 
 /// Creates a single-threaded runtime whose blocking tasks run at `priority`.
