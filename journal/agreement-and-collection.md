@@ -48,3 +48,23 @@ validators down, the slack grows by a quarter per slow collector until one fits.
 A wrong guess: a 150 ms step timeout suits one machine. Right after an Open, 400 validators on 32 cores all slow down.
 The first 400-process run advanced the term 8 times in 90 s without a fault, 4 of them in the 2 s after an Open, made
 variants, and had a maximum latency of 1.7 s. The budget is now 75 ms per step larger while a ceremony runs.
+
+## Quarantine
+
+The first version lifted the quarantine whenever the collector itself had timed out, on the theory that a timeout means
+"short of `q`". With 133 bad partials per round, bad ones arrive as early as good ones, so a collector with 200 good
+partials and 67 quarantined ones searched them all again, missed the next timeout, and was demoted. On a machine
+without IFMA that cost 19 terms in 25 s and 8.7 s of latency, and 10.8 s at an epoch boundary, which emptied the
+quarantine. Since 51ef9bb a group must be short for 3 s first, the quarantine follows members into the next epoch,
+and a term after short ones lasts longer. The three changes were measured only together (`testbed.md`).
+
+Terms first doubled in length after every failed one. Thirteen silent collectors in a row then cost 48 to 86 s in
+the simulator. They now double after every eight (22ed18c); that run was not repeated.
+
+## Not built: voting without an fsync
+
+A commit costs about 17 ms when 400 validators share one disk (`signing-journal.md`), so the one-machine target needs fewer
+than three. A validator could reserve the next height in the previous commit, vote at once, and abstain from view 0 of
+a reserved height after a restart. The block's own durability would then have to wait for the lock's commit, and every
+whole-cluster restart would cost a view change. With a disk per machine a commit takes 2 ms, so real deployments
+would gain little. It is the next design to try for the one-machine figure.
