@@ -421,8 +421,8 @@ impl Validator {
         .expect("the genesis is valid");
         self.outbox.push_effect(Effect::SaveAnchor(anchor.clone()));
         self.anchor = Some(Arc::new(anchor));
-        if !self.recovery.is_recovered {
-            // The certificates in the replies so far could not be verified.
+        if self.recovery.has_unverified_reports {
+            // R2 depends on those certificates, which can be verified now.
             self.restart_recovery();
         }
     }

@@ -117,7 +117,8 @@ impl Validator {
 
     /// Retires the sharings and committees that the final heights have superseded, and updates the admitted peers.
     pub(crate) fn advance_epochs(&mut self) {
-        if let Some(certificate) = &self.heights.highest_final {
+        // A higher height can be final under an older sharing than a lower one.
+        for certificate in self.heights.iterate_recent().chain(&self.heights.highest_final) {
             let (final_log, root) = (certificate.body.epoch + 1, Bytes(certificate.body.transcript_root));
             for (log, epoch) in self.epochs.range_mut(..=final_log) {
                 let superseded_count = if *log < final_log {

@@ -64,6 +64,10 @@ impl Heights {
         height > self.final_height && height - self.final_height <= WINDOW_SIZE
     }
 
+    pub fn iterate_recent(&self) -> impl Iterator<Item = &FinalCertificate> {
+        self.recent.iter()
+    }
+
     pub fn get_last_final(&self) -> Option<&FinalCertificate> {
         self.recent.back()
     }

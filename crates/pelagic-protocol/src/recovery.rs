@@ -18,6 +18,8 @@ use crate::statement::Statement;
 use crate::validator::Validator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(700);
+/// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONTACT_COUNT: usize = 32;
 const MAX_OUTSTANDING_HEARTBEATS: usize = 4;
@@ -28,6 +30,9 @@ pub(crate) struct Recovery {
     /// The log position and term that each peer has reported.
     replies: BTreeMap<PeerId, ((u64, u32), u64)>,
     poll_at: Duration,
+    poll_count: u32,
+    /// Whether a peer reported a certificate while the group key was unknown.
+    pub has_unverified_reports: bool,
     /// The height of the highest verified certificate reported.
     required_height: u64,
     published_height: Option<u64>,
@@ -52,6 +57,8 @@ impl Recovery {
             nonce,
             replies: BTreeMap::new(),
             poll_at: now,
+            poll_count: 0,
+            has_unverified_reports: false,
             required_height: 0,
             published_height: None,
             contacts: VecDeque::new(),
@@ -67,6 +74,7 @@ impl Validator {
         let recovery = &mut self.recovery;
         (recovery.is_recovered, recovery.nonce, recovery.poll_at) =
             (false, Bytes(self.rng.generate_array()), self.now);
+        recovery.poll_count = 0;
         recovery.replies.clear();
     }
 
@@ -130,6 +138,8 @@ impl Validator {
         } else if status.nonce != self.recovery.nonce {
             return Ok(());
         }
+        self.recovery.has_unverified_reports |=
+            self.anchor.is_none() && (status.final_certificate.is_some() || status.certificate.is_some());
         if let Some(encoded) = &status.final_certificate {
             self.handle_final(peer, encoded)?;
         }
@@ -211,8 +221,10 @@ impl Validator {
             return self.finish_recovery();
         }
         if self.is_reached(self.recovery.poll_at) {
-            self.recovery.poll_at = self.now + POLL_INTERVAL;
-            self.schedule_control(POLL_INTERVAL);
+            self.recovery.poll_count += 1;
+            let interval = (POLL_INTERVAL * self.recovery.poll_count).min(MAX_POLL_INTERVAL);
+            self.recovery.poll_at = self.now + interval;
+            self.schedule_control(interval);
             let peers = self.admitted.keys().chain(&self.recovery.contacts).copied();
             let unanswered: Vec<PeerId> = peers
                 .filter(|peer| *peer != self.own_peer && !self.recovery.replies.contains_key(peer))

@@ -88,6 +88,13 @@ impl Simulation {
                 let is_valid = self.check_certificate(&encoded);
                 assert!(is_valid || !is_honest, "P1: node {index} sent an invalid certificate");
             }
+            // A dishonest collector can withhold a receipt and still reveal it in these.
+            Ok(Message::Status(status)) => {
+                status.final_certificate.iter().for_each(|encoded| _ = self.check_certificate(encoded))
+            }
+            Ok(Message::History(certificates)) => {
+                certificates.iter().for_each(|encoded| _ = self.check_certificate(encoded))
+            }
             Ok(Message::Signed { statement: Statement::Vote { slot, view, value }, .. })
                 if !self.nodes[index].is_faulty() && !self.is_durably_decided(index, slot) =>
             {

@@ -9,7 +9,8 @@ use crate::support::{list_collectors, wait_for_height};
 /// Seeds that have failed. A protocol change alters their schedules, so each protocol defect also has a directed test.
 const REGRESSION_SEEDS: &[u64] = &[
     9, 38, 59, 760, 952, 1344, 1435, 2115, 2364, 2480, 2502, 3540, 4905, 5678, 6758, 9358, 10329, 10670,
-    11317, 11944, 12334, 14001, 15401, 16173, 17066, 17105, 18138, 19560, 19909, 20699,
+    11317, 11944, 12334, 14001, 15401, 16173, 17066, 17105, 18138, 19560, 19909, 20699, 8662, 16196, 60905,
+    73649, 73660,
 ];
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Statistics {
