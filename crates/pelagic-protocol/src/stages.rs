@@ -284,7 +284,12 @@ impl Validator {
             if stage != Stage::Close
                 || previous_count.saturating_sub(tally.unheard.len()) <= 2 * DEALING_PULL_COUNT
             {
-                let pull_count = if stage == Stage::Close { DEALING_PULL_COUNT } else { PULL_COUNT };
+                let pull_count = match stage {
+                    Stage::Close => DEALING_PULL_COUNT,
+                    // With `f` members down, a sample of the unheard would mostly miss the few registrations that are needed.
+                    Stage::Open(_) | Stage::Refresh if self.control.log > 0 => tally.unheard.len(),
+                    _ => PULL_COUNT,
+                };
                 let offset = (self.rng.generate_u64() % tally.unheard.len() as u64) as usize;
                 let peers = tally.unheard[offset..].iter().chain(&tally.unheard[..offset]).take(pull_count);
                 self.outbox.send_message(peers.copied(), Message::FetchContribution(stage));
