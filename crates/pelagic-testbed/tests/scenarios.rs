@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
     process::Command,
 };
@@ -13,6 +14,15 @@ use pelagic_testbed::{record::get_time_ms, scenario::Scenario};
 use tempfile::TempDir;
 
 const SCALE: &str = "--validators 7 --round-interval-ms 100";
+/// Below every port that a scenario uses.
+const GUARD_PORT: u16 = 2999;
+
+/// Returns an unused N of 127.0.0.N, and a listener that keeps other tests off that address until it is dropped.
+fn reserve_loopback() -> (u8, TcpListener) {
+    (100..255)
+        .find_map(|host| Some((host, TcpListener::bind((Ipv4Addr::new(127, 0, 0, host), GUARD_PORT)).ok()?)))
+        .expect("a loopback address is free")
+}
 
 fn locate_scenario(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -46,9 +56,8 @@ fn run_command(directory: &TempDir, arguments: &str) -> (bool, String) {
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
-/// `address_index` selects a loopback address, and is unique to the calling test.
-fn run_scenario(directory: &TempDir, address_index: u8) -> (bool, String) {
-    let loopback = 100 + address_index;
+fn run_scenario(directory: &TempDir) -> (bool, String) {
+    let (loopback, _guard) = reserve_loopback();
     run_command(
         directory,
         &format!("run test.toml --directory . --ignore-latency --loopback {loopback} {SCALE}"),
@@ -56,37 +65,37 @@ fn run_scenario(directory: &TempDir, address_index: u8) -> (bool, String) {
 }
 
 macro_rules! test_scenarios {
-    ($($name:ident: $address_index:literal,)*) => {
+    ($($name:ident,)*) => {
         const TESTED_SCENARIOS: &[&str] = &[$(stringify!($name)),*];
         $(#[test]
         fn $name() {
             let directory = create_directory(&read_scenario(stringify!($name)));
-            let (passed, report) = run_scenario(&directory, $address_index);
+            let (passed, report) = run_scenario(&directory);
             assert!(passed, "{report}the logs are in {}", directory.keep().display());
         })*
     };
 }
 
 test_scenarios! {
-    absent_members: 1,
-    bad_partials: 2,
-    baseline: 3,
-    below_quorum: 4,
-    cheating_dealers: 5,
-    collector_kills: 6,
-    complaint_storm: 7,
-    dishonest_handoff: 8,
-    disk_faults: 9,
-    exact_quorum: 10,
-    false_accusers: 11,
-    forks: 12,
-    handoff_crash_points: 13,
-    handoff_kills: 14,
-    partitions: 15,
-    power_loss: 16,
-    rolled_back_disks: 17,
-    turnover: 18,
-    wiped_disks: 19,
+    absent_members,
+    bad_partials,
+    baseline,
+    below_quorum,
+    cheating_dealers,
+    collector_kills,
+    complaint_storm,
+    dishonest_handoff,
+    disk_faults,
+    exact_quorum,
+    false_accusers,
+    forks,
+    handoff_crash_points,
+    handoff_kills,
+    partitions,
+    power_loss,
+    rolled_back_disks,
+    turnover,
+    wiped_disks,
 }
 
 #[test]
@@ -114,7 +123,7 @@ fn checker_catches_disks_that_ignore_syncs() {
             { target = "all", action = { kind = "kill", disk = "power_loss" }, at_height = 20 },
         ]"#,
     );
-    let (passed, report) = run_scenario(&directory, 40);
+    let (passed, report) = run_scenario(&directory);
     assert!(
         !passed && report.contains("P4 FAIL") && report.contains("height 20 on 0 of 7 disks"),
         "{report}"
@@ -124,16 +133,18 @@ fn checker_catches_disks_that_ignore_syncs() {
 #[test]
 fn separate_parts_run_one_scenario() {
     let directory = create_directory("description = 'hosts'\nseed = 1\nrounds = 30\n");
-    let hosts = "127.0.0.141\n127.0.0.142\n127.0.0.143 relay\n127.0.0.143 clients 127.0.0.143\n";
+    let reservations = [(); 3].map(|()| reserve_loopback());
+    let [first, second, third] = reservations.each_ref().map(|(host, _)| format!("127.0.0.{host}"));
+    let hosts = format!("{first}\n{second}\n{third} relay\n{third} clients {third}\n");
     fs::write(directory.path().join("hosts.txt"), hosts).unwrap();
     let start_time = get_time_ms() / 1000 + 15;
-    let parts = [141, 142, 143].map(|host| {
-        let options = format!("--host 127.0.0.{host} --start-time {start_time} --directory {host} {SCALE}");
+    let parts = [&first, &second, &third].map(|host| {
+        let options = format!("--host {host} --start-time {start_time} --directory {host} {SCALE}");
         let arguments = format!("part test.toml --hosts hosts.txt --output-directory records {options}");
         create_command(&directory, &arguments).spawn().unwrap()
     });
     assert_eq!(parts.map(|mut part| part.wait().unwrap().code()), [Some(0); 3]);
-    for host in [141, 142] {
+    for host in [&first, &second] {
         let arguments = format!("census --label stopped --directory {host} --output-directory records");
         assert!(run_command(&directory, &arguments).0);
     }
