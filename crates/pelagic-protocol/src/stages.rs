@@ -16,6 +16,9 @@ use crate::validator::Validator;
 
 /// After this many windows without a log entry, a new Close may replace one whose dealings are lost.
 const STALL_WINDOW_COUNT: u32 = 16;
+/// Genesis waits this many windows for registrations: members are still starting, none has registered ahead of
+/// time, and one that is left out counts as faulty until a refresh.
+const GENESIS_WINDOW_COUNT: u32 = 4;
 /// The minimum number of windows between refreshes.
 const REFRESH_WINDOW_COUNT: u32 = 4;
 /// How many unheard participants are asked again at a time.
@@ -296,7 +299,9 @@ impl Validator {
             }
         }
         if tally.has_quorum && window.closed.is_none() {
-            let closes_at = *window.quorum_at.get_or_insert(now) + duration;
+            let is_genesis_open = self.control.log == 0 && matches!(stage, Stage::Open(_));
+            let window_count = if is_genesis_open { GENESIS_WINDOW_COUNT } else { 1 };
+            let closes_at = *window.quorum_at.get_or_insert(now) + duration * window_count;
             // A flood of messages to verify delays the close by one more window at most.
             if tally.is_complete()
                 || (self.is_reached(closes_at) && (tally.is_settled || self.is_reached(closes_at + duration)))
