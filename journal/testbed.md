@@ -38,7 +38,7 @@ Three needed a second attempt:
 
 ## 400 validators, commit 60a2cf0
 
-One quiet 32-core virtual machine (AMD EPYC), 500 ms rounds, 32 clients and a relay. The genesis ceremony took 33 to 38 s there from Open to Seal, with every member taking part. P1 to P5 and P6's liveness passed in all eight runs; seven failed on time.
+One quiet 32-core virtual machine (AMD EPYC; the next run's machine of the same kind, with the same timings, was a Zen 3 without AVX-512 IFMA), 500 ms rounds, 32 clients and a relay. The genesis ceremony took 33 to 38 s there from Open to Seal, with every member taking part. P1 to P5 and P6's liveness passed in all eight runs; seven failed on time.
 
 | Scenario | p50 | Worst window p99 | Failure |
 | --- | --- | --- | --- |
@@ -54,3 +54,41 @@ One quiet 32-core virtual machine (AMD EPYC), 500 ms rounds, 32 clients and a re
 `below-quorum` passed with 400 validators on a busy shared machine, a few minutes before that commit: first certificate 735 ms after the 267th validator restarted, backlog of 40 heights drained after 1.4 s.
 
 With 40 validators on the shared machine, `partitions`, `disk-faults`, `forks`, `absent-members`, `rolled-back-disks`, `dishonest-handoff`, `false-accusers` and `handoff-kills` passed. `handoff-crash-points` (120 crashes) failed only on latency, 7.7 s, at a load average above 400. In the same minutes six independent 10-validator runs all stopped for 6 to 8 s at the same instant, so timings there mean little.
+
+## 400 validators, commit 0724674
+
+One quiet 32-core Zen 3 machine without IFMA. P1 to P5 and P6's liveness passed in all seven runs, and every run failed on time. A ceremony of 400 costs that machine 33 to 40 s, and the scenarios give a handoff 40 s, joiners' start included. No handoff completed there, so these runs say nothing about P2 and P3 across a handoff.
+
+| Scenario | p50 | Worst window p99 | Failure |
+| --- | --- | --- | --- |
+| `exact-quorum` | 119 ms | 499 ms | The handoff again opened 29 s late; carried over |
+| `complaint-storm` | 208 ms | 600 ms | Carried over |
+| `false-accusers` | 187 ms | 1,054 ms | Carried over |
+| `bad-partials` | 154 ms | 4,031 ms | 7 terms in the first 7 s |
+| `dishonest-handoff` | 316 ms | 3,312 ms | 21 terms; carried over |
+| `power-loss` | 772 ms | 8,392 ms | First certificate 19 s after the restart |
+| `wiped-disks` | 271 ms | 23,885 ms | The refresh was activated 81 s after the restart |
+
+`turnover` passed with 40 validators on the shared machine: 11 handoffs of 4, each with a storm, worst window p99 981 ms.
+
+One run of the small `handoff-kills` test failed because a concurrent test run held the same loopback address. Two validators could not restart, and the checker reported both their exits and the superseded shares left on their disks. Each test now reserves its address.
+
+## 400 validators on 16 machines, commit 51ef9bb
+
+The same scenarios, unchanged, one part per host. These 13 had reported when this was written; `deployment.md` has the later run of all of them. P1 to P5 and P6's liveness passed in all.
+
+| Scenario | p50 | Worst window p99 | Failure |
+| --- | --- | --- | --- |
+| `bad-partials` | 61 ms | 170 ms | none; a suspicious collector no longer lifts its quarantine |
+| `below-quorum` | 73 ms | 345 ms | none; first certificate after 615 ms |
+| `collector-kills` | 55 ms | 257 ms | none |
+| `complaint-storm` | 64 ms | 1,242 ms | none |
+| `dishonest-handoff` | 65 ms | 561 ms | none |
+| `forks` | 66 ms | 1,727 ms | none |
+| `handoff-crash-points` | 77 ms | 749 ms | none |
+| `power-loss` | 50 ms | 69 ms | none; first certificate after 9.6 s |
+| `rolled-back-disks` | 57 ms | 1,557 ms | none |
+| `wiped-disks` | 64 ms | 705 ms | none |
+| `exact-quorum` | 53 ms | 262 ms | Carried over, so the late Open was not the slow machine's fault. Commit 28bd490 addresses it |
+| `cheating-dealers` | 58 ms | 931 ms | 7 honest validators missed the genesis Open and got no share, which with 133 disqualified left too few dealers. Commit 837aa17 addresses it |
+| `handoff-kills` | 71 ms | 5,272 ms | Restarts in a ceremony took 14 to 18 s against a limit of 15 s, and no handoff completed. Not fixed |
