@@ -134,18 +134,32 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Like [`replace_file`], for the concatenation of `parts` and the permission bits `mode`.
 pub(crate) fn replace_file_with_mode(path: &Path, parts: &[&[u8]], mode: u32) -> Result<(), FileError> {
-    replace_file_gradually(path, parts, mode, &|| {})
+    replace_through_temporary_file(path, TEMPORARY_SUFFIX, parts, mode, &|| {})
 }
 
 /// Like [`replace_file_with_mode`], and calls `wait_for_disk` before each of a bounded number of syncs.
+///
+/// Calls for one `path` may overlap, as when both job queues write the same blob: each has its own temporary file.
 pub(crate) fn replace_file_gradually(
     path: &Path,
     parts: &[&[u8]],
     mode: u32,
     wait_for_disk: &dyn Fn(),
 ) -> Result<(), FileError> {
+    static WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
+    let suffix = format!(".{}{TEMPORARY_SUFFIX}", WRITE_COUNT.fetch_add(1, Ordering::Relaxed));
+    replace_through_temporary_file(path, &suffix, parts, mode, wait_for_disk)
+}
+
+fn replace_through_temporary_file(
+    path: &Path,
+    suffix: &str,
+    parts: &[&[u8]],
+    mode: u32,
+    wait_for_disk: &dyn Fn(),
+) -> Result<(), FileError> {
     let mut temporary_path = path.as_os_str().to_owned();
-    temporary_path.push(TEMPORARY_SUFFIX);
+    temporary_path.push(suffix);
     write_synced(
         OpenOptions::new().create(true).truncate(true).mode(mode),
         temporary_path.as_ref(),
@@ -207,4 +221,22 @@ fn write_synced(
     }
     wait_for_disk();
     sync_file(&file, path, File::sync_all)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlapping_replacements_of_one_file_both_succeed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("blob");
+        let content = vec![1; 2 * MIN_CHUNK_SIZE];
+        let replace = |wait_for_disk: &dyn Fn()| {
+            replace_file_gradually(&path, &[&content], 0o600, wait_for_disk).unwrap()
+        };
+        replace(&|| replace(&|| {}));
+        assert_eq!(fs::read(&path).unwrap(), content);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    }
 }
