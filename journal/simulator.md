@@ -61,6 +61,17 @@ that this alone is safe (19,289,360 states).
 | d3e9319 | 0 to 2,999 and 3,600 to 8,999 | no failure; 43 excused stalls |
 | 22ed18c | 0 to 99,999 | seed 20699, above |
 | 6d0977d | 100,000 to 102,499 | no failure; 19 excused stalls |
+| 51ef9bb | 0 to 99,999 | five failures, below |
+| 28bd490 | 0 to 99,999 | no failure |
+| 837aa17 | 0 to 99,999 | no failure; 315 excused stalls |
+
+The failures at 51ef9bb were fixed in 0fd925d. Each seed was rerun with the fix and its schedule unchanged, and is now a regression seed.
+
+- **16196, 60905, 73660 (P5).** A validator finished its recovery poll before it had the group key, so it ignored the
+  certificates in the replies, and later served a lower height than its peers had. It now polls again.
+- **8662 (erasure).** The last height was final under the old sharing, and a lower one under its successor. Only the
+  highest height was consulted, so the old share stayed.
+- **73649 (the checker).** A dishonest collector revealed a receipt only in a poll reply, which the checker did not read.
 
 ## Left open
 

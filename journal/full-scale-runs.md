@@ -1,0 +1,61 @@
+# Full-scale runs
+
+`docs/performance.md` has the current figures. This entry has the baseline, and what the runs found.
+
+## Baseline: 5b4980f
+
+`pelagic bench --devnet --validators 400 --heights 600 --epoch-length 43200 --churn 0 --phase-window-ms 4000` on 32
+Zen 5 cores: 600 consecutive heights, p50 115 ms, p99 172 ms, maximum 211 ms, 1.61 core-seconds, 805 KiB and 1,208 fsyncs
+per height, 43 MiB per validator with a peak of 52 MiB. A 40-validator test and idle-priority builds shared the machine.
+
+Later commits cut the median and the steady memory, but **not the CPU**: a tuning run gave 1.12 core-seconds per height, and
+three alternating runs on the idle machine gave 1.39 to 1.64 against the baseline's 1.39 to 1.52. Those runs start
+within seconds of the genesis ceremony, so they may include the release of its memory. That was not separated.
+
+## What a handoff of 40 costs
+
+On 24 machines at 5c36164: 8.5 s, about 1.0 core-second and 14 MiB sent per validator, and a peak of 62 MiB. CPU and
+bytes are one host's totals over 240 heights with two handoffs, less the steady rate, divided by its 17 members;
+they include the start of the joiners.
+
+In three regions at 5b4980f, each Open raised the latency from 325 ms to between 1.1 and 2.0 s. With paced dealings, the
+pull fix and the disk gate together (ca6ef83), it rose to about 750 ms. When the delays were first switched on, the
+committee moved to a collector in the far region (570 ms), left it after 8 heights, and stayed at 325 ms.
+
+## All scenarios, on 16 machines each
+
+One machine without IFMA failed most scenarios on time (`testbed.md`), so they ran in per-host mode, unchanged.
+
+| Commit | Scenario | Failure | Cause and fix |
+| --- | --- | --- | --- |
+| 51ef9bb | `exact-quorum` | No handoff | Every voter needed every joiner's registration, and asked a sample of 48 of 134 unheard members, 133 of them dead. It now asks all (28bd490). |
+| 51ef9bb | `cheating-dealers` | Seven members without a share | They started after the genesis window, so only 260 honest dealers had shares. Genesis now waits four windows (837aa17). |
+| 51ef9bb, 837aa17 | `false-accusers` | Validators stopped, and so kept a superseded share | Two job queues wrote one blob through one temporary file (d31bd95). The simulator's store has no temporary files, so 100,000 seeds could not find it. |
+| d31bd95 | `false-accusers` | A window with p99 2,312 ms; it was 1,899 and 1,887 ms before | **Open.** Not diagnosed. |
+| 51ef9bb, 837aa17 | `handoff-kills` | Restarts of 14 to 18 s and no handoff; then 9.5 to 12.4 s and one of two | **Open.** The poll backoff (0fd925d) is the likely gain. A restart rebuilds 80,000 connections, and dealings are sent again because few members store them. |
+
+The other 17 pass at 837aa17. Only `false-accusers`, and two scenarios on one machine, were repeated after d31bd95.
+
+## Thirty minutes in three regions
+
+A 15-minute rehearsal at ca6ef83 cut off 133 validators but left the cheating dealer connected. That is 134 faults, and the
+epoch carried over, as it must. The recorded run cut off the dealer's host among the 133.
+
+That run used 51ef9bb, so it lacks 0fd925d, 28bd490, 837aa17 and d31bd95. The first two partitions of region C missed their
+handoffs by seconds, and the third began during Derive. The provider took back region A's client machine halfway.
+
+## Two million subscribers
+
+| Layout | Result |
+| --- | --- |
+| 50,000 on one 8-core machine, their relays on another | 186,681 heights missed. The tunnel's one thread was at 98%, and each relay at 10%. |
+| 62,500 and their relays on one 8-core machine | None missed, but 8.4 s added at p99, with 88% of the cores busy. |
+| 25,000 and their relays on each of 80 such machines | The recorded run. |
+
+Subscribers across the network would have needed about 320 machines, for the tunnel's sake.
+
+## Growth
+
+1,000 validators on 24 machines of 4 cores took 118 s to reach Open, and had not finished genesis at 170 s, when the run was
+stopped. On 64 machines they finished in 59 s. Connections and dealing bytes per validator grow with `n` and `n^2`.
+A run with 50 ms rounds, which started right after a first attempt at 1,000, did not finish genesis within its 25 s.
