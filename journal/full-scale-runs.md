@@ -14,7 +14,7 @@ within seconds of the genesis ceremony, so they may include the release of its m
 
 ## What a handoff of 40 costs
 
-On 24 machines at 5c36164: 8.5 s, about 1.0 core-second and 14 MiB sent per validator, and a peak of 62 MiB. CPU and
+On 24 machines at 5c36164: 8.5 s, about 1.3 core-seconds and 17 MiB sent per validator, and a peak of 62 MiB. CPU and
 bytes are one host's totals over 240 heights with two handoffs, less the steady rate, divided by its 17 members;
 they include the start of the joiners.
 
@@ -42,7 +42,7 @@ A 15-minute rehearsal at ca6ef83 cut off 133 validators but left the cheating de
 epoch carried over, as it must. The recorded run cut off the dealer's host among the 133.
 
 That run used 51ef9bb, so it lacks 0fd925d, 28bd490, 837aa17 and d31bd95. The first two partitions of region C missed their
-handoffs by seconds, and the third began during Derive. The provider took back region A's client machine halfway.
+handoffs by seconds, and the third began during Derive. Region A's client machine was lost halfway, with its record.
 
 ## Two million subscribers
 
