@@ -177,6 +177,12 @@ def main() -> None:
     print_constant(
         "FROBENIUS", "c0 and c1 of w^(k (p - 1)) for k in 0..6.", [c for f in frobenius for c in f]
     )
+    exponent = pow(Z - P, -1, (P**6 + 1) // R)
+    print_constant(
+        "WITNESS_EXPONENT",
+        "Ascending base-p digits of -1 / (p - z) modulo (p^6 + 1) / r.",
+        [exponent // P**index for index in range(6)],
+    )
     print_constant("ONE_THIRD", "The inverse of 3.", [pow(3, -1, P)])
     print_constant("ISOGENOUS_A", "A' of the isogenous curve.", [ISOGENOUS_A])
     print_constant("ISOGENOUS_B", "B' of the isogenous curve.", [ISOGENOUS_B])

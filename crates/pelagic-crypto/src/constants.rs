@@ -94,6 +94,28 @@ pub(crate) static FROBENIUS: [Constant; 12] = [
     ),
 ];
 
+/// Ascending base-p digits of -1 / (p - z) modulo (p^6 + 1) / r.
+pub(crate) static WITNESS_EXPONENT: [Constant; 6] = [
+    Constant::from_hex(
+        "0008625c2f253d3a32f316fec32359bf1210cfd1004619cb3dfb051eeb4bfa099b3376c4f5840ac762305d650d53c56e",
+    ),
+    Constant::from_hex(
+        "0a271ba11718248342df52115c3a767c5eca659527035ae07010761182137996e3b3d0a47605ce4a42eb3ec36e7b0b9b",
+    ),
+    Constant::from_hex(
+        "0e690e7108013c15027870438dee329a931826217abd9c9c784b500fb3f7367204701d4b86b5294960f7eca776014234",
+    ),
+    Constant::from_hex(
+        "0a271ba1171824833305c0deb6fbfec4286060771c45b11b0732b1128131b26227aed8acd28fc19ece7a4fdab00a6014",
+    ),
+    Constant::from_hex(
+        "0160231fbc1c0b8da9f78569a925026fe21df71bdcf9e3a86907749120eebc478bdc97333532832c15c7b9ece8acfcc6",
+    ),
+    Constant::from_hex(
+        "00000000000000000000000000000000000000000000000000000000000000000378b2b348dddb53ae8f111696e4d47a",
+    ),
+];
+
 /// The inverse of 3.
 pub(crate) static ONE_THIRD: Constant = Constant::from_hex(
     "11560bf17baa99bc32126fced787c88f984f87adf7ae0c7f9a208c6b4f20a4181472aaa9cb8d555526a9ffffffffc71d",

@@ -6,10 +6,11 @@ use backends::run_with_each_backend;
 use blst::min_sig;
 use hex_literal::hex;
 use pelagic_crypto::bls::{
-    HashedMessage, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature, prove_possession,
-    sign_message,
+    HINT_SIZE, HashedMessage, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature,
+    prove_possession, sign_message,
 };
-use pelagic_crypto::g1::G1Projective;
+use pelagic_crypto::field::Fp;
+use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_crypto::g2::{G2Affine, G2Projective};
 use pelagic_crypto::hash_to_curve::hash_to_g1;
 use pelagic_crypto::pairing::{PreparedG2, is_pairing_product_one};
@@ -156,5 +157,42 @@ fn pairing_is_bilinear_for_every_mix_of_prepared_pairs() {
         }
         assert!(is_pairing_product_one(&prepared_pairs, &[]));
         assert!(is_pairing_product_one(&[], &[]));
+    });
+}
+
+#[test]
+fn hints_are_equal_on_all_backends_and_never_change_the_result() {
+    let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([9; 32]));
+    let (key, message) = (PublicKey::from_secret(&secret), HashedMessage::hash(b"message"));
+    let (signature, other_message) = (sign_message(&secret, &message), HashedMessage::hash(b"other"));
+    let other_signature = sign_message(&secret, &other_message);
+    let hint = key.verify_and_create_hint(&message, &signature).unwrap();
+    let other_hint = key.verify_and_create_hint(&other_message, &other_signature).unwrap();
+    let blst_key = min_sig::PublicKey::from_bytes(&key.to_bytes()).unwrap();
+    let point = *signature.get_point();
+    // This point satisfies the pairing equation, but is outside G1.
+    let shifted_point =
+        (point.to_projective() + G1Affine { x: Fp::from_u64(0), y: Fp::from_u64(2) }).to_affine();
+    run_with_each_backend(|| {
+        let prepared = PreparedPublicKey::new(&key);
+        assert_eq!(key.verify_and_create_hint(&message, &signature), Some(hint));
+        assert_eq!(prepared.verify_and_create_hint(&message, &signature), Some(hint));
+        assert_eq!(key.verify_and_create_hint(&message, &other_signature), None);
+        assert_eq!(prepared.verify_and_create_hint(&message, &other_signature), None);
+        for candidate in [point, -point, shifted_point, *other_signature.get_point(), G1Affine::IDENTITY] {
+            let bytes = candidate.to_compressed();
+            let expected = min_sig::Signature::from_bytes(&bytes).is_ok_and(|signature| {
+                signature.verify(true, b"message", SIGNATURE_TAG, &[], &blst_key, true)
+                    == blst::BLST_ERROR::BLST_SUCCESS
+            });
+            assert_eq!(expected, candidate == point);
+            let mut adapted_hint = hint;
+            adapted_hint[96..144].copy_from_slice(&candidate.y.to_bytes());
+            let hints = [hint, adapted_hint, other_hint, [0; HINT_SIZE], [0xff; HINT_SIZE]];
+            for hint in hints.iter().map(Some).chain([None]) {
+                assert_eq!(key.verify_encoded(&message, &bytes, hint), expected);
+                assert_eq!(prepared.verify_encoded(&message, &bytes, hint), expected);
+            }
+        }
     });
 }

@@ -23,7 +23,7 @@ use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
 pub(crate) use multi_scalar::{sum_products, sum_subgroup_products};
 use zeroize::Zeroizing;
 
-use crate::curve::{CURVE_PARAMETER, Projective};
+use crate::curve::Projective;
 use crate::field::{Field, Fp};
 use crate::g1::{G1Affine, G1Projective};
 use crate::hash_to_curve::map_to_curve;
@@ -84,10 +84,8 @@ pub fn sum_columns_vartime(rows: &[&[G1Affine]]) -> Vec<G1Affine> {
 pub fn project_to_subgroup(points: &[G1Affine]) -> Vec<G1Affine> {
     let mut projections = points.to_vec();
     let memberships = check_subgroup_membership(points);
-    let inverse_cofactor = Scalar::from_u64(CURVE_PARAMETER + 1).invert().expect("the cofactor is nonzero");
     for (point, _) in projections.iter_mut().zip(memberships).filter(|(_, is_member)| !is_member) {
-        *point =
-            point.to_projective().clear_cofactor().multiply_public_vartime(&inverse_cofactor).to_affine();
+        *point = point.to_projective().clear_cofactor().divide_by_cofactor_vartime().to_affine();
     }
     projections
 }

@@ -11,7 +11,7 @@ use crate::curve::{Affine, Projective};
 use crate::g1::G1Projective;
 use crate::g2::{G2Affine, G2Projective};
 use crate::hash_to_curve::map_to_curve;
-use crate::pairing::{PreparedG2, check_pairing_product};
+use crate::pairing::{PreparedG2, Witness, check_pairing_product};
 
 #[derive(Clone, Copy)]
 struct Bounded {
@@ -174,5 +174,8 @@ fn hashing_keeps_the_bounds() {
 fn pairing_keeps_the_bounds() {
     let key = G2Projective::GENERATOR.double().to_affine();
     let prepared_pair = (-G1Projective::GENERATOR.double(), &PreparedG2::new(&G2Affine::GENERATOR));
-    assert!(check_pairing_product::<Bounded>(&[prepared_pair], &[(G1Projective::GENERATOR, key)]));
+    let (prepared_pairs, unprepared_pairs) = (&[prepared_pair], &[(G1Projective::GENERATOR, key)]);
+    assert!(check_pairing_product::<Bounded>(prepared_pairs, unprepared_pairs));
+    let witness = Witness::compute::<Bounded>(prepared_pairs, unprepared_pairs).unwrap();
+    assert!(witness.proves_product_one::<Bounded>(prepared_pairs, unprepared_pairs));
 }

@@ -102,7 +102,7 @@ impl<F: BaseField> Fp12<F> {
 
     /// Raises to the power p^6, which inverts an element of the cyclotomic subgroup.
     #[inline(always)]
-    fn conjugate(&mut self) -> &mut Self {
+    pub fn conjugate(&mut self) -> &mut Self {
         for index in [1, 3, 5] {
             self.0[index] = self.0[index].negate();
         }
@@ -111,7 +111,7 @@ impl<F: BaseField> Fp12<F> {
 
     /// Raises to the power p^`count`.
     #[inline(always)]
-    fn apply_frobenius(&mut self, count: usize) -> &mut Self {
+    pub fn apply_frobenius(&mut self, count: usize) -> &mut Self {
         F::run_outlined(
             #[inline(always)]
             || {
@@ -162,16 +162,28 @@ impl<F: BaseField> Fp12<F> {
         self
     }
 
+    /// Inverts an element of Fp6, whose odd coefficients are zero, through its norm to Fp2.
+    #[inline(always)]
+    pub fn invert_in_fp6(&mut self) -> &mut Self {
+        let (mut norm, mut other) = (*self, *self);
+        self.apply_frobenius(2).multiply(other.apply_frobenius(4));
+        self.scale(&[norm.multiply(self).0[0].invert(); 6])
+    }
+
+    /// Tests whether `self` is a nonzero element of Fp6.
+    #[inline(always)]
+    pub fn is_unit_of_fp6(&self) -> F::Mask {
+        let [a0, a1, a2, a3, a4, a5] = &self.0;
+        a1.is_zero() & a3.is_zero() & a5.is_zero() & !(a0.is_zero() & a2.is_zero() & a4.is_zero())
+    }
+
     /// Tests whether `self`^((p^12 - 1) / r) is one.
     #[inline(always)]
     pub fn is_one_after_final_exponentiation(mut self) -> F::Mask {
-        // The easy part raises to (p^6 - 1) (p^2 + 1). The inverse comes from the norms to Fp6 and Fp2.
+        // The easy part raises to (p^6 - 1) (p^2 + 1). The inverse comes from the norm to Fp6.
         let mut norm = self;
         norm.multiply(self.conjugate());
-        let (mut cofactor, mut other) = (norm, norm);
-        cofactor.apply_frobenius(2).multiply(other.apply_frobenius(4));
-        cofactor.scale(&[norm.multiply(&cofactor).0[0].invert(); 6]);
-        other = *self.square().multiply(&cofactor);
+        let mut other = *self.square().multiply(norm.invert_in_fp6());
         let mut base = *self.multiply(other.apply_frobenius(2));
 
         // Three times the hard part is (z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3 (ePrint 2020/875).

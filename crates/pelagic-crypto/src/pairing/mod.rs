@@ -3,6 +3,7 @@
 //! All inputs are public: execution time may depend on them.
 
 mod fp12;
+mod witness;
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -11,6 +12,7 @@ use core::fmt;
 
 use fp12::Fp12;
 use once_cell::race::OnceBox;
+pub(crate) use witness::Witness;
 
 use crate::curve::{CURVE_PARAMETER, Projective, multiply_by_3b};
 use crate::field::{Backend, BaseField, Field, Fp2, dispatch_backend, invert_batch};
@@ -72,7 +74,7 @@ pub(crate) fn check_pairing_product<F: Backend>(
     prepared_pairs: &[(G1Projective, &PreparedG2)],
     unprepared_pairs: &[(G1Projective, G2Affine)],
 ) -> bool {
-    run_miller_loop::<F>(prepared_pairs, unprepared_pairs).is_one_after_final_exponentiation().into()
+    run_miller_loop::<F>(prepared_pairs, unprepared_pairs, None).is_one_after_final_exponentiation().into()
 }
 
 /// A step of the Miller loop.
@@ -89,32 +91,45 @@ fn iterate_steps() -> impl Iterator<Item = Step> {
 }
 
 /// Returns the Miller function for |z|. The sign of z would only invert the result.
+///
+/// With a `witness` c, the result is multiplied by c^(p - z), which shares the squarings.
 #[inline(always)]
 fn run_miller_loop<F: Backend>(
     prepared_pairs: &[(G1Projective, &PreparedG2)],
     unprepared_pairs: &[(G1Projective, G2Affine)],
+    witness: Option<&Fp12<F>>,
 ) -> Fp12<F> {
-    let mut tables = Vec::with_capacity(prepared_pairs.len());
-    for (g1_point, prepared) in prepared_pairs.iter().filter(|pair| !pair.1.point.is_identity()) {
-        tables.push((g1_point.lift_to_backend::<F>(), prepared.get_lines::<F>()));
-    }
-    let mut generators = Vec::with_capacity(unprepared_pairs.len());
-    for (g1_point, g2_point) in unprepared_pairs.iter().filter(|pair| !pair.1.is_identity()) {
-        generators.push((g1_point.lift_to_backend::<F>(), LineGenerator::<F>::new(g2_point)));
-    }
-    let mut product = Fp12::ONE;
-    for (index, step) in iterate_steps().enumerate() {
-        if step == Step::Doubling && index > 0 {
-            product.square();
-        }
-        for (g1_point, lines) in &tables {
-            lines[index].multiply_value(g1_point, &mut product);
-        }
-        for (g1_point, generator) in &mut generators {
-            generator.compute_line(step).multiply_value(g1_point, &mut product);
-        }
-    }
-    product
+    F::run_outlined(
+        #[inline(always)]
+        || {
+            let mut tables = Vec::with_capacity(prepared_pairs.len());
+            for (g1_point, prepared) in prepared_pairs.iter().filter(|pair| !pair.1.point.is_identity()) {
+                tables.push((g1_point.lift_to_backend::<F>(), prepared.get_lines::<F>()));
+            }
+            let mut generators = Vec::with_capacity(unprepared_pairs.len());
+            for (g1_point, g2_point) in unprepared_pairs.iter().filter(|pair| !pair.1.is_identity()) {
+                generators.push((g1_point.lift_to_backend::<F>(), LineGenerator::<F>::new(g2_point)));
+            }
+            let mut product = *witness.unwrap_or(&Fp12::ONE);
+            for (index, step) in iterate_steps().enumerate() {
+                if step == Step::Doubling {
+                    product.square();
+                } else if let (Step::Addition, Some(witness)) = (step, witness) {
+                    product.multiply(witness);
+                }
+                for (g1_point, lines) in &tables {
+                    lines[index].multiply_value(g1_point, &mut product);
+                }
+                for (g1_point, generator) in &mut generators {
+                    generator.compute_line(step).multiply_value(g1_point, &mut product);
+                }
+            }
+            if let Some(mut witness) = witness.copied() {
+                product.multiply(witness.apply_frobenius(1));
+            }
+            product
+        },
+    )
 }
 
 /// The line whose value at the G1 point (x : y : z) is `z_factor z + x_factor x w^2 + y_factor y w^3`,

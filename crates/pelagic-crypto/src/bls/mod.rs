@@ -1,12 +1,17 @@
 //! BLS signatures in G1 under public keys in G2 (draft-irtf-cfrg-bls-signature).
 
+mod hint;
+
 use alloc::sync::Arc;
+
+pub use hint::HINT_SIZE;
+use hint::Verifier;
 
 pub use crate::curve::PointError;
 use crate::g1::{G1Affine, G1Projective};
 use crate::g2::{G2Affine, G2Projective};
 use crate::hash_to_curve::hash_to_g1;
-use crate::pairing::{PreparedG2, is_pairing_product_one};
+use crate::pairing::PreparedG2;
 use crate::scalar::SecretScalar;
 
 /// The domain separation tag of signatures.
@@ -173,8 +178,28 @@ impl PublicKey {
 
     /// Verifies `signature` on `message`. For repeated use of one key, [`PreparedPublicKey`] is faster.
     pub fn verify_signature(&self, message: &HashedMessage, signature: &Signature) -> bool {
-        !self.0.is_identity()
-            && is_pairing_product_one(&[pair_with_generator(signature)], &[(message.0, self.0)])
+        Verifier::Unprepared(&self.0).verify_signature(message, signature)
+    }
+
+    /// Returns a hint for [`Self::verify_encoded`], or `None` if `signature` is invalid. It costs about as much
+    /// as three verifications.
+    pub fn verify_and_create_hint(
+        &self,
+        message: &HashedMessage,
+        signature: &Signature,
+    ) -> Option<[u8; HINT_SIZE]> {
+        Verifier::Unprepared(&self.0).verify_and_create_hint(message, signature)
+    }
+
+    /// Decodes and verifies the compressed `signature`. A correct `hint` more than halves the cost. The result
+    /// never depends on `hint`, which may come from an untrusted source.
+    pub fn verify_encoded(
+        &self,
+        message: &HashedMessage,
+        signature: &[u8; 48],
+        hint: Option<&[u8; HINT_SIZE]>,
+    ) -> bool {
+        Verifier::Unprepared(&self.0).verify_encoded(message, signature, hint)
     }
 
     /// Verifies a proof from [`prove_possession`].
@@ -200,8 +225,26 @@ impl PreparedPublicKey {
 
     /// Verifies `signature` on `message`.
     pub fn verify_signature(&self, message: &HashedMessage, signature: &Signature) -> bool {
-        !self.0.get_point().is_identity()
-            && is_pairing_product_one(&[pair_with_generator(signature), (message.0, &self.0)], &[])
+        Verifier::Prepared(&self.0).verify_signature(message, signature)
+    }
+
+    /// See [`PublicKey::verify_and_create_hint`].
+    pub fn verify_and_create_hint(
+        &self,
+        message: &HashedMessage,
+        signature: &Signature,
+    ) -> Option<[u8; HINT_SIZE]> {
+        Verifier::Prepared(&self.0).verify_and_create_hint(message, signature)
+    }
+
+    /// See [`PublicKey::verify_encoded`].
+    pub fn verify_encoded(
+        &self,
+        message: &HashedMessage,
+        signature: &[u8; 48],
+        hint: Option<&[u8; HINT_SIZE]>,
+    ) -> bool {
+        Verifier::Prepared(&self.0).verify_encoded(message, signature, hint)
     }
 }
 
@@ -212,7 +255,3 @@ impl PartialEq for PreparedPublicKey {
 }
 
 impl Eq for PreparedPublicKey {}
-
-fn pair_with_generator(signature: &Signature) -> (G1Projective, &'static PreparedG2) {
-    (-signature.0.to_projective(), PreparedG2::get_generator())
-}
