@@ -17,6 +17,10 @@ use pelagic_testbed::{
     scenario::Scenario,
 };
 
+/// The allocator of `pelagic`, since validators with injected faults run in this program.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 /// Runs fault scenarios with real processes and checks the promises P1 to P6.
 ///
 /// Exits 0 if every verdict passes, 1 if one fails, and 2 on any other error.
