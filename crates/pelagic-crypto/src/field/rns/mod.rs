@@ -22,6 +22,8 @@
 
 mod constants;
 mod reduction;
+#[cfg(test)]
+mod tests;
 mod vector;
 
 use constants::{INPUT_ROWS, MODULI, OUTPUT_ROWS, RADIX, SCALES};
