@@ -11,6 +11,7 @@ use subtle::ConstantTimeEq;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::curve::CURVE_PARAMETER;
+use crate::field::inversion::invert_limbs;
 use crate::limbs::{
     add_modular, compute_montgomery_factor, compute_power_of_two, decode_limbs, encode_limbs,
     multiply_montgomery, subtract_limbs, subtract_modular,
@@ -32,7 +33,7 @@ const fn multiply_limbs(left: &[u64; 4], right: &[u64; 4]) -> [u64; 4] {
 
 /// A public integer modulo `r`, in Montgomery form.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Zeroize)]
-pub struct Scalar([u64; 4]);
+pub struct Scalar(pub(crate) [u64; 4]);
 
 impl Scalar {
     /// The additive identity.
@@ -116,8 +117,13 @@ impl Scalar {
 
     /// Returns the multiplicative inverse, or `None` for zero.
     pub fn invert(&self) -> Option<Self> {
-        const EXPONENT: [u64; 4] = subtract_limbs(&GROUP_ORDER, &[2, 0, 0, 0]).0;
-        (!self.is_zero()).then(|| self.raise_to_power_vartime(&EXPONENT))
+        const MODULUS: [u64; 6] = [GROUP_ORDER[0], GROUP_ORDER[1], GROUP_ORDER[2], GROUP_ORDER[3], 0, 0];
+        // Two factors of 2^256 restore the Montgomery form, and the product divides by 2^384.
+        const CORRECTION: [u64; 4] = compute_power_of_two(2 * 256 + 384, &GROUP_ORDER);
+        let inverse =
+            invert_limbs::<255>(&core::array::from_fn(|index| *self.0.get(index).unwrap_or(&0)), &MODULUS);
+        (!self.is_zero())
+            .then(|| Self(multiply_montgomery(&CORRECTION, &inverse, &GROUP_ORDER, MONTGOMERY_FACTOR)))
     }
 }
 

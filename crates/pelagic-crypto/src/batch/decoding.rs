@@ -34,7 +34,15 @@ pub fn decompress_points_unchecked(encodings: &[[u8; 48]]) -> Result<Vec<G1Affin
     dispatch_lanes!(L => decompress_in_lanes::<L, 48>(
         encodings,
         #[inline(always)]
-        |square| compute_inverse_square_roots(&[*square])[0].multiply(square),
+        |squares| {
+            let (pairs, remainder) = squares.as_chunks_mut::<2>();
+            for pair in pairs {
+                *pair = L::multiply_elementwise(&compute_inverse_square_roots(pair), pair);
+            }
+            for square in remainder {
+                *square = compute_inverse_square_roots(&[*square])[0].multiply(square);
+            }
+        },
     ))
 }
 
@@ -43,7 +51,9 @@ pub(crate) fn decompress_g2_points_unchecked(encodings: &[[u8; 96]]) -> Result<V
     dispatch_lanes!(L => decompress_in_lanes::<Fp2<L>, 96>(
         encodings,
         #[inline(always)]
-        |square| square.compute_root_candidate(),
+        |squares| for square in squares {
+            *square = square.compute_root_candidate();
+        },
     ))
 }
 
@@ -75,30 +85,37 @@ pub(crate) fn check_g2_membership(points: &[G2Affine]) -> Vec<bool> {
     results
 }
 
-/// `compute_root` must return a square root in each lane that has one.
+/// `replace_with_roots` must leave a square root in each lane that has one.
 #[inline(always)]
 fn decompress_in_lanes<L: Lanes<Element: Coordinate<SIZE>>, const SIZE: usize>(
     encodings: &[[u8; SIZE]],
-    compute_root: impl Fn(&L) -> L,
+    replace_with_roots: impl Fn(&mut [L]),
 ) -> Result<Vec<Affine<L::Element>>, PointError> {
     let mut points = Vec::with_capacity(encodings.len());
-    for chunk in encodings.chunks(L::WIDTH) {
-        let mut parsed = [None; MAX_WIDTH];
-        for (entry, encoding) in parsed.iter_mut().zip(chunk) {
-            *entry = parse_compressed::<L::Element, SIZE>(encoding)?;
+    // Two vectors hide the latency of each other's squarings.
+    for chunk in encodings.chunks(2 * L::WIDTH) {
+        let mut parsed = [[None; MAX_WIDTH]; 2];
+        for (index, encoding) in chunk.iter().enumerate() {
+            parsed[index / L::WIDTH][index % L::WIDTH] = parse_compressed::<L::Element, SIZE>(encoding)?;
         }
-        let x = map_lanes(|lane| parsed[lane].map_or(L::Element::ZERO, |(x, _)| x));
-        let square = Affine::evaluate_curve(&L::from_elements(x.each_ref()));
-        let root = compute_root(&square);
-        let on_curve_bits = L::encode_mask(root.square().is_equal(&square));
-        for (lane, y) in root.to_elements().into_iter().enumerate().take(chunk.len()) {
-            points.push(match parsed[lane] {
-                None => Affine::IDENTITY,
-                Some(_) if on_curve_bits >> lane & 1 == 0 => return Err(PointError::NotOnCurve),
-                Some((x, sign_bit)) => {
-                    Affine { x, y: if y.has_sign_bit() == sign_bit { y } else { y.negate() } }
-                }
-            });
+        let mut squares = [L::ZERO; 2];
+        for (square, parsed) in squares.iter_mut().zip(&parsed) {
+            let x = map_lanes(|lane| parsed[lane].map_or(L::Element::ZERO, |(x, _)| x));
+            *square = Affine::evaluate_curve(&L::from_elements(x.each_ref()));
+        }
+        let mut roots = squares;
+        replace_with_roots(&mut roots[..chunk.len().div_ceil(L::WIDTH)]);
+        for (vector, lanes) in chunk.chunks(L::WIDTH).enumerate() {
+            let on_curve_bits = L::encode_mask(roots[vector].square().is_equal(&squares[vector]));
+            for (lane, y) in roots[vector].to_elements().into_iter().enumerate().take(lanes.len()) {
+                points.push(match parsed[vector][lane] {
+                    None => Affine::IDENTITY,
+                    Some(_) if on_curve_bits >> lane & 1 == 0 => return Err(PointError::NotOnCurve),
+                    Some((x, sign_bit)) => {
+                        Affine { x, y: if y.has_sign_bit() == sign_bit { y } else { y.negate() } }
+                    }
+                });
+            }
         }
     }
     Ok(points)

@@ -9,6 +9,8 @@
 
 use alloc::vec;
 use alloc::vec::Vec;
+use core::hint::select_unpredictable;
+use core::mem::replace;
 
 /// The bit length of the scalars that a schedule accepts.
 const SCALAR_BITS: usize = u128::BITS as usize;
@@ -27,36 +29,6 @@ pub(super) struct Schedule {
     pub slot_count: usize,
     /// The result is the sum of `2^position * slots[bit_sums[position]]`.
     pub bit_sums: Vec<Option<u32>>,
-}
-
-/// Lists of slots, stored contiguously.
-struct Groups {
-    slots: Vec<u32>,
-    /// Group `index` is `slots[starts[index]..][..lengths[index]]`.
-    starts: Vec<u32>,
-    lengths: Vec<u32>,
-}
-
-impl Groups {
-    /// Sorts `(group, slot)` pairs into `group_count` groups.
-    fn from_members(group_count: usize, members: &[(u32, u32)]) -> Self {
-        let mut lengths = vec![0u32; group_count];
-        for &(group, _) in members {
-            lengths[group as usize] += 1;
-        }
-        let mut end = 0;
-        let mut starts = lengths.clone();
-        for start in &mut starts {
-            end += *start;
-            *start = end;
-        }
-        let mut slots = vec![0; members.len()];
-        for &(group, slot) in members {
-            starts[group as usize] -= 1;
-            slots[starts[group as usize] as usize] = slot;
-        }
-        Self { slots, starts, lengths }
-    }
 }
 
 impl Schedule {
@@ -114,42 +86,49 @@ impl Schedule {
     ///
     /// Returns `(group, slot of its sum)` for each group that has a member.
     fn sum_groups(&mut self, group_count: usize, members: &[(u32, u32)]) -> Vec<(u32, u32)> {
-        let Groups { mut slots, starts, mut lengths } = Groups::from_members(group_count, members);
-        // Slots allocated by this call have one reader, so that reader may overwrite them.
-        let first_temporary = self.slot_count as u32;
-        let occupied: Vec<usize> = (0..group_count).filter(|&group| lengths[group] > 0).collect();
-        let mut pending = occupied.clone();
-        let mut capacity = members.len();
-        loop {
-            pending.retain(|&group| lengths[group] > 1);
-            if pending.is_empty() {
-                return occupied
-                    .into_iter()
-                    .map(|group| (group as u32, slots[starts[group] as usize]))
-                    .collect();
-            }
-            capacity /= 2;
-            let mut round = Vec::with_capacity(capacity);
-            for &group in &pending {
-                let length = lengths[group] as usize;
-                let operands = &mut slots[starts[group] as usize..][..length];
-                for pair in 0..length / 2 {
-                    let (left, right) = (operands[2 * pair], operands[2 * pair + 1]);
-                    let output = if left >= first_temporary { left } else { self.allocate_slot() };
-                    round.push(Addition { left, right, output });
-                    operands[pair] = output;
-                }
-                // Carries over the unpaired operand; if there is none, this entry is past the new length.
-                operands[length / 2] = operands[length - 1];
-                lengths[group] = length.div_ceil(2) as u32;
-            }
-            self.rounds.push(round);
+        // `starts` holds the length of each group until the second loop.
+        let mut starts = vec![0u32; group_count];
+        let mut ranks = vec![0; members.len()];
+        for (&(group, _), rank) in members.iter().zip(&mut ranks) {
+            *rank = starts[group as usize];
+            starts[group as usize] += 1;
         }
-    }
+        let mut occupied_groups = Vec::with_capacity(group_count.min(members.len()));
+        let (mut end, mut max_length) = (0, 0u32);
+        for (group, start) in (0..).zip(&mut starts) {
+            let length = replace(start, end);
+            if length > 0 {
+                occupied_groups.push((group, end as usize));
+            }
+            (end, max_length) = (end + length, max_length.max(length));
+        }
+        // `(slot, rank within the group)`, by group. The extra entry ends the last group.
+        let mut sorted = vec![(0, 0); members.len() + 1];
+        for (&(group, slot), rank) in members.iter().zip(ranks) {
+            sorted[(starts[group as usize] + rank) as usize] = (slot, rank);
+        }
 
-    fn allocate_slot(&mut self) -> u32 {
-        self.slot_count += 1;
-        (self.slot_count - 1) as u32
+        // A subtree accumulates in a new slot, which the index of its first member determines.
+        let first_temporary = self.slot_count;
+        self.slot_count += members.len() / 2;
+        let get_temporary = |index: usize| (first_temporary + index / 2) as u32;
+        let get_subtree = |index: usize, level: usize| {
+            let is_leaf = (level == 0) | (sorted[index + 1].1 == 0);
+            select_unpredictable(is_leaf, sorted[index].0, get_temporary(index))
+        };
+        // The subtree at a rank with `level` trailing zeros joins its left sibling in round `level`. Rank zero
+        // goes to a discarded round, because a branch on the random group lengths costs more.
+        let round_count = max_length.next_power_of_two().ilog2() as usize;
+        let capacities = (1..=round_count).map(|level| members.len() / ((1 << (level - 1)) + 1));
+        let mut rounds: Vec<_> = capacities.chain([occupied_groups.len()]).map(Vec::with_capacity).collect();
+        for (index, &(_, rank)) in sorted[..members.len()].iter().enumerate() {
+            let level = (rank | 1 << round_count).trailing_zeros() as usize;
+            let sibling = index - (rank & rank.wrapping_neg()) as usize;
+            let (left, right) = (get_subtree(sibling, level), get_subtree(index, level));
+            rounds[level].push(Addition { left, right, output: get_temporary(sibling) });
+        }
+        self.rounds.extend(rounds.into_iter().take(round_count));
+        occupied_groups.into_iter().map(|(group, start)| (group, get_subtree(start, round_count))).collect()
     }
 }
 

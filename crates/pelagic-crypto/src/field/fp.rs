@@ -184,8 +184,9 @@ impl Field for Fp {
         self.0.iter().fold(0, |bits, limb| bits | limb).ct_eq(&0)
     }
 
+    #[inline(never)]
     fn invert(&self) -> Self {
-        Self(invert_limbs(&self.0)).multiply(&Self(RADIX_CUBED))
+        Self(invert_limbs::<381>(&self.0, &MODULUS)).multiply(&Self(RADIX_CUBED))
     }
 }
 

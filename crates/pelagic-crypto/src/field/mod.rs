@@ -25,7 +25,7 @@ mod adx;
 mod bounds;
 mod fp;
 mod fp2;
-mod inversion;
+pub(crate) mod inversion;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod rns;
 #[cfg(test)]
@@ -156,6 +156,28 @@ pub trait Field: Copy {
         self.multiply(self)
     }
 
+    /// Squares each of `values` `count` times. `count` must be positive.
+    #[inline(always)]
+    fn square_repeatedly<const N: usize>(values: &mut [Self; N], count: u8) {
+        for _ in 0..count {
+            let mut sums = [values[0].square_wide(); N];
+            for index in 1..N {
+                sums[index] = values[index].square_wide();
+            }
+            *values = Self::reduce(sums);
+        }
+    }
+
+    /// Returns the products of corresponding entries of `left` and `right`.
+    #[inline(always)]
+    fn multiply_elementwise<const N: usize>(left: &[Self; N], right: &[Self; N]) -> [Self; N] {
+        let mut sums = [left[0].multiply_wide(&right[0]); N];
+        for index in 1..N {
+            sums[index] = left[index].multiply_wide(&right[index]);
+        }
+        Self::reduce(sums)
+    }
+
     /// Tests whether `self` and `other` are equal modulo p.
     #[inline(always)]
     fn is_equal(&self, other: &Self) -> Self::Mask {
@@ -245,36 +267,21 @@ pub fn compute_inverse_square_roots<F: Field, const N: usize>(bases: &[F; N]) ->
     F::run_outlined(
         #[inline(always)]
         || {
-            let squares = multiply_elementwise(bases, bases);
+            let squares = F::multiply_elementwise(bases, bases);
             let mut odd_powers = [*bases; 16];
             for index in 1..16 {
-                odd_powers[index] = multiply_elementwise(&odd_powers[index - 1], &squares);
+                odd_powers[index] = F::multiply_elementwise(&odd_powers[index - 1], &squares);
             }
             let mut powers = odd_powers[usize::from(ROOT_WINDOWS[0].1)];
             for &(squaring_count, table_index) in ROOT_WINDOWS[1..].iter().take_while(|window| window.0 > 0) {
-                for _ in 0..squaring_count {
-                    let mut sums = [powers[0].square_wide(); N];
-                    for index in 1..N {
-                        sums[index] = powers[index].square_wide();
-                    }
-                    powers = F::reduce(sums);
-                }
+                F::square_repeatedly(&mut powers, squaring_count);
                 if let Some(factors) = odd_powers.get(usize::from(table_index)) {
-                    powers = multiply_elementwise(&powers, factors);
+                    powers = F::multiply_elementwise(&powers, factors);
                 }
             }
             powers
         },
     )
-}
-
-#[inline(always)]
-fn multiply_elementwise<F: Field, const N: usize>(left: &[F; N], right: &[F; N]) -> [F; N] {
-    let mut sums = [left[0].multiply_wide(&right[0]); N];
-    for index in 1..N {
-        sums[index] = left[index].multiply_wide(&right[index]);
-    }
-    F::reduce(sums)
 }
 
 /// Sliding 5-bit windows of (p - 3) / 4 as (squaring count, index of the odd power), padded with zeros.

@@ -7,7 +7,7 @@
 //! # Bounds
 //! - Values: magnitude 1 of rule F1 means below 2 p in absolute value. Adding `OFFSET` = 2^15 p therefore
 //!   makes any operand of rule F2 non-negative, a sum of products stays below 2^34.1 p^2, and its reduction
-//!   is in `0..1.5 p`.
+//!   is in `0..1.5 p`, or in `-p..1.6 p` after `accumulate_element`.
 //! - Limbs: a reduced sum of 15 products has limbs below 232 * 2^52, and `multiply_small` returns limbs
 //!   below 65 * 2^52. Eight of these may be added (rule F4) before a limb could reach 2^63.
 //!
@@ -80,19 +80,19 @@ wrap_intrinsics! {
 }
 
 #[inline(always)]
-const fn from_words(words: [u64; 8]) -> __m512i {
+pub(crate) const fn from_words(words: [u64; 8]) -> __m512i {
     // SAFETY: both types have 64 bytes, and every bit pattern is valid for both.
     unsafe { core::mem::transmute(words) }
 }
 
 #[inline(always)]
-const fn to_words(vector: __m512i) -> [u64; 8] {
+pub(crate) const fn to_words(vector: __m512i) -> [u64; 8] {
     // SAFETY: both types have 64 bytes, and every bit pattern is valid for both.
     unsafe { core::mem::transmute(vector) }
 }
 
 #[inline(always)]
-const fn broadcast(word: u64) -> __m512i {
+pub(crate) const fn broadcast(word: u64) -> __m512i {
     from_words([word; 8])
 }
 
@@ -165,12 +165,18 @@ fn clear_carries(mut limbs: Limbs) -> Limbs {
     limbs
 }
 
+/// Returns a non-negative representative.
+#[inline(always)]
+fn add_offset(value: &IfmaLanes) -> Limbs {
+    let mut limbs = value.0;
+    unroll!(index => limbs[index] = add(limbs[index], broadcast(OFFSET[index])));
+    limbs
+}
+
 /// Returns a non-negative representative whose limbs are correct in their low 52 bits.
 #[inline(always)]
 fn prepare_operand(value: &IfmaLanes) -> Limbs {
-    let mut limbs = value.0;
-    unroll!(index => limbs[index] = add(limbs[index], broadcast(OFFSET[index])));
-    let prepared = propagate_carries(limbs);
+    let prepared = propagate_carries(add_offset(value));
     if cfg!(any(test, debug_assertions)) {
         assert_bounds(&value.0, prepared[7]);
     }
@@ -244,8 +250,7 @@ fn add_product(mut sum: WideLimbs, left: &IfmaLanes, right: &IfmaLanes) -> WideL
 }
 
 #[inline(always)]
-fn compute_square(value: &IfmaLanes) -> WideLimbs {
-    let limbs = prepare_operand(value);
+fn compute_square(limbs: Limbs) -> WideLimbs {
     let mut square = WIDE_ZERO;
     unroll!(row => { unroll!(column => if column > row {
         square[row + column] = add_low(square[row + column], limbs[row], limbs[column]);
@@ -284,7 +289,7 @@ define_kernels! {
     }
 
     fn square_wide(value: &IfmaLanes) -> WideLimbs {
-        compute_square(value)
+        compute_square(prepare_operand(value))
     }
 
     fn accumulate_element(sum: &mut WideLimbs, term: &IfmaLanes) {
@@ -319,7 +324,30 @@ define_kernels! {
     }
 
     fn square_reduced(value: &IfmaLanes) -> IfmaLanes {
-        reduce_montgomery(compute_square(value))
+        reduce_montgomery(compute_square(prepare_operand(value)))
+    }
+
+    fn square_one_repeatedly(value: &mut IfmaLanes, count: u8) {
+        // A reduced square is non-negative, so only the first operand needs the offset.
+        let mut power = add_offset(value);
+        for _ in 0..count {
+            power = reduce_montgomery(compute_square(propagate_carries(power))).0;
+        }
+        value.0 = power;
+    }
+
+    fn square_two_repeatedly(values: &mut [IfmaLanes; 2], count: u8) {
+        let (mut first, mut second) = (add_offset(&values[0]), add_offset(&values[1]));
+        for _ in 0..count {
+            let mut first_square = compute_square(propagate_carries(first));
+            let mut second_square = compute_square(propagate_carries(second));
+            unroll!(row => {
+                eliminate_limb(&mut first_square, row);
+                eliminate_limb(&mut second_square, row);
+            });
+            (first, second) = (get_upper_half(&first_square).0, get_upper_half(&second_square).0);
+        }
+        *values = [IfmaLanes(first), IfmaLanes(second)];
     }
 }
 
@@ -428,6 +456,18 @@ impl Field for IfmaLanes {
     #[inline(always)]
     fn square(&self) -> Self {
         square_reduced(self)
+    }
+
+    #[inline(always)]
+    fn square_repeatedly<const N: usize>(values: &mut [Self; N], count: u8) {
+        let (pairs, remainder) = values.as_chunks_mut();
+        pairs.iter_mut().for_each(|pair| square_two_repeatedly(pair, count));
+        remainder.iter_mut().for_each(|value| square_one_repeatedly(value, count));
+    }
+
+    #[inline(always)]
+    fn multiply_elementwise<const N: usize>(left: &[Self; N], right: &[Self; N]) -> [Self; N] {
+        core::array::from_fn(|index| multiply_reduced(&left[index], &right[index]))
     }
 
     #[inline(always)]

@@ -9,6 +9,8 @@ use core::ops::{Add, Mul, Sub};
 
 use subtle::{Choice, ConditionallySelectable};
 
+use crate::field::inversion::invert_limbs;
+
 pub(super) const LIMB_BITS: u32 = 51;
 pub(super) const LIMB_MASK: u64 = (1 << LIMB_BITS) - 1;
 /// The limbs of the modulus.
@@ -23,7 +25,10 @@ impl FieldElement {
 
     /// Reads a little-endian integer, ignoring bit 255.
     pub(super) fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let [w0, w1, w2, w3] = from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        Self::from_words(from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index])))
+    }
+
+    fn from_words([w0, w1, w2, w3]: [u64; 4]) -> Self {
         Self(
             [w0, w0 >> 51 | w1 << 13, w1 >> 38 | w2 << 26, w2 >> 25 | w3 << 39, w3 >> 12]
                 .map(|limb| limb & LIMB_MASK),
@@ -32,6 +37,11 @@ impl FieldElement {
 
     /// Returns the canonical little-endian encoding.
     pub(super) fn to_bytes(self) -> [u8; 32] {
+        let words = self.to_words();
+        from_fn(|index| words[index / 8].to_le_bytes()[index % 8])
+    }
+
+    fn to_words(self) -> [u64; 4] {
         let mut limbs = Self::propagate_carries(self.0.map(u128::from)).0;
         // Adding 19 reaches 2^255 exactly if the value is at least the modulus.
         let mut carry = 19 * limbs.iter().fold(19, |carry, limb| (limb + carry) >> LIMB_BITS);
@@ -39,8 +49,7 @@ impl FieldElement {
             (*limb, carry) = ((*limb + carry) & LIMB_MASK, (*limb + carry) >> LIMB_BITS);
         }
         let [l0, l1, l2, l3, l4] = limbs;
-        let words = [l0 | l1 << 51, l1 >> 13 | l2 << 38, l2 >> 26 | l3 << 25, l3 >> 39 | l4 << 12];
-        from_fn(|index| words[index / 8].to_le_bytes()[index % 8])
+        [l0 | l1 << 51, l1 >> 13 | l2 << 38, l2 >> 26 | l3 << 25, l3 >> 39 | l4 << 12]
     }
 
     #[inline(always)]
@@ -60,24 +69,14 @@ impl FieldElement {
         Self::propagate_carries(self.0.map(|limb| multiply_wide(limb, factor.into())))
     }
 
-    /// Raises to the power 2^255 - 21, which maps zero to zero. `ones_k` is the power 2^k - 1.
+    /// Returns the multiplicative inverse, or zero for zero.
     pub(super) fn invert(self) -> Self {
-        let power_2 = self.square();
-        let power_9 = power_2.square_repeatedly(2) * self;
-        let power_11 = power_9 * power_2;
-        let ones_5 = power_11.square() * power_9;
-        let ones_10 = ones_5.square_repeatedly(5) * ones_5;
-        let ones_20 = ones_10.square_repeatedly(10) * ones_10;
-        let ones_40 = ones_20.square_repeatedly(20) * ones_20;
-        let ones_50 = ones_40.square_repeatedly(10) * ones_10;
-        let ones_100 = ones_50.square_repeatedly(50) * ones_50;
-        let ones_200 = ones_100.square_repeatedly(100) * ones_100;
-        let ones_250 = ones_200.square_repeatedly(50) * ones_50;
-        ones_250.square_repeatedly(5) * power_11
-    }
-
-    fn square_repeatedly(self, count: u32) -> Self {
-        (0..count).fold(self, |power, _| power.square())
+        const MODULUS_WORDS: [u64; 6] = [u64::MAX - 18, u64::MAX, u64::MAX, u64::MAX >> 1, 0, 0];
+        let [w0, w1, w2, w3] = self.to_words();
+        let [words @ .., top_word, _] = invert_limbs::<255>(&[w0, w1, w2, w3, 0, 0], &MODULUS_WORDS);
+        let mut inverse = Self::from_words(words);
+        inverse.0[0] += 19 * (top_word << 1 | words[3] >> 63);
+        inverse
     }
 
     #[inline(always)]

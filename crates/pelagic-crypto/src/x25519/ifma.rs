@@ -1,5 +1,5 @@
-//! The Montgomery ladder with AVX-512 IFMA. The lanes hold `(x2, z2, x3, z3)`, so a step's ten
-//! multiplications become three.
+//! The Montgomery ladder with AVX-512 IFMA. The lanes hold `(x2, z2, x3, z3, x1 x3, x1 z3)`. Carrying the last
+//! two removes the multiplication by `x1`, so a step is two dependent vector multiplications.
 //!
 //! # Limb bounds
 //! Factors have limbs below 2^52. Products have limbs below 2^60.3 and may be added or subtracted once before
@@ -9,14 +9,15 @@ use core::arch::x86_64::*;
 
 use super::field::{FieldElement, LIMB_MASK, MODULUS};
 use super::{LADDER_CONSTANT, iterate_swaps};
+use crate::lanes::ifma::{broadcast, from_words, to_words};
 
-/// Four field elements, one vector per 51-bit limb.
-type Lanes = [__m256i; 5];
+/// Eight field elements, one vector per 51-bit limb.
+type Lanes = [__m512i; 5];
 
 /// Builds `Lanes` from an expression for each limb. A closure passed to `from_fn` would not be inlined.
 macro_rules! map_limbs {
     (|$index:ident| $limb:expr) => {{
-        let mut limbs = [_mm256_setzero_si256(); 5];
+        let mut limbs = [_mm512_setzero_si512(); 5];
         for ($index, limb) in limbs.iter_mut().enumerate() {
             *limb = $limb;
         }
@@ -25,108 +26,101 @@ macro_rules! map_limbs {
 }
 
 /// Returns the projective coordinates `[x, z]` of `scalar` times the point with coordinate `x1`.
-#[target_feature(enable = "avx512f,avx512vl,avx512ifma")]
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 pub(super) fn run_ladder(scalar: &[u8; 32], x1: FieldElement) -> [FieldElement; 2] {
     let (zero, one) = (FieldElement::ZERO, FieldElement::ONE);
-    let ladder_constant = pack([FieldElement([LADDER_CONSTANT.into(), 0, 0, 0, 0]); 4]);
-    let final_factors = pack([one, zero, one, x1]);
-    let mut points = pack([one, zero, x1, one]);
+    let a24 = u64::from(LADDER_CONSTANT);
+    let initial_values = [one, zero, x1, one, x1.square(), x1, zero, zero];
+    let mut points = map_limbs!(|index| from_words(initial_values.map(|value| value.0[index])));
     for swap in iterate_swaps(scalar) {
-        let order = _mm256_xor_si256(
-            _mm256_setr_epi64x(0, 1, 2, 3),
-            _mm256_set1_epi64x(2 * i64::from(swap.unwrap_u8())),
+        let swap_mask = swap.unwrap_u8().wrapping_neg();
+        let select_order =
+            |kept, swapped| _mm512_mask_blend_epi64(swap_mask, from_words(kept), from_words(swapped));
+        // (A, B, C, D, x1 C, x1 D) before the swap, in the notation of RFC 7748
+        let sums = add_alternating(permute(points, from_words([1, 0, 3, 2, 5, 4, 7, 6])), points, 0xff);
+        let left = multiply_small(
+            permute(sums, select_order([0, 1, 2, 3, 4, 5, 0, 1], [2, 3, 0, 1, 5, 4, 2, 3])),
+            from_words([1, 1, 1, 1, 1, 1, a24 + 1, a24]),
         );
-        // (A, B, C, D), in the notation of RFC 7748
-        let sums = propagate_carries(add_and_subtract_pairs(points));
-        let sums = map_limbs!(|index| _mm256_permutexvar_epi64(order, sums[index]));
-        // (AA, BB, CB, DA)
-        let products = multiply(sums, permute::<0b00_01_01_00>(sums));
-        // (AA, E, CB + DA, CB - DA)
-        let left = propagate_carries(select(0b0001, products, add_and_subtract_pairs(products)));
-        // (BB, a24, CB + DA, CB - DA)
-        let right = select(
-            0b0001,
-            propagate_carries(permute::<0b01>(products)),
-            select(0b0010, ladder_constant, left),
-        );
-        // (x2, AA + a24 * E, x3, z3 / x1)
-        let (terms, squares) = (multiply(left, right), permute::<0>(left));
-        let terms =
-            map_limbs!(|index| _mm256_mask_add_epi64(terms[index], 0b0010, terms[index], squares[index]));
-        points = multiply(propagate_carries(terms), select(0b0010, left, final_factors));
+        // (AA, BB, CB, DA, x1 CB, x1 DA, (a24 + 1) AA, a24 BB). A swap only exchanges CB and DA.
+        let products =
+            multiply(left, permute(left, select_order([0, 1, 1, 0, 1, 0, 0, 1], [0, 1, 1, 0, 2, 3, 0, 1])));
+        // (AA, E, CB + DA, CB - DA, x1 (CB + DA), x1 (CB - DA), BB, AA + a24 E)
+        let partners = permute(products, from_words([0, 0, 3, 2, 5, 4, 1, 6]));
+        let terms = propagate_carries(add_alternating(partners, products, 0b1011_1110));
+        points = multiply(terms, permute(terms, from_words([6, 7, 2, 5, 2, 5, 6, 7])));
     }
-    // SAFETY: both types are 160 bytes of plain integers.
-    let limbs = unsafe { core::mem::transmute::<Lanes, [[u64; 4]; 5]>(propagate_carries(points)) };
+    let limbs = propagate_carries(points).map(to_words);
     [0, 1].map(|lane| FieldElement(limbs.map(|limb| limb[lane])))
 }
 
+/// Moves lane `order[i]` to lane `i`.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn pack([a, b, c, d]: [FieldElement; 4]) -> Lanes {
-    map_limbs!(|index| _mm256_setr_epi64x(
-        a.0[index] as i64,
-        b.0[index] as i64,
-        c.0[index] as i64,
-        d.0[index] as i64
-    ))
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn permute(lanes: Lanes, order: __m512i) -> Lanes {
+    map_limbs!(|index| _mm512_permutexvar_epi64(order, lanes[index]))
 }
 
+/// Adds `right` to `left` in the even lanes of `lane_mask` and subtracts it in the odd ones. Adding 2^10 times
+/// the modulus keeps limbs positive.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn permute<const ORDER: i32>(lanes: Lanes) -> Lanes {
-    map_limbs!(|index| _mm256_permute4x64_epi64::<ORDER>(lanes[index]))
-}
-
-/// Takes the lanes in `lane_mask` from `selected` and the rest from `other`.
-#[inline]
-#[target_feature(enable = "avx512f,avx512vl")]
-fn select(lane_mask: u8, selected: Lanes, other: Lanes) -> Lanes {
-    map_limbs!(|index| _mm256_mask_mov_epi64(other[index], lane_mask, selected[index]))
-}
-
-/// Maps `(a, b, c, d)` to `(a + b, a - b, c + d, c - d)`. Adding 2^10 times the modulus keeps limbs positive.
-#[inline]
-#[target_feature(enable = "avx512f,avx512vl")]
-fn add_and_subtract_pairs(lanes: Lanes) -> Lanes {
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn add_alternating(left: Lanes, right: Lanes, lane_mask: u8) -> Lanes {
     map_limbs!(|index| {
-        let bias = _mm256_set1_epi64x((MODULUS[index] << 10) as i64);
-        let signed = _mm256_mask_sub_epi64(lanes[index], 0b1010, bias, lanes[index]);
-        _mm256_add_epi64(_mm256_shuffle_epi32::<0b01_00_11_10>(lanes[index]), signed)
+        let signed =
+            _mm512_mask_sub_epi64(right[index], 0b1010_1010, broadcast(MODULUS[index] << 10), right[index]);
+        _mm512_mask_add_epi64(left[index], lane_mask, left[index], signed)
     })
 }
 
 #[inline]
-#[target_feature(enable = "avx512f,avx512vl,avx512ifma")]
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 fn propagate_carries(lanes: Lanes) -> Lanes {
+    add_carries(lanes, map_limbs!(|index| _mm512_srli_epi64::<51>(lanes[index])))
+}
+
+/// Like [`propagate_carries`], but also multiplies by `factors`, which must be below 2^17.
+#[inline]
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn multiply_small(lanes: Lanes, factors: __m512i) -> Lanes {
+    let carries = map_limbs!(|index| _mm512_madd52hi_epu64(
+        _mm512_mul_epu32(_mm512_srli_epi64::<51>(lanes[index]), factors),
+        _mm512_and_si512(lanes[index], broadcast(LIMB_MASK)),
+        _mm512_add_epi64(factors, factors)
+    ));
+    add_carries(map_limbs!(|index| _mm512_madd52lo_epu64(broadcast(0), lanes[index], factors)), carries)
+}
+
+/// Adds to the low 51 bits of each limb the entry of `carries` for the limb below.
+#[inline]
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
+fn add_carries(lanes: Lanes, carries: Lanes) -> Lanes {
     map_limbs!(|index| {
-        let remainder = _mm256_and_si256(lanes[index], _mm256_set1_epi64x(LIMB_MASK as i64));
-        let carry = _mm256_srli_epi64::<51>(lanes[(index + 4) % 5]);
+        let remainder = _mm512_and_si512(lanes[index], broadcast(LIMB_MASK));
         if index == 0 {
-            _mm256_madd52lo_epu64(remainder, carry, _mm256_set1_epi64x(19))
+            _mm512_madd52lo_epu64(remainder, carries[4], broadcast(19))
         } else {
-            _mm256_add_epi64(remainder, carry)
+            _mm512_add_epi64(remainder, carries[index - 1])
         }
     })
 }
 
 #[inline]
-#[target_feature(enable = "avx512f,avx512vl,avx512ifma")]
+#[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 fn multiply(left: Lanes, right: Lanes) -> Lanes {
-    let (mut low, mut high) = ([_mm256_setzero_si256(); 10], [_mm256_setzero_si256(); 10]);
+    let (mut low, mut high) = ([_mm512_setzero_si512(); 10], [_mm512_setzero_si512(); 10]);
     for left_index in (0..5).rev() {
         for right_index in (0..5).rev() {
             let column = left_index + right_index;
-            low[column] = _mm256_madd52lo_epu64(low[column], left[left_index], right[right_index]);
-            high[column + 1] = _mm256_madd52hi_epu64(high[column + 1], left[left_index], right[right_index]);
+            low[column] = _mm512_madd52lo_epu64(low[column], left[left_index], right[right_index]);
+            high[column + 1] = _mm512_madd52hi_epu64(high[column + 1], left[left_index], right[right_index]);
         }
     }
     // A high half has the weight 2^52, twice that of the next limb. Column 5 has the weight 2^255 = 19.
     let get_column =
-        |column: usize| _mm256_add_epi64(low[column], _mm256_add_epi64(high[column], high[column]));
-    map_limbs!(|index| {
-        let overflow = get_column(index + 5);
-        let overflow_times_18 =
-            _mm256_add_epi64(_mm256_slli_epi64::<4>(overflow), _mm256_slli_epi64::<1>(overflow));
-        _mm256_add_epi64(_mm256_add_epi64(get_column(index), overflow), overflow_times_18)
-    })
+        |column: usize| _mm512_add_epi64(low[column], _mm512_add_epi64(high[column], high[column]));
+    map_limbs!(|index| _mm512_add_epi64(
+        get_column(index),
+        _mm512_mullo_epi64(get_column(index + 5), broadcast(19))
+    ))
 }

@@ -100,7 +100,7 @@ impl<const INDEX: usize> Base<INDEX> {
             .add_low_product(value.shift_right::<50>(), Self::RESIDUES_OF_2_50)
     }
 
-    /// Returns residues of `sum` that are below 2^50 + 2^24, for halves of at most 15 * 2^52 and 15 * 2^48.
+    /// Returns residues of `sum` that are below 2^50 + 2^24, for halves of at most 15 * 2^52 and 15.75 * 2^48.
     #[inline(always)]
     fn fold_sum(sum: LaneSum) -> Vector {
         Self::fold(sum.low.add(sum.high.multiply(Self::RESIDUES_OF_2_52)))

@@ -3,6 +3,9 @@
 //! Member `index` is 0-based and its evaluation point is `index + 1`. A `u16` index therefore never maps to
 //! zero, where the secret is, and distinct indices never collide modulo the group order.
 
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+
 use alloc::vec;
 use alloc::vec::Vec;
 use core::mem::replace;
@@ -84,24 +87,39 @@ pub fn compute_lagrange_coefficients(indices: &[u16]) -> Result<Vec<Scalar>, Int
         // Entries x and n - x together accumulate the same power of 2^64 for every x.
         inverse_factorials[point - 1] = inverse_factorials[point].multiply_by_fraction(point as u64);
     }
-    let absent_indices: Vec<i64> =
-        (0..).zip(is_present).filter(|entry| !entry.1).map(|entry| entry.0).collect();
-    let mut coefficients: Vec<Scalar> = (indices.iter().map(|&index| usize::from(index) + 1))
-        .map(|point| inverse_factorials[point] * inverse_factorials[point_count - point])
-        .collect();
-    let mut is_negative: Vec<bool> = indices.iter().map(|index| index % 2 == 1).collect();
-    let differences_per_word = 63 / (point_count.ilog2() as usize + 1);
-    for group in absent_indices.chunks(differences_per_word) {
-        for ((coefficient, is_negative), &index) in coefficients.iter_mut().zip(&mut is_negative).zip(indices)
-        {
-            let word: i64 = group.iter().map(|absent_index| absent_index - i64::from(index)).product();
-            *coefficient = coefficient.multiply_by_fraction(word.unsigned_abs());
-            *is_negative ^= word < 0;
-        }
-    }
-    for (coefficient, _) in coefficients.iter_mut().zip(is_negative).filter(|entry| entry.1) {
-        *coefficient = -*coefficient;
-    }
+    let absent_indices: Vec<u16> =
+        (0..=u16::MAX).zip(is_present).filter(|entry| !entry.1).map(|entry| entry.0).collect();
+    let compute_signed_binomial = |&index: &u16| {
+        let point = usize::from(index) + 1;
+        let magnitude = inverse_factorials[point] * inverse_factorials[point_count - point];
+        let negative_factor_count =
+            point + absent_indices.partition_point(|&absent_index| absent_index < index);
+        if negative_factor_count % 2 == 1 { -magnitude } else { magnitude }
+    };
+    let mut coefficients: Vec<Scalar> = indices.iter().map(compute_signed_binomial).collect();
+    multiply_by_distances(&mut coefficients, indices, &absent_indices, point_count.ilog2() as usize + 1);
     let scale = coefficients.iter().copied().sum::<Scalar>().invert().expect("the common factor is nonzero");
     Ok(coefficients.into_iter().map(|coefficient| coefficient * scale).collect())
+}
+
+/// Multiplies each of `coefficients` by the distances from its index to all `absent_indices`, and by a common
+/// power of two. Each distance must be below 2^`distance_bits`.
+#[allow(unsafe_code)]
+fn multiply_by_distances(
+    coefficients: &mut [Scalar],
+    indices: &[u16],
+    absent_indices: &[u16],
+    distance_bits: usize,
+) {
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() == crate::cpu::InstructionSet::Ifma {
+        // SAFETY: the processor has AVX-512F, AVX-512DQ and IFMA.
+        return unsafe { ifma::multiply_by_distances(coefficients, indices, absent_indices, distance_bits) };
+    }
+    for group in absent_indices.chunks(64 / distance_bits) {
+        for (coefficient, index) in coefficients.iter_mut().zip(indices) {
+            let word = group.iter().map(|&absent_index| u64::from(index.abs_diff(absent_index))).product();
+            *coefficient = coefficient.multiply_by_fraction(word);
+        }
+    }
 }
