@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::compute_receipt_digest;
 use pelagic_crypto::bls::{HashedMessage, PublicKey, Signature, sign_message};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
@@ -68,7 +67,7 @@ pub(crate) fn trim_map<K: Ord, V>(map: &mut BTreeMap<K, V>) {
 
 impl Share {
     pub fn sign_partial(&self, step: ShareStep, height: u64, digest: Hash) -> Partial {
-        let signed = if step == ShareStep::Sign { digest.0 } else { compute_receipt_digest(&digest.0) };
+        let signed = step.compute_signed_digest(digest).0;
         let signature = Bytes(sign_message(&self.secret, &HashedMessage::hash(&signed)).to_uncompressed());
         Partial { step, height, digest, sharing: self.root, signature, share_key: self.public_key }
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, FinalCertificate, compute_receipt_digest};
+use pelagic_certificate::{Certificate, FinalCertificate};
 use pelagic_crypto::bls::{Signature, sign_message};
 
 use crate::bytes::{Bytes, Hash, PeerId};
@@ -59,7 +59,7 @@ impl Validator {
         }
         let Some(digest) = self.verify_certificate(peer, &certificate)? else { return Ok(()) };
         if peer != self.own_peer
-            && !self.verify_group_signature(Bytes(compute_receipt_digest(&digest.0)), &receipt)
+            && !self.verify_group_signature(ShareStep::Store.compute_signed_digest(digest), &receipt)
         {
             return Err(Misbehavior::Inconsistent("invalid receipt"));
         }
@@ -287,11 +287,7 @@ impl Validator {
         digest: Hash,
         sharing: Hash,
     ) {
-        let message = self.hash_digest(if step == ShareStep::Sign {
-            digest
-        } else {
-            Bytes(compute_receipt_digest(&digest.0))
-        });
+        let message = self.hash_digest(step.compute_signed_digest(digest));
         let share = self.secrets.get_share(&sharing).expect("the caller checked that the share is held");
         let signature = Bytes(sign_message(&share.secret, &message).to_uncompressed());
         let partial = Partial { step, height, digest, sharing, signature, share_key: share.public_key };

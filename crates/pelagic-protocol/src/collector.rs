@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, CertificateBody, compute_receipt_digest};
+use pelagic_certificate::{Certificate, CertificateBody};
 use pelagic_crypto::bls::{PublicKey, Signature, UncheckedSignature};
 
 use crate::agreement::{MAX_SPLIT_GROUPS, is_split};
@@ -432,11 +432,7 @@ impl Validator {
         subject: PartialSubject,
     ) -> Option<Signature> {
         let (digest, root) = subject;
-        let message = self.hash_digest(if step == ShareStep::Sign {
-            digest
-        } else {
-            Bytes(compute_receipt_digest(&digest.0))
-        });
+        let message = self.hash_digest(step.compute_signed_digest(digest));
         let sharing = self.objects.peek_sharing(&root);
         let epoch = self.epochs.get_mut(&self.genesis.schedule.compute_log(height))?;
         let group = self.collector.partials.get_mut(&(height, step))?.get_group(&subject)?;

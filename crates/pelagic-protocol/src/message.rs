@@ -2,6 +2,7 @@
 #![allow(missing_docs, reason = "variants are documented, and their field names are self-describing")]
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_certificate::compute_receipt_digest;
 use pelagic_dkg::Complaint;
 
 use crate::bytes::{Bytes, Hash, PeerId, encode_value};
@@ -150,6 +151,16 @@ pub enum Message {
     FetchDealings { ceremony: CeremonyKey, dealings: Vec<(u16, Option<Hash>)> },
     /// Encoded dealings.
     Dealings { ceremony: CeremonyKey, dealings: Vec<Vec<u8>> },
+}
+
+impl ShareStep {
+    /// Returns the digest that shares sign in this step.
+    pub fn compute_signed_digest(self, certificate_digest: Hash) -> Hash {
+        match self {
+            Self::Sign => certificate_digest,
+            Self::Store => Bytes(compute_receipt_digest(&certificate_digest.0)),
+        }
+    }
 }
 
 impl Message {
