@@ -2,7 +2,8 @@
 //!
 //! It shares the protocol thread with the Certification sockets and the chain API, and commits the journal
 //! inline. A step of certification is thus one wake-up: read, verify, commit, sign, write. What arrives
-//! during a commit forms the next batch, which is the group commit.
+//! during a commit forms the next batch, which is the group commit. Only the primary collector commits on
+//! another thread, so that it can combine the others' signatures meanwhile.
 //!
 //! # Invariants
 //! - D1: `Input::Persisted`, and the reply to a submitted block, follow a successful `fdatasync`.
@@ -19,14 +20,16 @@ use pelagic_history::History;
 use pelagic_http::Server;
 use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use zeroize::Zeroizing;
 
 use crate::commands::Command;
+use crate::committer::Committer;
 use crate::events::report_event;
 use crate::files::write_anchor_file;
 use crate::metrics::Metrics;
-use crate::storage::{DataDirectory, Journal};
+use crate::storage::DataDirectory;
 use crate::threads::JobThreads;
 use crate::transport::{Inbox, Transport};
 use crate::{NodeError, StateMachine};
@@ -39,7 +42,7 @@ const RESEED_INTERVAL: Duration = Duration::from_secs(1);
 /// What the effects act on.
 pub(crate) struct Resources {
     pub(crate) directory: Arc<DataDirectory>,
-    pub(crate) journal: Journal,
+    pub(crate) committer: Arc<Committer>,
     pub(crate) transport: Transport,
     pub(crate) jobs: JobThreads,
     pub(crate) server: Arc<Server>,
@@ -53,6 +56,8 @@ pub(crate) struct Driver<M> {
     origin: Instant,
     resources: Resources,
     persisted_sequence: u64,
+    /// Holds the write with [`JournalWrite::is_concurrent`], if one is running.
+    running_commit: JoinSet<Result<u64, NodeError>>,
     /// Submitted blocks, by the journal write that makes each durable.
     pending_replies: Vec<(u64, oneshot::Sender<Result<(), BlockError>>)>,
     published_height: Option<u64>,
@@ -66,6 +71,7 @@ impl<M: StateMachine> Driver<M> {
             origin,
             resources,
             persisted_sequence: 0,
+            running_commit: JoinSet::new(),
             pending_replies: Vec::new(),
             published_height: None,
             corrupt_record_count: 0,
@@ -89,7 +95,7 @@ impl<M: StateMachine> Driver<M> {
         mut inbox: Inbox,
         mut commands: mpsc::UnboundedReceiver<Command>,
     ) -> Result<(), NodeError> {
-        let mut timer = pin!(sleep(Duration::ZERO));
+        let mut timer = pin!(sleep_until(self.origin));
         let mut reseed_at = Instant::now();
         loop {
             if Instant::now() >= reseed_at {
@@ -98,14 +104,17 @@ impl<M: StateMachine> Driver<M> {
             }
             self.check_history()?;
             self.execute_effects()?;
-            // Moving the timer later would be wasted work: an early wake-up is harmless.
             let deadline = self.origin + self.machine.get_deadline().min(self.origin.elapsed() + MAX_SLEEP);
-            if timer.is_elapsed() || deadline < timer.deadline() {
-                timer.as_mut().reset(deadline);
+            if deadline != timer.deadline() {
+                // After `reset` to a later deadline, the runtime would still wake up at the earlier one.
+                timer.set(sleep_until(deadline));
             }
             let (mut command, mut background_inputs) = (None, None);
             tokio::select! {
                 biased;
+                Some(result) = self.running_commit.join_next() => {
+                    self.finish_commit(result.expect("a commit neither panics nor is cancelled")?);
+                }
                 Some(inputs) = inbox.certification.recv() => self.handle_inputs(inputs),
                 Some(received) = commands.recv() => command = Some(received),
                 Some(inputs) = inbox.background.recv() => background_inputs = Some(inputs),
@@ -116,7 +125,7 @@ impl<M: StateMachine> Driver<M> {
             }
             for command in command.into_iter().chain(std::iter::from_fn(|| commands.try_recv().ok())) {
                 if let Some(result) = self.handle_command(command) {
-                    return result.and_then(|()| self.sync_history());
+                    return result.and_then(|()| self.resources.committer.sync_history());
                 }
             }
             if let Some(inputs) = background_inputs.or_else(|| inbox.background.try_recv().ok()) {
@@ -158,17 +167,11 @@ impl<M: StateMachine> Driver<M> {
     }
 
     fn execute_effects(&mut self) -> Result<(), NodeError> {
-        loop {
-            let persisted_sequence = self.persisted_sequence;
-            while let Some(effect) = self.machine.poll_effect(self.origin.elapsed()) {
-                self.execute_effect(effect)?;
-            }
-            self.resources.transport.flush_messages();
-            if self.persisted_sequence == persisted_sequence {
-                return Ok(());
-            }
-            self.handle_inputs([Input::Persisted(self.persisted_sequence)]);
+        while let Some(effect) = self.machine.poll_effect(self.origin.elapsed()) {
+            self.execute_effect(effect)?;
         }
+        self.resources.transport.flush_messages();
+        Ok(())
     }
 
     fn execute_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
@@ -177,7 +180,7 @@ impl<M: StateMachine> Driver<M> {
             Effect::Send { recipients, lane, payload } => {
                 resources.transport.send_message(recipients, lane, payload)
             }
-            Effect::WriteJournal(write) => self.commit_journal(&write)?,
+            Effect::WriteJournal(write) => self.commit_journal(write)?,
             Effect::RunJob(job) => resources.jobs.submit_job(job),
             Effect::StoreHistory(certificates) => {
                 self.get_history().expect("the anchor precedes every certificate").insert(&certificates)?;
@@ -209,20 +212,23 @@ impl<M: StateMachine> Driver<M> {
         Ok(())
     }
 
-    fn commit_journal(&mut self, write: &JournalWrite) -> Result<(), NodeError> {
-        self.resources.transport.flush_messages();
-        let start = Instant::now();
-        if write.sync_history {
-            self.sync_history()?;
-        }
-        let Resources { directory, journal, .. } = &mut self.resources;
-        directory.gate.run_commit(|| journal.commit_records(&write.records, write.replace))?;
-        self.resources.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
-        self.persisted_sequence = write.sequence;
-        for (_, reply) in self.pending_replies.extract_if(.., |(sequence, _)| *sequence <= write.sequence) {
-            let _ = reply.send(Ok(()));
+    fn commit_journal(&mut self, write: JournalWrite) -> Result<(), NodeError> {
+        if write.is_concurrent {
+            let committer = self.resources.committer.clone();
+            self.running_commit.spawn_blocking(move || committer.commit_write(&write));
+        } else {
+            self.resources.transport.flush_messages();
+            self.finish_commit(self.resources.committer.commit_write(&write)?);
         }
         Ok(())
+    }
+
+    fn finish_commit(&mut self, sequence: u64) {
+        self.persisted_sequence = sequence;
+        for (_, reply) in self.pending_replies.extract_if(.., |(required, _)| *required <= sequence) {
+            let _ = reply.send(Ok(()));
+        }
+        self.handle_inputs([Input::Persisted(sequence)]);
     }
 
     /// Applies D2 to the history's readers, and has the heights that they found corrupt fetched again.
@@ -237,10 +243,6 @@ impl<M: StateMachine> Driver<M> {
             self.handle_inputs(gaps.into_iter().map(Input::HistoryLost));
         }
         Ok(())
-    }
-
-    fn sync_history(&self) -> Result<(), NodeError> {
-        Ok(self.get_history().map_or(Ok(()), |history| history.sync())?)
     }
 
     fn get_history(&self) -> Option<&Arc<History>> {

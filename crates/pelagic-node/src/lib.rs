@@ -13,6 +13,7 @@ mod chain_api;
 mod chain_clock;
 mod client_api;
 mod commands;
+mod committer;
 pub mod config;
 mod driver;
 mod error;

@@ -16,6 +16,7 @@ use crate::chain_api::{ChainApi, ChainToken};
 use crate::chain_clock::ChainClock;
 use crate::client_api::ClientApiHost;
 use crate::commands::DriverHandle;
+use crate::committer::Committer;
 use crate::driver::{Driver, Resources};
 use crate::files::{
     IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_genesis_file,
@@ -105,8 +106,8 @@ pub fn run_node_with<M: StateMachine>(
     let jobs = JobThreads::spawn(&directory, &driver_handle).map_err(&start_error)?;
     let (transport, inbox) = Transport::new(credentials, &runtimes, &metrics);
     let resources = Resources {
+        committer: Arc::new(Committer::new(journal, directory.clone(), metrics.clone())),
         directory,
-        journal,
         transport,
         jobs,
         server: server.clone(),

@@ -184,6 +184,8 @@ impl Validator {
         self.terms.is_suspicious &= measurement.has_timed_out;
         if self.terms.pace.record_height(measurement.latency, measurement.has_timed_out) {
             self.demote_primary(log);
+        } else if self.terms.is_steady() {
+            self.postpone_heartbeat();
         }
     }
 

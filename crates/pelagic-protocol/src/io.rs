@@ -124,7 +124,7 @@ pub enum Effect {
         /// The encoded [`crate::message::Message`].
         payload: Arc<[u8]>,
     },
-    /// Makes records durable, then answers with [`Input::Persisted`]. Writes complete in order.
+    /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes the answer.
     WriteJournal(JournalWrite),
     /// Runs the job at low priority, then answers with [`Input::JobCompleted`].
     /// The jobs of one [`Job::get_queue`] run one at a time, in order.
@@ -151,6 +151,9 @@ pub struct JournalWrite {
     pub sync_history: bool,
     /// Whether `records` atomically replace the whole journal. Requested after about 64 KiB of appends.
     pub replace: bool,
+    /// Whether the driver should keep delivering inputs during this write. The primary collector asks for that,
+    /// because its collections do not need its own signature.
+    pub is_concurrent: bool,
 }
 
 /// Something that operators want to see in logs or metrics.

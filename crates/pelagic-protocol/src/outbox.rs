@@ -144,6 +144,7 @@ impl Outbox {
             records: std::mem::take(&mut self.records),
             sync_history: std::mem::take(&mut self.sync_history),
             replace,
+            is_concurrent: false,
         }
     }
 }

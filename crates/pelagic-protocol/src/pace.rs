@@ -25,6 +25,8 @@ pub(crate) struct Pace {
     slack: Duration,
     slow_score: u32,
     has_grown_in_term: bool,
+    /// Round trips measured in this term. A term may have ended because the network changed.
+    term_sample_count: usize,
 }
 
 impl Default for Pace {
@@ -36,6 +38,7 @@ impl Default for Pace {
             slack: MIN_SLACK,
             slow_score: 0,
             has_grown_in_term: false,
+            term_sample_count: 0,
         }
     }
 }
@@ -61,7 +64,15 @@ impl Pace {
         self.round_trips.len() < ROUND_TRIP_SAMPLE_COUNT / 2
     }
 
+    /// Returns whether recent heights were timely, outside a ceremony, by a budget measured in this term.
+    pub fn is_steady(&self) -> bool {
+        self.slow_score == 0
+            && !self.is_ceremony_running
+            && self.term_sample_count > ROUND_TRIP_SAMPLE_COUNT / 2
+    }
+
     pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.term_sample_count += 1;
         if self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT {
             self.round_trips.pop_front();
         }
@@ -92,6 +103,7 @@ impl Pace {
     pub fn start_term(&mut self) {
         self.slow_score = 0;
         self.has_grown_in_term = false;
+        self.term_sample_count = 0;
     }
 }
 

@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(700);
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval while heights are timely, when a heartbeat has little to reveal.
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONTACT_COUNT: usize = 32;
 const MAX_OUTSTANDING_HEARTBEATS: usize = 4;
 
@@ -42,6 +44,7 @@ pub(crate) struct Recovery {
     responders: VecDeque<PeerId>,
     heartbeats: VecDeque<(Bytes<16>, PeerId, Duration)>,
     pub heartbeat_at: Duration,
+    last_heartbeat_at: Duration,
 }
 
 fn push_bounded<T: PartialEq>(queue: &mut VecDeque<T>, item: T, limit: usize) {
@@ -65,6 +68,7 @@ impl Recovery {
             responders: VecDeque::new(),
             heartbeats: VecDeque::new(),
             heartbeat_at: now + HEARTBEAT_INTERVAL,
+            last_heartbeat_at: now,
         }
     }
 }
@@ -265,6 +269,7 @@ impl Validator {
         if self.now >= self.recovery.heartbeat_at {
             self.recovery.heartbeat_at =
                 self.now + HEARTBEAT_INTERVAL / if self.terms.pace.needs_round_trips() { 4 } else { 1 };
+            self.recovery.last_heartbeat_at = self.now;
             self.send_heartbeat();
             self.repeat_demotion();
             self.objects.evict_idle(self.now);
@@ -272,6 +277,11 @@ impl Validator {
             self.muted.retain(|_, until| self.now < *until);
             self.schedule_control(Duration::ZERO);
         }
+    }
+
+    pub(crate) fn postpone_heartbeat(&mut self) {
+        self.recovery.heartbeat_at =
+            (self.now + HEARTBEAT_INTERVAL).min(self.recovery.last_heartbeat_at + MAX_HEARTBEAT_INTERVAL);
     }
 
     /// Polls one random member, which measures a round trip and reveals missed results.

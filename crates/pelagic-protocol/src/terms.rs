@@ -79,6 +79,11 @@ impl Terms {
         self.failed_count = 0;
     }
 
+    /// Returns whether heights are timely and nothing suggests that the term will end.
+    pub fn is_steady(&self) -> bool {
+        !self.is_suspicious && !self.has_joined && self.pace.is_steady()
+    }
+
     pub fn build_record(&self) -> Record {
         Record::Term { term: self.term, proof: self.proof.clone().map(Box::new) }
     }

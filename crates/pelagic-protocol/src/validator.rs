@@ -156,7 +156,10 @@ impl Validator {
             } else if self.recovery.heartbeat_at <= now {
                 self.advance_heartbeat();
             } else {
-                return self.take_journal_write().map(Effect::WriteJournal);
+                let write = self.take_journal_write()?;
+                let is_concurrent =
+                    self.find_collector_rank(self.get_sitting_log(), &self.own_peer) == Some(0);
+                return Some(Effect::WriteJournal(JournalWrite { is_concurrent, ..write }));
             }
         }
     }
@@ -252,7 +255,9 @@ impl Validator {
     }
 
     fn handle_message(&mut self, peer: PeerId, message: Message) -> Result<(), Misbehavior> {
-        if message.get_lane() == Lane::Background {
+        if message.get_lane() == Lane::Background
+            && !matches!(message, Message::Poll { is_recovering: false, .. })
+        {
             self.schedule_control(BACKGROUND_DELAY);
         }
         match message {

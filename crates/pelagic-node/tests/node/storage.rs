@@ -25,8 +25,9 @@ fn restores_the_journal_after_appends_and_replacements() {
         (&[b"c"], true),
         (&[b"d"], false),
     ];
-    for (records, replace) in writes {
-        let node = ScriptedNode::start(config);
+    for (index, (records, replace)) in writes.into_iter().enumerate() {
+        let mut node = ScriptedNode::start(config);
+        node.commits_concurrently = index % 2 == 1;
         assert_eq!(node.lock_script().journal_records, expected);
         node.write_journal(1, records, replace);
         expected.retain(|_| !replace);

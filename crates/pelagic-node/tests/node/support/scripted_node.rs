@@ -111,6 +111,8 @@ pub fn run_scripted_node(
 
 /// Dropping it crashes the node, which gets no chance to write anything.
 pub struct ScriptedNode {
+    /// The `is_concurrent` of each journal write.
+    pub commits_concurrently: bool,
     script: Arc<Mutex<Script>>,
     config: NodeConfig,
     thread: Option<JoinHandle<Result<(), NodeError>>>,
@@ -154,7 +156,7 @@ impl ScriptedNode {
         if thread.is_finished() {
             return Err(thread.join().unwrap().unwrap_err());
         }
-        Ok(Self { script, config, thread: Some(thread) })
+        Ok(Self { commits_concurrently: false, script, config, thread: Some(thread) })
     }
 
     pub fn lock_script(&self) -> MutexGuard<'_, Script> {
@@ -179,6 +181,7 @@ impl ScriptedNode {
             records,
             sync_history: true,
             replace,
+            is_concurrent: self.commits_concurrently,
         }));
         self.wait_for_input(|input| matches!(input, Input::Persisted(persisted) if *persisted == sequence));
     }

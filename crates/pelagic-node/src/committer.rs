@@ -1,0 +1,40 @@
+//! Executes journal writes, on whichever thread the driver chooses.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use pelagic_protocol::JournalWrite;
+
+use crate::NodeError;
+use crate::metrics::Metrics;
+use crate::storage::{DataDirectory, Journal};
+
+pub(crate) struct Committer {
+    journal: Mutex<Journal>,
+    directory: Arc<DataDirectory>,
+    metrics: Arc<Metrics>,
+}
+
+impl Committer {
+    pub(crate) fn new(journal: Journal, directory: Arc<DataDirectory>, metrics: Arc<Metrics>) -> Self {
+        Self { journal: Mutex::new(journal), directory, metrics }
+    }
+
+    /// Makes `write` durable, and returns its sequence number.
+    pub(crate) fn commit_write(&self, write: &JournalWrite) -> Result<u64, NodeError> {
+        let start = Instant::now();
+        if write.sync_history {
+            self.sync_history()?;
+        }
+        self.directory
+            .gate
+            .run_commit(|| self.journal.lock().commit_records(&write.records, write.replace))?;
+        self.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
+        Ok(write.sequence)
+    }
+
+    pub(crate) fn sync_history(&self) -> Result<(), NodeError> {
+        Ok(self.directory.get_history().map_or(Ok(()), |history| history.sync())?)
+    }
+}
