@@ -1,7 +1,7 @@
 //! Two-phase agreement on blocks and log entries: quorums, views, votes and signatures.
 //!
-//! [`crate::safety`] holds the rules. Only local blocks, verified aggregates of at least `f + 1` signatures and
-//! the leader's messages on the next log entries create instances.
+//! [`crate::safety`] holds the rules. Only local blocks, reservations, verified aggregates of at least `f + 1`
+//! signatures and the leader's messages on the next log entries create instances.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crate::committee::Committee;
 use crate::io::Event;
 use crate::message::{Message, Misbehavior, ShareStep, ViewProof};
 use crate::record::Record;
+use crate::reservation::Reservation;
 use crate::safety::{SafetyState, find_signable_parent};
 use crate::statement::{Multisignature, Slot, Statement, Value};
 use crate::timers::Timers;
@@ -38,6 +39,7 @@ struct SignRequest {
 #[derive(Default)]
 pub(crate) struct Instance {
     pub safety: SafetyState<Value>,
+    pub reservation: Option<Reservation>,
     /// The verified vote quorum with the highest view.
     pub highest: Option<Multisignature>,
     pub view_proof: Option<ViewProof>,
@@ -85,6 +87,16 @@ impl Instance {
             || self.highest.is_some()
             || self.timeout_count > 0
             || self.own_proposal.is_some()
+    }
+
+    /// Returns whether an earlier process may have sent a vote in view 0 that is not on the disk.
+    fn may_have_lost_vote(&self) -> bool {
+        self.reservation == Some(Reservation::Restored) && self.safety.get_vote().is_none()
+    }
+
+    /// Returns whether V2 forbids a vote in the current view. The validator sends its timeout instead.
+    pub fn must_abstain(&self) -> bool {
+        self.safety.get_view() == 0 && self.may_have_lost_vote()
     }
 
     pub fn build_record(&self, slot: Slot) -> Record {
@@ -406,9 +418,20 @@ impl Validator {
         {
             return;
         }
+        if instance.must_abstain() {
+            if instance.timeout_count == 0 && !self.list_candidates(slot).is_empty() {
+                self.send_timeout(slot, None);
+            }
+            return;
+        }
         let proposal = instance.proposal.as_ref().filter(|proposal| proposal.view == view);
+        // View 1 replaces the view 0 that V2 ruled out, so a restarted cluster does not wait for a leader.
+        let repeats_view_zero =
+            view == 1 && instance.may_have_lost_vote() && proposal.is_none() && instance.highest.is_none();
         let value = match slot {
-            Slot::Block { .. } if view == 0 => self.list_candidates(slot).first().copied(),
+            Slot::Block { .. } if view == 0 || repeats_view_zero => {
+                self.list_candidates(slot).first().copied()
+            }
             Slot::Block { height, .. } => proposal
                 .filter(|proposal| {
                     proposal.is_supported || self.list_candidates(slot).contains(&proposal.value)
@@ -427,8 +450,7 @@ impl Validator {
         let instance = self.agreement.instances.get_mut(&slot).expect("`slot` has an instance");
         if instance.safety.try_vote(value, quorum_view) {
             self.outbox.append_record(&instance.build_record(slot));
-            let collectors = self.list_collectors(slot.get_log(&self.genesis.schedule), false);
-            self.send_statement(collectors, Statement::Vote { slot, view, value }, false);
+            self.send_new_vote(slot, view, value);
             if let Slot::Block { height, .. } = slot {
                 self.heights.record_vote_time(height, self.now);
             }
@@ -493,10 +515,15 @@ impl Validator {
     /// Signs `statement` with the vote key, if this validator may, and sends it once its state is durable.
     pub(crate) fn send_statement(&mut self, recipients: Vec<PeerId>, statement: Statement, is_retry: bool) {
         if self.can_sign(statement.get_log(&self.genesis.schedule)) {
-            let hashed = self.hash_statement(&statement);
-            let signature = Bytes(sign_message(&self.keys.vote_key, &hashed).to_uncompressed());
-            self.outbox.send_after_persist(recipients, Message::Signed { statement, signature, is_retry });
+            let message = self.sign_statement(statement, is_retry);
+            self.outbox.send_after_persist(recipients, message);
         }
+    }
+
+    pub(crate) fn sign_statement(&mut self, statement: Statement, is_retry: bool) -> Message {
+        let hashed = self.hash_statement(&statement);
+        let signature = Bytes(sign_message(&self.keys.vote_key, &hashed).to_uncompressed());
+        Message::Signed { statement, signature, is_retry }
     }
 
     /// Sends `peer` whatever supersedes its message for `view` of `slot`.

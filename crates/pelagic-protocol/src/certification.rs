@@ -14,6 +14,7 @@ use crate::heights::StoredCertificate;
 use crate::io::{Effect, Event};
 use crate::message::{Message, Misbehavior, Partial, ShareStep};
 use crate::record::Record;
+use crate::statement::Slot;
 use crate::validator::Validator;
 
 impl Validator {
@@ -111,6 +112,7 @@ impl Validator {
                 self.outbox.report_event(Event::Variant { height });
             }
             self.outbox.append_record(&Record::Certificate(certificate.encode()));
+            self.reserve_vote(Slot::Block { height: height + 1, parent: Bytes(certificate.body.block_hash) });
             let stored = StoredCertificate { certificate, is_acknowledged: false, broadcast_term: None };
             self.heights.certificates.entry(height).or_default().insert(digest, stored);
             self.heights.record_certificate_time(height, self.now);

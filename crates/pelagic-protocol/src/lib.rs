@@ -35,6 +35,7 @@ pub mod record;
 mod recovery;
 mod registry;
 mod report;
+mod reservation;
 pub mod safety;
 mod secrets;
 mod stages;

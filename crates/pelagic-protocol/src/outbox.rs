@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::bytes::{PeerId, encode_value};
 use crate::io::{Effect, Event, JournalWrite, Lane};
@@ -19,6 +20,8 @@ pub(crate) struct Outbox {
     withheld: VecDeque<(u64, Vec<PeerId>, Message)>,
     records: Vec<Vec<u8>>,
     sync_history: bool,
+    /// Set while only the chain node waits for `records`.
+    deferred_until: Option<Duration>,
     issued_sequence: u64,
     persisted_sequence: u64,
     /// Bytes appended since the journal was last replaced.
@@ -34,6 +37,7 @@ impl Outbox {
             withheld: VecDeque::new(),
             records: Vec::new(),
             sync_history: false,
+            deferred_until: None,
             issued_sequence: 0,
             persisted_sequence: 0,
             appended_size,
@@ -83,6 +87,26 @@ impl Outbox {
 
     pub fn append_record(&mut self, record: &Record) {
         self.records.push(encode_value(record));
+        self.deferred_until = None;
+    }
+
+    /// Delays the next write until `deadline`, another record, or a message that depends on it.
+    pub fn defer_write(&mut self, deadline: Duration) {
+        self.deferred_until = Some(deadline);
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.deferred_until
+    }
+
+    /// Ends an expired or obsolete delay. Returns whether the next write is still delayed.
+    pub fn poll_deferral(&mut self, now: Duration) -> bool {
+        self.deferred_until.take_if(|deadline| *deadline <= now || !self.withheld.is_empty());
+        self.deferred_until.is_some()
+    }
+
+    pub fn is_durable(&self, sequence: u64) -> bool {
+        sequence <= self.persisted_sequence
     }
 
     /// Makes the next journal write fsync the history first.

@@ -29,6 +29,8 @@ pub enum Record {
     Term { term: u64, proof: Option<Box<Multisignature>> },
     /// This validator has been a committee member.
     Membership,
+    /// This validator may send its vote in view 0 of this instance before recording it.
+    Reservation(Slot),
 }
 
 /// Returns the certificates in `records`: those acknowledged, and perhaps not yet in the history.

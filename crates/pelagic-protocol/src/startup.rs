@@ -20,6 +20,7 @@ use crate::object::{Object, ObjectKind};
 use crate::outbox::Outbox;
 use crate::record::Record;
 use crate::recovery::Recovery;
+use crate::reservation::Reservation;
 use crate::secrets::Secrets;
 use crate::store::Store;
 use crate::terms::Terms;
@@ -204,6 +205,9 @@ impl Validator {
                 (self.terms.term, self.terms.proof) = (term, proof.map(|proof| *proof))
             }
             Record::Membership => self.has_been_member = true,
+            Record::Reservation(slot) => {
+                self.agreement.modify_instance(slot).reservation = Some(Reservation::Restored)
+            }
         }
         Ok(())
     }
@@ -216,6 +220,11 @@ impl Validator {
             .iter()
             .filter(|(_, instance)| instance.is_active())
             .map(|(slot, instance)| instance.build_record(*slot));
+        let reservations = self
+            .agreement
+            .instances
+            .iter()
+            .filter_map(|(slot, instance)| instance.reservation.map(|_| Record::Reservation(*slot)));
         let certificates = self
             .heights
             .certificates
@@ -225,6 +234,7 @@ impl Validator {
         let blocks = self.blocks.iterate_blocks().copied().map(Record::Block);
         blocks
             .chain(instances)
+            .chain(reservations)
             .chain(certificates)
             .chain([self.terms.build_record()])
             .chain(self.has_been_member.then_some(Record::Membership))

@@ -230,6 +230,8 @@ impl Validator {
         if let Some(quorum) = instance.get_current_quorum().cloned() {
             // A collector answers with a sign request, on this quorum unless it has its own.
             self.outbox.send_message(collectors, Message::Aggregate(quorum));
+        } else if has_timed_out && instance.must_abstain() {
+            return self.send_statement(collectors, Statement::Timeout { slot, view }, true);
         } else {
             if let Some(proposal) = instance.own_proposal.clone() {
                 self.outbox.send_message(self.epochs[&log].committee.iterate_peers(), proposal);

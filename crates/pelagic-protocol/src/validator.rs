@@ -9,7 +9,7 @@ use pelagic_crypto::bls::HashedMessage;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::schnorr::AuthenticationKey;
 
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Instance};
 use crate::blocks::Blocks;
 use crate::bytes::{Hash, PeerId};
 use crate::ceremony::Ceremonies;
@@ -166,10 +166,15 @@ impl Validator {
 
     /// Returns the time at which [`Self::poll_effect`] must be called even without an input.
     pub fn get_deadline(&self) -> Duration {
-        [self.control_at, self.collector.get_deadline(), self.agreement.timers.get_deadline()]
-            .into_iter()
-            .flatten()
-            .fold(self.recovery.heartbeat_at, Duration::min)
+        [
+            self.control_at,
+            self.outbox.get_deadline(),
+            self.collector.get_deadline(),
+            self.agreement.timers.get_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.recovery.heartbeat_at, Duration::min)
     }
 
     /// Mixes fresh `entropy` into the random generator. A driver calls it regularly: a stale copy of
@@ -221,7 +226,11 @@ impl Validator {
 
     /// Compacts the journal between heights if it can, where the cost delays nothing.
     fn take_journal_write(&mut self) -> Option<JournalWrite> {
-        let is_between_heights = self.agreement.instances.is_empty() && self.heights.count_unfinalized() == 0;
+        if self.outbox.poll_deferral(self.now) {
+            return None;
+        }
+        let is_between_heights = !self.agreement.instances.values().any(Instance::is_active)
+            && self.heights.count_unfinalized() == 0;
         let limit = self.compaction_size * if is_between_heights { 1 } else { 3 };
         if self.outbox.get_appended_size() < limit || !self.outbox.is_journal_idle() {
             return self.outbox.take_append();

@@ -24,8 +24,10 @@ pub(crate) struct Checker {
     committed: BTreeMap<u64, Value>,
     /// The nodes that have durably locked on each `(slot, view, value)`.
     signers: BTreeMap<(Slot, u32, Value), BTreeSet<usize>>,
-    /// The durable vote of each `(node, slot, view)`.
+    /// The vote of each `(node, slot, view)` that is durable, or was sent under a reservation.
     votes: BTreeMap<(usize, Slot, u32), Value>,
+    /// Each `(node, slot)` with a durable reservation.
+    reservations: BTreeSet<(usize, Slot)>,
     /// The lowest height that each node may publish.
     minimum_heights: BTreeMap<usize, u64>,
     highest_published: u64,
@@ -48,6 +50,11 @@ impl Checker {
 
     pub fn get_highest_certified(&self) -> Option<(u64, Hash)> {
         self.certified.last_key_value().map(|(height, hash)| (*height, *hash))
+    }
+
+    fn check_vote(&mut self, index: usize, slot: Slot, view: u32, value: Value) {
+        let known = *self.votes.entry((index, slot, view)).or_insert(value);
+        assert_eq!(known, value, "A1: node {index} voted twice in view {view} of {slot:?}");
     }
 
     fn check_commit(&mut self, height: u64, value: Value) {
@@ -98,8 +105,15 @@ impl Simulation {
             Ok(Message::Signed { statement: Statement::Vote { slot, view, value }, .. })
                 if !self.nodes[index].is_faulty() && !self.is_durably_decided(index, slot) =>
             {
+                if view == 0 && self.checker.reservations.contains(&(index, slot)) {
+                    self.checker.check_vote(index, slot, view, value);
+                }
                 let durable = self.checker.votes.get(&(index, slot, view));
-                assert_eq!(durable, Some(&value), "O1: node {index} sent a vote that is not durable");
+                assert_eq!(
+                    durable,
+                    Some(&value),
+                    "O1: node {index} sent a vote that is neither durable nor reserved"
+                );
             }
             _ => {}
         }
@@ -191,10 +205,12 @@ impl Simulation {
         }
         for record in &write.records {
             let record = borsh::from_slice(record).expect("journal records decode");
+            if let Record::Reservation(slot) = record {
+                self.checker.reservations.insert((index, slot));
+            }
             let Record::Instance { slot, safety, .. } = record else { continue };
             if let Some((view, value)) = safety.get_vote() {
-                let known = *self.checker.votes.entry((index, slot, view)).or_insert(value);
-                assert_eq!(known, value, "A1: node {index} voted twice in view {view} of {slot:?}");
+                self.checker.check_vote(index, slot, view, value);
             }
             if let (Some((view, value)), Slot::Block { height, .. }) = (safety.get_lock(), slot) {
                 let faulty_count = self.count_faulty_members(slot.get_log(&self.genesis.schedule));

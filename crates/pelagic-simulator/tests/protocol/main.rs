@@ -3,7 +3,9 @@
 mod ceremonies;
 mod epochs;
 mod fuzz;
+mod heartbeats;
 mod refusals;
+mod reservations;
 mod restarts;
 mod seeds;
 mod support;
