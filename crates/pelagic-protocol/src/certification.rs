@@ -181,12 +181,14 @@ impl Validator {
         self.history.needs_sync |=
             !is_journaled || height == self.genesis.schedule.compute_handoff_height(certificate.body.epoch);
         self.terms.record_progress();
-        let Some(measurement) = self.heights.push_final(certificate, self.now) else { return };
-        self.outbox.report_event(measurement.event);
-        self.terms.is_suspicious &= measurement.has_timed_out;
-        if self.terms.pace.record_height(measurement.latency, measurement.has_timed_out) {
-            self.demote_primary(log);
-        } else if self.terms.is_steady() {
+        if let Some(measurement) = self.heights.push_final(certificate, self.now) {
+            self.outbox.report_event(measurement.event);
+            self.terms.is_suspicious &= measurement.has_timed_out;
+            if self.terms.pace.record_height(measurement.latency, measurement.has_timed_out) {
+                self.demote_primary(log);
+            }
+        }
+        if self.terms.is_steady() {
             self.postpone_heartbeat();
         }
     }
