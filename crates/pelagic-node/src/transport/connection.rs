@@ -72,15 +72,17 @@ pub(super) struct Reader {
 }
 
 impl Connection {
+    /// Creates both halves. The first write starts with `ciphertext`.
     pub(super) fn new(
         stream: TcpStream,
         cipher: StatelessTransportState,
+        ciphertext: Vec<u8>,
         direction: Direction,
     ) -> (Self, Reader) {
         let (read_half, socket) = stream.into_split();
         let cipher = Arc::new(cipher);
         let encoder = Encoder::new(cipher.clone());
-        let writer = Writer { encoder, message: None, ciphertext: Vec::new(), error: None, closure: None };
+        let writer = Writer { encoder, message: None, ciphertext, error: None, closure: None };
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
         let connection = Self { direction, established: Instant::now(), socket, writer, writer_changed };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })

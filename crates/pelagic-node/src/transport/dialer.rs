@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_protocol::PeerId;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
@@ -40,8 +40,9 @@ pub(super) async fn dial_peer(router: Arc<Router>, peer: Arc<Peer>) {
                 state.is_dialing = false;
                 return;
             };
+            state.dial_delay =
+                (state.dial_delay * 2).clamp(router.limits.min_dial_delay, router.limits.max_dial_delay);
             state.next_dial = now + state.dial_delay;
-            state.dial_delay = router.limits.max_dial_delay.min(state.dial_delay * 2);
             address
         };
         match Box::pin(open_session(&router, &address, Some(peer.id))).await {
@@ -98,6 +99,15 @@ pub(super) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::R
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(keepalive_time))
 }
 
+/// Lets each step of a handshake acknowledge the preceding one, instead of a packet of its own doing so.
+/// Accepted sockets inherit the option from their listener.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(super) fn delay_acknowledgements(socket: SockRef<'_>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_quickack(false)?;
+    Ok(())
+}
+
 async fn open_session(
     router: &Router,
     address: &str,
@@ -121,9 +131,26 @@ async fn connect_socket(address: &str, attempt_interval: Duration) -> io::Result
         tokio::select! {
             biased;
             Some(result) = attempts.join_next() => return result?,
-            _ = ticks.tick() => attempts.spawn(TcpStream::connect(address.to_owned())),
+            _ = ticks.tick() => attempts.spawn(connect_once(address.to_owned())),
         };
     }
+}
+
+/// Connects to the first socket address of `address` that accepts.
+async fn connect_once(address: String) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for socket_address in lookup_host(address).await? {
+        let attempt = async {
+            let socket = if socket_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            delay_acknowledgements(SockRef::from(&socket))?;
+            socket.connect(socket_address).await
+        };
+        result = attempt.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
 }
 
 fn log_dial_failure(router: &Router, address: &str, error: &TransportError) {

@@ -31,6 +31,8 @@ pub(super) struct Session {
     pub(super) stream: std::net::TcpStream,
     pub(super) cipher: StatelessTransportState,
     pub(super) peer_id: PeerId,
+    /// The dialer's last handshake message, which shares a packet with the first records.
+    pub(super) unsent_bytes: Vec<u8>,
 }
 
 /// Reads the preamble of an accepted connection and returns the lane that it names.
@@ -57,14 +59,14 @@ impl Credentials {
         expected_peer_id: Option<PeerId>,
     ) -> Result<Session, TransportError> {
         let mut state = self.create_state(lane, true)?;
-        send_message(&mut stream, &mut state, &encode_preamble(lane)).await?;
+        stream.write_all(&encode_message(&mut state, &encode_preamble(lane))?).await?;
         receive_message(&mut stream, &mut state, MESSAGE_SIZES[1]).await?;
         let peer_id = get_remote_peer_id(&state);
         if expected_peer_id.is_some_and(|expected| expected != peer_id) {
             return Err(TransportError::UnexpectedPeer { peer_id });
         }
-        send_message(&mut stream, &mut state, &[]).await?;
-        finish_handshake(stream, state)
+        let last_message = encode_message(&mut state, &[])?;
+        finish_handshake(stream, state, last_message)
     }
 
     /// Runs the listener's side, after [`read_preamble`].
@@ -75,9 +77,9 @@ impl Credentials {
     ) -> Result<Session, TransportError> {
         let mut state = self.create_state(lane, false)?;
         receive_message(&mut stream, &mut state, MESSAGE_SIZES[0]).await?;
-        send_message(&mut stream, &mut state, &[]).await?;
+        stream.write_all(&encode_message(&mut state, &[])?).await?;
         receive_message(&mut stream, &mut state, MESSAGE_SIZES[2]).await?;
-        finish_handshake(stream, state)
+        finish_handshake(stream, state, Vec::new())
     }
 
     fn create_state(&self, lane: Lane, is_initiator: bool) -> Result<Box<HandshakeState>, TransportError> {
@@ -94,15 +96,10 @@ fn encode_preamble(lane: Lane) -> [u8; PREAMBLE_SIZE] {
     [MAGIC[0], MAGIC[1], MAGIC[2], MAGIC[3], WIRE_VERSION, lane_code]
 }
 
-async fn send_message(
-    stream: &mut TcpStream,
-    state: &mut HandshakeState,
-    prefix: &[u8],
-) -> Result<(), TransportError> {
-    let mut buffer = [0; PREAMBLE_SIZE + MAX_MESSAGE_SIZE];
-    buffer[..prefix.len()].copy_from_slice(prefix);
-    let size = state.write_message(&[], &mut buffer[prefix.len()..])?;
-    Ok(stream.write_all(&buffer[..prefix.len() + size]).await?)
+fn encode_message(state: &mut HandshakeState, prefix: &[u8]) -> Result<Vec<u8>, TransportError> {
+    let mut buffer = [0; MAX_MESSAGE_SIZE];
+    let size = state.write_message(&[], &mut buffer)?;
+    Ok([prefix, &buffer[..size]].concat())
 }
 
 async fn receive_message(
@@ -121,7 +118,16 @@ fn get_remote_peer_id(state: &HandshakeState) -> PeerId {
     Bytes(public_key.expect("the handshake has delivered the remote static key"))
 }
 
-fn finish_handshake(stream: TcpStream, state: Box<HandshakeState>) -> Result<Session, TransportError> {
+fn finish_handshake(
+    stream: TcpStream,
+    state: Box<HandshakeState>,
+    unsent_bytes: Vec<u8>,
+) -> Result<Session, TransportError> {
     let peer_id = get_remote_peer_id(&state);
-    Ok(Session { stream: stream.into_std()?, cipher: state.into_stateless_transport_mode()?, peer_id })
+    Ok(Session {
+        stream: stream.into_std()?,
+        cipher: state.into_stateless_transport_mode()?,
+        peer_id,
+        unsent_bytes,
+    })
 }

@@ -21,8 +21,6 @@ pub(super) const TOTAL_GUEST_RATE: Rate = Rate { bytes_per_second: 4 << 20, burs
 pub(super) const RECORD_COST: usize = 1 << 10;
 /// The most accepted connections in each stage of the handshake. One more closes the oldest.
 pub(super) const MAX_PENDING_HANDSHAKES: usize = 1024;
-/// The delay before the second attempt to dial a peer. It doubles with each attempt.
-pub(super) const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 
 /// The limits that differ between the lanes.
 pub(super) struct LaneLimits {
@@ -38,6 +36,8 @@ pub(super) struct LaneLimits {
     pub(super) queue_timeout: Duration,
     /// How long after the last message a peer is dialed through a network failure, with an empty queue.
     pub(super) redial_duration: Duration,
+    /// The delay before the second attempt to dial a peer. It doubles with each attempt.
+    pub(super) min_dial_delay: Duration,
     /// The longest delay between two attempts to connect.
     pub(super) max_dial_delay: Duration,
     /// The timeout for connecting and for the handshake.
@@ -61,6 +61,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         queue_limit: 128 << 10,
         queue_timeout: Duration::from_secs(2),
         redial_duration: Duration::from_secs(60),
+        min_dial_delay: Duration::from_millis(50),
         max_dial_delay: Duration::from_millis(400),
         handshake_timeout: Duration::from_secs(5),
         acknowledgement_timeout: Duration::from_secs(2),
@@ -73,6 +74,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         queue_limit: 2 << 20,
         queue_timeout: Duration::from_secs(10),
         redial_duration: Duration::ZERO,
+        min_dial_delay: Duration::from_millis(250),
         max_dial_delay: Duration::from_secs(2),
         handshake_timeout: Duration::from_secs(15),
         acknowledgement_timeout: Duration::from_secs(10),

@@ -106,7 +106,9 @@ enum BackgroundCommand {
 pub(crate) struct Transport {
     certification: Arc<Router>,
     background: Arc<Router>,
-    background_commands: mpsc::UnboundedSender<BackgroundCommand>,
+    background_commands: mpsc::UnboundedSender<Vec<BackgroundCommand>>,
+    /// The commands that [`Self::flush_messages`] has yet to pass to the Background thread.
+    unflushed_commands: Vec<BackgroundCommand>,
     command_bytes: Arc<AtomicUsize>,
     metrics: Arc<Metrics>,
     /// Certification peers with messages that [`Self::flush_messages`] has yet to write.
@@ -142,6 +144,7 @@ impl Transport {
             certification,
             background,
             background_commands,
+            unflushed_commands: Vec::new(),
             command_bytes,
             metrics,
             unflushed_peers: Vec::new(),
@@ -157,6 +160,7 @@ impl Transport {
         seeds: &[String],
     ) -> io::Result<()> {
         let _context = self.certification.handshake_runtime.enter();
+        dialer::delay_acknowledgements((&listener).into())?;
         let listener = tokio::net::TcpListener::from_std(listener)?;
         tokio::spawn(listener::accept_connections(
             listener,
@@ -174,10 +178,10 @@ impl Transport {
     /// Replaces the admitted peers.
     pub(crate) fn set_peers(&mut self, peers: Vec<(PeerId, String)>) {
         self.certification.set_peers(&peers);
-        let _ = self.background_commands.send(BackgroundCommand::SetPeers(peers));
+        self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
     }
 
-    /// Queues `payload`. On the Certification lane, [`Self::flush_messages`] writes it.
+    /// Queues `payload` until [`Self::flush_messages`].
     pub(crate) fn send_message(&mut self, recipients: Vec<PeerId>, lane: Lane, payload: Arc<[u8]>) {
         let size = payload.len();
         if size == 0 || size > lane.get_message_limit() {
@@ -197,36 +201,43 @@ impl Transport {
             }
             Lane::Background => {
                 self.command_bytes.fetch_add(size, Ordering::Relaxed);
-                let _ = self.background_commands.send(BackgroundCommand::Send { recipients, payload });
+                self.unflushed_commands.push(BackgroundCommand::Send { recipients, payload });
             }
         }
     }
 
-    /// Writes the queued Certification messages, with one system call per peer.
+    /// Writes the queued messages, with one system call per peer.
     pub(crate) fn flush_messages(&mut self) {
         self.fan_out.flush_peers(&self.certification, &mut self.unflushed_peers);
+        if !self.unflushed_commands.is_empty() {
+            let _ = self.background_commands.send(std::mem::take(&mut self.unflushed_commands));
+        }
     }
 }
 
 async fn execute_commands(
     router: Arc<Router>,
-    mut commands: mpsc::UnboundedReceiver<BackgroundCommand>,
+    mut commands: mpsc::UnboundedReceiver<Vec<BackgroundCommand>>,
     command_bytes: Arc<AtomicUsize>,
 ) {
-    while let Some(command) = commands.recv().await {
-        match command {
-            BackgroundCommand::SetPeers(peers) => router.set_peers(&peers),
-            BackgroundCommand::Send { recipients, payload } if pacing::is_bulk(&recipients, &payload) => {
-                let (router, command_bytes) = (router.clone(), command_bytes.clone());
-                tokio::spawn(async move {
-                    pacing::send_paced(&router, recipients, &payload).await;
+    let mut unflushed_peers = Vec::new();
+    while let Some(batch) = commands.recv().await {
+        for command in batch {
+            match command {
+                BackgroundCommand::SetPeers(peers) => router.set_peers(&peers),
+                BackgroundCommand::Send { recipients, payload } if pacing::is_bulk(&recipients, &payload) => {
+                    let (router, command_bytes) = (router.clone(), command_bytes.clone());
+                    tokio::spawn(async move {
+                        pacing::send_paced(&router, recipients, &payload).await;
+                        command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
+                    });
+                }
+                BackgroundCommand::Send { recipients, payload } => {
                     command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
-                });
-            }
-            BackgroundCommand::Send { recipients, payload } => {
-                command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
-                router.send_message(&recipients, &payload);
+                    router.queue_message(&recipients, &payload, &mut unflushed_peers);
+                }
             }
         }
+        unflushed_peers.drain(..).for_each(|peer| peer.flush_queue(&router.metrics));
     }
 }

@@ -30,14 +30,17 @@ pub(super) fn start_handshake(
     prologue: &[u8],
     is_initiator: bool,
 ) -> Result<HandshakeState, Error> {
-    let builder = Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(Resolver))
+    let resolver = Resolver { static_public_key: key_pair.public_key };
+    let builder = Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(resolver))
         .local_private_key(&*key_pair.secret_key)?
         .prologue(prologue)?;
     if is_initiator { builder.build_initiator() } else { builder.build_responder() }
 }
 
 /// Resolves the primitives of [`PROTOCOL_NAME`].
-struct Resolver;
+struct Resolver {
+    static_public_key: [u8; 32],
+}
 
 impl CryptoResolver for Resolver {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
@@ -45,7 +48,7 @@ impl CryptoResolver for Resolver {
     }
 
     fn resolve_dh(&self, _: &DHChoice) -> Option<Box<dyn Dh>> {
-        Some(Box::new(KeyPair::default()))
+        Some(Box::new(KeyPair { public_key: self.static_public_key, ..KeyPair::default() }))
     }
 
     fn resolve_hash(&self, _: &HashChoice) -> Option<Box<dyn Hash>> {
@@ -78,15 +81,15 @@ impl Dh for KeyPair {
         self.secret_key.len()
     }
 
+    /// Only the static key is set, and [`Resolver`] has supplied its `public_key`.
     fn set(&mut self, secret_key: &[u8]) {
         self.secret_key.copy_from_slice(secret_key);
-        self.public_key = X25519SecretKey::from_bytes(*self.secret_key).derive_public_key();
     }
 
     fn generate(&mut self, rng: &mut dyn Random) -> Result<(), Error> {
         let mut secret_key = Zeroizing::new([0; 32]);
         rng.try_fill_bytes(&mut *secret_key)?;
-        self.set(&*secret_key);
+        *self = Self::new(&X25519SecretKey::from_bytes(*secret_key));
         Ok(())
     }
 

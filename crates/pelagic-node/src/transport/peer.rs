@@ -10,7 +10,7 @@ use pelagic_protocol::PeerId;
 use tokio::time::Instant;
 
 use super::connection::Connection;
-use super::limits::{MIN_DIAL_DELAY, RateLimiter};
+use super::limits::RateLimiter;
 use crate::metrics::LaneMetrics;
 
 /// What one queued message costs against the queue limit, on top of its bytes.
@@ -33,6 +33,7 @@ pub(super) struct PeerState {
     /// Whether a task is running [`super::dialer::dial_peer`].
     pub(super) is_dialing: bool,
     pub(super) next_dial: Instant,
+    /// The time from the last attempt to `next_dial`; zero when the backoff is reset.
     pub(super) dial_delay: Duration,
     /// Whether the last connection or attempt ended in a way that the peer may not have noticed.
     pub(super) has_network_failure: bool,
@@ -50,7 +51,7 @@ impl Peer {
             last_queued: now,
             is_dialing: false,
             next_dial: now,
-            dial_delay: MIN_DIAL_DELAY,
+            dial_delay: Duration::ZERO,
             has_network_failure: false,
         };
         Self { id, state: Mutex::new(state) }

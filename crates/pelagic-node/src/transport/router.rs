@@ -15,9 +15,7 @@ use super::TransportError;
 use super::connection::{Closure, Connection, Direction, serve_connection};
 use super::dialer::dial_peer;
 use super::handshake::{Credentials, Session};
-use super::limits::{
-    GUEST_QUEUE_LIMIT, LaneLimits, MAX_GUEST_COUNT, MIN_DIAL_DELAY, RateLimiter, get_limits,
-};
+use super::limits::{GUEST_QUEUE_LIMIT, LaneLimits, MAX_GUEST_COUNT, RateLimiter, get_limits};
 use super::peer::{Peer, PeerState};
 use crate::metrics::LaneMetrics;
 
@@ -142,7 +140,7 @@ impl Router {
 
     /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3).
     pub(super) fn register_session(self: &Arc<Self>, session: Session, direction: Direction) {
-        let Session { stream, cipher, peer_id } = session;
+        let Session { stream, cipher, peer_id, unsent_bytes } = session;
         let _context = self.runtime.enter();
         let table = &mut *self.table.lock();
         let is_admitted = table.admitted.contains_key(&peer_id);
@@ -154,7 +152,7 @@ impl Router {
         };
         let peers = if is_admitted { &mut table.admitted } else { &mut table.guests };
         let peer = peers.entry(peer_id).or_insert_with(|| Arc::new(Peer::new(peer_id))).clone();
-        let (connection, reader) = Connection::new(stream, cipher, direction);
+        let (connection, reader) = Connection::new(stream, cipher, unsent_bytes, direction);
         let connection = Arc::new(connection);
         {
             let mut state = peer.state.lock();
@@ -217,7 +215,7 @@ impl Router {
             self.report_unreachable(peer.id);
             state.has_network_failure = result.is_err_and(|error| error.is_network_failure());
             if connection.established.elapsed() >= STABLE_CONNECTION_AGE {
-                state.dial_delay = MIN_DIAL_DELAY;
+                state.dial_delay = Duration::ZERO;
             }
             if self.needs_connection(&state) {
                 self.start_dialing(peer, &mut state);
