@@ -4,8 +4,13 @@
 //! - R1: a validator signs nothing until `q` members of every sitting committee have answered a fresh nonce, and it
 //!   has tried to catch up with what they reported. It never votes at or below a height that it knows to be final.
 //! - R2: it serves no `latest` until the highest certificate that they reported is final.
+//!
+//! # A restart of the whole committee
+//! A poll opens a connection, so only one side of each pair should send the first. A validator polls the half of
+//! its peers that follow it in identifier order, and each recovering peer that polls it. It polls the others once
+//! the replies show that the committee kept running, or after a timeout (`journal/mass-restart.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pelagic_certificate::Certificate;
@@ -14,12 +19,19 @@ use crate::bytes::{Bytes, PeerId};
 use crate::ceremony::MAX_CLAIMED_SHARINGS;
 use crate::io::{Effect, Event};
 use crate::message::{Message, Misbehavior, PeerStatus};
-use crate::statement::Statement;
+use crate::statement::{Slot, Statement};
 use crate::validator::Validator;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(700);
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// Extends the first poll interval, in which all pairs may have to connect.
+const CONNECTION_TIME_PER_PEER: Duration = Duration::from_millis(6);
+/// One in this many peers is a significant share of the replies.
+const SIGNIFICANT_SHARE_DIVISOR: usize = 16;
+/// Bounds how long ceremonies wait for the backlog of a stall.
+const BACKLOG_TIMEOUT_PER_PEER: Duration = Duration::from_millis(8);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while heights are timely, when a heartbeat has little to reveal.
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -33,6 +45,16 @@ pub(crate) struct Recovery {
     replies: BTreeMap<PeerId, ((u64, u32), u64)>,
     poll_at: Duration,
     poll_count: u32,
+    /// The size of `replies` when `poll_at` was set.
+    previous_reply_count: usize,
+    /// The peers that have been sent `nonce`.
+    polled_peers: BTreeSet<PeerId>,
+    /// The peers that have polled for their own recovery during this one.
+    recovering_peers: BTreeSet<PeerId>,
+    /// How many of `replies` came from other peers than those.
+    running_peer_count: usize,
+    /// After a restart that stalled the committee: the final height then, and until when ceremonies may wait.
+    backlog: Option<(u64, Duration)>,
     /// Whether a peer reported a certificate while the group key was unknown.
     pub has_unverified_reports: bool,
     /// The height of the highest verified certificate reported.
@@ -61,6 +83,11 @@ impl Recovery {
             replies: BTreeMap::new(),
             poll_at: now,
             poll_count: 0,
+            previous_reply_count: 0,
+            polled_peers: BTreeSet::new(),
+            recovering_peers: BTreeSet::new(),
+            running_peer_count: 0,
+            backlog: None,
             has_unverified_reports: false,
             required_height: 0,
             published_height: None,
@@ -71,6 +98,13 @@ impl Recovery {
             last_heartbeat_at: now,
         }
     }
+
+    fn clear_poll(&mut self) {
+        (self.poll_count, self.previous_reply_count, self.running_peer_count) = (0, 0, 0);
+        self.replies.clear();
+        self.polled_peers.clear();
+        self.recovering_peers.clear();
+    }
 }
 
 impl Validator {
@@ -78,15 +112,13 @@ impl Validator {
         let recovery = &mut self.recovery;
         (recovery.is_recovered, recovery.nonce, recovery.poll_at) =
             (false, Bytes(self.rng.generate_array()), self.now);
-        recovery.poll_count = 0;
-        recovery.replies.clear();
+        recovery.clear_poll();
     }
 
     pub(crate) fn add_contact(&mut self, peer: PeerId) {
         if !self.recovery.is_recovered && !self.admitted.contains_key(&peer) {
             push_bounded(&mut self.recovery.contacts, peer, MAX_CONTACT_COUNT);
-            self.outbox
-                .send_message([peer], Message::Poll { nonce: self.recovery.nonce, is_recovering: true });
+            self.poll_peers(vec![peer]);
         }
     }
 
@@ -110,6 +142,13 @@ impl Validator {
     }
 
     pub(crate) fn handle_poll(&mut self, peer: PeerId, nonce: Bytes<16>, is_recovering: bool) {
+        if is_recovering && !self.recovery.is_recovered && self.admitted.contains_key(&peer) {
+            self.recovery.recovering_peers.insert(peer);
+            // The poll precedes the status, so that `peer` does not count this validator as running.
+            if !self.recovery.polled_peers.contains(&peer) {
+                self.poll_peers(vec![peer]);
+            }
+        }
         let highest_variant = self
             .heights
             .certificates
@@ -173,7 +212,10 @@ impl Validator {
             status.sharings.truncate(MAX_CLAIMED_SHARINGS);
             self.ceremonies.holders.insert(peer, status.sharings);
             if !self.recovery.is_recovered && status.nonce == self.recovery.nonce {
-                self.recovery.replies.insert(peer, (status.log_position, status.term));
+                let recovery = &mut self.recovery;
+                let is_new = recovery.replies.insert(peer, (status.log_position, status.term)).is_none();
+                recovery.running_peer_count +=
+                    usize::from(is_new && !recovery.recovering_peers.contains(&peer));
             }
         }
         Ok(())
@@ -224,18 +266,55 @@ impl Validator {
         {
             return self.finish_recovery();
         }
-        if self.is_reached(self.recovery.poll_at) {
-            self.recovery.poll_count += 1;
-            let interval = (POLL_INTERVAL * self.recovery.poll_count).min(MAX_POLL_INTERVAL);
-            self.recovery.poll_at = self.now + interval;
-            self.schedule_control(interval);
-            let peers = self.admitted.keys().chain(&self.recovery.contacts).copied();
-            let unanswered: Vec<PeerId> = peers
-                .filter(|peer| *peer != self.own_peer && !self.recovery.replies.contains_key(peer))
-                .collect();
-            self.outbox
-                .send_message(unanswered, Message::Poll { nonce: self.recovery.nonce, is_recovering: true });
+        self.advance_poll();
+    }
+
+    fn advance_poll(&mut self) {
+        let (recovery, peer_count) = (&mut self.recovery, self.admitted.len());
+        let significant_count = peer_count.div_ceil(SIGNIFICANT_SHARE_DIVISOR);
+        let mut peers = Vec::new();
+        if recovery.poll_count == 0 {
+            recovery.poll_count = 1;
+            recovery.poll_at = self.now + POLL_INTERVAL + CONNECTION_TIME_PER_PEER * peer_count as u32;
+            let following = self.admitted.range(self.own_peer..).chain(&self.admitted).map(|(peer, _)| *peer);
+            peers.extend(following.filter(|peer| *peer != self.own_peer).take(peer_count / 2));
+            peers.extend(&recovery.contacts);
+        } else if recovery.running_peer_count >= significant_count {
+            peers.extend(self.admitted.keys().filter(|peer| !recovery.polled_peers.contains(peer)));
         }
+        if self.now >= recovery.poll_at {
+            let previous_count =
+                std::mem::replace(&mut recovery.previous_reply_count, recovery.replies.len());
+            // While replies keep arriving, the others are under way.
+            if recovery.replies.len() <= previous_count + significant_count {
+                recovery.poll_count += 1;
+                peers = self.admitted.keys().chain(&recovery.contacts).copied().collect();
+            }
+            recovery.poll_at = self.now + (POLL_INTERVAL * recovery.poll_count).min(MAX_POLL_INTERVAL);
+        }
+        self.schedule_control(self.recovery.poll_at - self.now);
+        self.poll_peers(peers);
+    }
+
+    /// Sends the recovery poll to those of `peers` that have not answered it.
+    fn poll_peers(&mut self, mut peers: Vec<PeerId>) {
+        peers.retain(|peer| *peer != self.own_peer && !self.recovery.replies.contains_key(peer));
+        self.recovery.polled_peers.extend(peers.iter().filter(|peer| self.admitted.contains_key(peer)));
+        self.outbox.send_message(peers, Message::Poll { nonce: self.recovery.nonce, is_recovering: true });
+    }
+
+    /// Returns whether ceremonies and registrations must wait, because their `n^2` messages would delay the
+    /// other members' recovery and the heights that the restart has stalled.
+    pub(crate) fn is_draining_backlog(&mut self) -> bool {
+        self.recovery.backlog.take_if(|(stalled_height, deadline)| {
+            let is_drained = self.heights.final_height > *stalled_height
+                && !self.agreement.instances.keys().any(|slot| matches!(slot, Slot::Block { .. }));
+            is_drained || self.now >= *deadline
+        });
+        if let Some((_, deadline)) = self.recovery.backlog {
+            self.schedule_control(BACKLOG_CHECK_INTERVAL.min(deadline - self.now));
+        }
+        self.recovery.backlog.is_some()
     }
 
     fn finish_recovery(&mut self) {
@@ -245,7 +324,11 @@ impl Validator {
         let own_height = self.heights.certificates.keys().next_back().copied().unwrap_or(0);
         self.recovery.required_height =
             self.recovery.required_height.max(own_height).max(self.heights.get_highest_final_height());
-        self.recovery.replies.clear();
+        let has_stalled = self.recovery.recovering_peers.len() >= self.genesis.committee.get_weak_quorum();
+        let deadline = self.now + BACKLOG_TIMEOUT_PER_PEER * self.admitted.len() as u32;
+        self.recovery.backlog =
+            (has_stalled && self.control.log > 0).then_some((self.heights.final_height, deadline));
+        self.recovery.clear_poll();
         self.outbox.report_event(Event::Recovered);
         self.prune_instances();
         self.greet_collectors(self.get_sitting_log());

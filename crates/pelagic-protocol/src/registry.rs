@@ -1,6 +1,7 @@
 //! Encryption key registrations: this validator's own, and the verified ones of its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::schnorr::AuthenticationKey;
@@ -9,10 +10,12 @@ use pelagic_dkg::Registration;
 use crate::bytes::{Hash, PeerId};
 use crate::entry::{CeremonyKey, KeyRegistration};
 use crate::job::JobQueue;
-use crate::message::{Contribution, Message};
+use crate::message::{Contribution, Message, Stage};
 use crate::validator::Validator;
 
 const MAX_FORWARDED_COUNT: usize = 4096;
+/// Spaces the verification jobs: a registration costs less in a large batch.
+const BATCH_INTERVAL_PER_PEER: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub(crate) struct Registry {
@@ -27,6 +30,7 @@ pub(crate) struct Registry {
     /// The senders of `forwarded`. Each adds to it once, so that none can crowd out the others.
     forwarders: BTreeSet<PeerId>,
     is_verifying: bool,
+    next_batch_at: Duration,
     /// The ceremony for which a member has asked this validator to register.
     invited_to: Option<CeremonyKey>,
 }
@@ -118,6 +122,13 @@ impl Validator {
         if self.registry.is_verifying || self.registry.is_settled() {
             return;
         }
+        // Everyone registers for the next ceremony when one opens, and those registrations can wait for its end.
+        let is_needed = self.control.get_running().is_none()
+            || self.stages.windows.keys().any(|stage| matches!(stage, Stage::Open(_)));
+        if !is_needed || !self.is_reached(self.registry.next_batch_at) {
+            return;
+        }
+        self.registry.next_batch_at = self.now + BATCH_INTERVAL_PER_PEER * self.admitted.len() as u32;
         let direct = std::mem::take(&mut self.registry.direct).into_iter().map(|item| (item, true));
         let (registrations, are_direct): (Vec<_>, Vec<bool>) = direct
             .chain(std::mem::take(&mut self.registry.forwarded).into_iter().map(|item| (item, false)))

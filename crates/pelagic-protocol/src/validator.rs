@@ -247,6 +247,9 @@ impl Validator {
         self.terms.pace.is_ceremony_running = self.control.get_running().is_some();
         self.advance_recovery();
         self.publish_height();
+        if self.is_draining_backlog() {
+            return self.erase_obsolete_secrets();
+        }
         self.advance_ceremonies();
         self.erase_obsolete_secrets();
         self.advance_registry();

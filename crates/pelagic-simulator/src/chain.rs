@@ -78,7 +78,8 @@ impl Simulation {
             return;
         }
         if !self.chain.rosters.contains_key(&epoch) {
-            let roster = (self.rng.u8(..8) > 0).then(|| self.create_roster(epoch));
+            let is_withheld = self.rng.u8(..8) == 0 && !self.parameters.fault_duration.is_zero();
+            let roster = (!is_withheld).then(|| self.create_roster(epoch));
             self.chain.rosters.insert(epoch, roster);
         }
         let Some(roster) = self.chain.rosters[&epoch].clone() else { return };

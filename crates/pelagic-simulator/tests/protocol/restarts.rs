@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pelagic_protocol::Hash;
-use pelagic_protocol::message::{Message, Partial, ShareStep};
+use pelagic_protocol::message::{Contribution, Message, Partial, ShareStep};
 use pelagic_protocol::statement::Statement;
+use pelagic_protocol::{Hash, State};
 use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
@@ -120,4 +120,64 @@ fn node_that_alone_holds_the_highest_certificate_serves_nothing_lower() {
     assert_eq!(simulation.nodes[holder].get_published_height(), None);
     simulation.start_node(absent);
     wait_until(&mut simulation, |simulation| simulation.nodes[holder].get_published_height() == Some(4));
+}
+
+/// Returns seven validators at height 1, with no block pending.
+fn create_stopped_chain() -> Simulation {
+    let mut simulation = Simulation::new(Parameters { committee_size: 7, ..Parameters::new_fault_free(1) });
+    stop_chain_at(&mut simulation, 1);
+    simulation
+}
+
+/// Restarts the nodes `indices`, and returns the time until all have recovered.
+fn restart_nodes(simulation: &mut Simulation, indices: &[usize]) -> Duration {
+    indices.iter().for_each(|index| simulation.crash_node(*index));
+    indices.iter().for_each(|index| simulation.start_node(*index));
+    let started_at = simulation.now;
+    wait_until(simulation, |simulation| {
+        indices.iter().all(|index| {
+            simulation.nodes[*index].get_status().is_some_and(|status| status.state == State::Active)
+        })
+    });
+    simulation.now - started_at
+}
+
+#[test]
+fn one_side_of_each_pair_polls_first() {
+    let mut simulation = create_stopped_chain();
+    let traffic = record_traffic(&mut simulation, |_| false);
+    (0..7).for_each(|index| simulation.crash_node(index));
+    (0..7).for_each(|index| simulation.start_node(index));
+    simulation.advance_time(Duration::from_millis(500));
+    let mut poll_counts = BTreeMap::new();
+    for (envelope, message) in traffic.take() {
+        let pair = (envelope.sender.min(envelope.recipient), envelope.sender.max(envelope.recipient));
+        *poll_counts.entry(pair).or_insert(0) +=
+            usize::from(matches!(message, Message::Poll { is_recovering: true, .. }));
+    }
+    assert_eq!(poll_counts.into_values().collect::<Vec<_>>(), [1; 21]);
+}
+
+#[test]
+fn lone_restart_reaches_a_quorum_before_the_poll_timeout() {
+    let mut simulation = create_stopped_chain();
+    (0..2).for_each(|index| simulation.crash_node(index));
+    for index in 2..7 {
+        assert!(restart_nodes(&mut simulation, &[index]) < Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn registrations_follow_a_restart_of_all_after_a_bounded_delay() {
+    let mut simulation = create_stopped_chain();
+    let traffic = record_traffic(&mut simulation, |_| true);
+    let count_registrations = || {
+        let is_registration =
+            |message: &Message| matches!(message, Message::Contribution(Contribution::Registration(_)));
+        traffic.borrow().iter().filter(|(_, message)| is_registration(message)).count()
+    };
+    assert!(restart_nodes(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]) < Duration::from_millis(200));
+    assert_eq!(count_registrations(), 0);
+    simulation.advance_time(Duration::from_millis(200));
+    assert_eq!(count_registrations(), 7 * 6);
 }
