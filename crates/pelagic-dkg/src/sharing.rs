@@ -42,6 +42,32 @@ impl PublicSharing {
 
     /// Parses `bytes` and checks every point and their consistency.
     pub fn decode(bytes: &[u8]) -> Result<Self, SharingError> {
+        let sharing = Self::decode_unchecked(bytes)?;
+        let (threshold, points) =
+            (sharing.commitments.len(), [&sharing.commitments[..], &sharing.public_shares].concat());
+        if check_subgroup_membership(&points).contains(&false) {
+            return Err(PointError::NotInSubgroup.into());
+        }
+        if points[threshold - 1].is_identity() {
+            return Err(SharingError::DegeneratePolynomial);
+        }
+        let constant = Signature::from_bytes(&points[0].to_compressed())?;
+        if !sharing.group_key.verify_signature(&HashedMessage::from_generator(), &constant) {
+            return Err(SharingError::MismatchedGroupKey);
+        }
+        let mut rng = RandomGenerator::from_seed(
+            Transcript::new("PELAGIC-SHARING-WEIGHTS-V1").append(bytes).finalize(),
+        );
+        let factors = sample_relation(threshold, sharing.get_member_count(), &mut rng);
+        if !sum_products_vartime(&points, &factors).is_identity() {
+            return Err(SharingError::MismatchedPublicShares);
+        }
+        Ok(sharing)
+    }
+
+    /// Like [`Self::decode`] without the subgroup and consistency checks. `bytes` must be the result of
+    /// [`Self::encode`].
+    pub fn decode_unchecked(bytes: &[u8]) -> Result<Self, SharingError> {
         let Some(([version, count_high, count_low, group_key @ ..], body)) =
             bytes.split_first_chunk::<HEADER_SIZE>()
         else {
@@ -61,28 +87,8 @@ impl PublicSharing {
         }
 
         let group_key = PublicKey::from_bytes(group_key)?;
-        let encodings = body.as_chunks().0;
-        let points = decompress_points_unchecked(encodings)?;
-        if check_subgroup_membership(&points).contains(&false) {
-            return Err(PointError::NotInSubgroup.into());
-        }
+        let points = decompress_points_unchecked(body.as_chunks().0)?;
         let (commitments, public_shares) = points.split_at(threshold);
-        if commitments[threshold - 1].is_identity() {
-            return Err(SharingError::DegeneratePolynomial);
-        }
-        if !group_key
-            .verify_signature(&HashedMessage::from_generator(), &Signature::from_bytes(&encodings[0])?)
-        {
-            return Err(SharingError::MismatchedGroupKey);
-        }
-        let mut rng = RandomGenerator::from_seed(
-            Transcript::new("PELAGIC-SHARING-WEIGHTS-V1").append(bytes).finalize(),
-        );
-        if !sum_products_vartime(&points, &sample_relation(threshold, member_count as u16, &mut rng))
-            .is_identity()
-        {
-            return Err(SharingError::MismatchedPublicShares);
-        }
         Ok(Self { group_key, commitments: commitments.to_vec(), public_shares: public_shares.to_vec() })
     }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use pelagic_certificate::TrustAnchor;
-use pelagic_protocol::Genesis;
+use pelagic_protocol::{Genesis, Hash};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
@@ -108,7 +108,12 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> 
 
 /// Reads and validates a genesis file.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
-    Genesis::new(read_json_file(path)?).map_err(|error| FileError::invalid(path, error))
+    restore_genesis_file(path, None)
+}
+
+/// Reads a genesis file with [`Genesis::restore`].
+pub(crate) fn restore_genesis_file(path: &Path, validated_hash: Option<Hash>) -> Result<Genesis, FileError> {
+    Genesis::restore(read_json_file(path)?, validated_hash).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Reads a trust anchor file.

@@ -19,8 +19,8 @@ use crate::commands::DriverHandle;
 use crate::committer::Committer;
 use crate::driver::{Driver, Resources};
 use crate::files::{
-    IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_genesis_file,
-    read_identity_file, write_anchor_file,
+    IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_identity_file,
+    restore_genesis_file, write_anchor_file,
 };
 use crate::metrics::Metrics;
 use crate::relays::poll_relay;
@@ -45,7 +45,9 @@ pub fn run_node_with<M: StateMachine>(
     let name_key = NodeError::attribute_to_key;
     let keys = Arc::new(read_identity_file(&config.identity_file).map_err(name_key("identity_file"))?);
     let token = ChainToken::read_file(&config.chain_token_file).map_err(name_key("chain_token_file"))?;
-    let genesis = Arc::new(read_genesis_file(&config.genesis_file).map_err(name_key("genesis_file"))?);
+    let validated_hash = DataDirectory::find_genesis_hash(&config.data_directory);
+    let genesis = restore_genesis_file(&config.genesis_file, validated_hash);
+    let genesis = Arc::new(genesis.map_err(name_key("genesis_file"))?);
     let owner = Owner { genesis_hash: genesis.hash, transport_key: keys.derive_peer_id() };
     let credentials =
         Credentials { key_pair: KeyPair::new(&keys.transport_key), genesis_hash: genesis.hash.0 };

@@ -84,8 +84,7 @@ impl Rosters {
             return Ok(false);
         }
         let mut last_roster = self.last_roster.lock().await;
-        let read_roster = move |directory: &DataDirectory| directory.rosters.read_blob(&epoch.to_string());
-        let Some(body) = self.access_disk(read_roster).await? else { return Ok(true) };
+        let Some(body) = self.read_roster(epoch).await? else { return Ok(true) };
         match self.deliver_roster(&mut last_roster, epoch, body).await {
             Ok(_) => tracing::info!(epoch, "resubmitted the stored roster"),
             Err(Refusal::Rejected(RosterError::PredecessorUnknown { .. })) => return Ok(false),
@@ -104,17 +103,26 @@ impl Rosters {
         epoch: u64,
         body: Vec<u8>,
     ) -> Result<Arc<Committee>, Refusal> {
-        let cached = last_roster.clone();
+        let (cached, stored) = (last_roster.clone(), self.read_roster(epoch).await?);
         let validation = self.background.spawn_blocking(move || {
             let RosterFile { members } = serde_json::from_slice(&body).map_err(Refusal::Malformed)?;
-            match cached {
-                Some(roster) if roster.get_members() == members => Ok(roster),
-                _ => Committee::new(members).map(Arc::new).map_err(|error| Refusal::Rejected(error.into())),
+            if let Some(roster) = cached.filter(|roster| roster.get_members() == members) {
+                return Ok(roster);
             }
+            let roster = match stored.and_then(|stored| serde_json::from_slice::<RosterFile>(&stored).ok()) {
+                // Only a valid roster is stored.
+                Some(stored) if stored.members == members => Committee::restore_unchecked(members),
+                _ => Committee::new(members),
+            };
+            roster.map(Arc::new).map_err(|error| Refusal::Rejected(error.into()))
         });
         let roster = last_roster.insert(validation.await.map_err(|_| Stopped)??).clone();
         self.driver.submit_roster(epoch, roster.clone()).await?.map_err(Refusal::Rejected)?;
         Ok(roster)
+    }
+
+    async fn read_roster(&self, epoch: u64) -> Result<Option<Vec<u8>>, Stopped> {
+        self.access_disk(move |directory| directory.rosters.read_blob(&epoch.to_string())).await
     }
 
     /// Runs `operation` on a blocking thread. Its failure stops the node.

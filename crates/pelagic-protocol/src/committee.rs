@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use pelagic_certificate::compute_quorum;
 use pelagic_crypto::bls::{PublicKey, Signature};
@@ -40,7 +41,7 @@ pub enum CommitteeError {
 pub struct Committee {
     members: Vec<PublicIdentity>,
     indices: BTreeMap<PeerId, u16>,
-    vote_keys: KeySet,
+    vote_keys: OnceLock<KeySet>,
     authentication_keys: Vec<AuthenticationKey>,
     root: Hash,
 }
@@ -53,7 +54,7 @@ impl Committee {
         for (index, member) in (0..).zip(&committee.members) {
             let proof = Signature::from_bytes(&member.proof_of_possession.0)
                 .map_err(|_| CommitteeError::InvalidProofOfPossession { index })?;
-            proofs.push((*committee.vote_keys.get_key(index), proof));
+            proofs.push((*committee.get_vote_keys().get_key(index), proof));
         }
         // The root commits to every proof, so batch weights derived from it are unpredictable.
         if !verify_possessions(&proofs, &mut RandomGenerator::from_seed(committee.root.0)) {
@@ -66,6 +67,13 @@ impl Committee {
 
     /// Like [`Self::new`] without the proofs of possession. The caller must authenticate the root.
     pub(crate) fn new_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
+        let committee = Self::restore_unchecked(members)?;
+        Ok(Self { vote_keys: decode_vote_keys(&committee.members)?.into(), ..committee })
+    }
+
+    /// Rebuilds a committee that this validator has validated and stored. Its vote keys are decoded on first
+    /// use, which panics if one is invalid.
+    pub fn restore_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
         if !SIZE_RANGE.contains(&members.len()) {
             return Err(CommitteeError::SizeOutOfRange { member_count: members.len() });
         }
@@ -80,13 +88,6 @@ impl Committee {
                 index,
             });
         }
-        let encodings: Vec<_> = members.iter().map(|member| member.vote_key.0).collect();
-        let vote_keys = decode_public_keys(&encodings).map_err(|_| {
-            let index =
-                encodings.iter().take_while(|encoding| PublicKey::from_bytes(encoding).is_ok()).count()
-                    as u16;
-            CommitteeError::InvalidKey { field: "vote_key", index }
-        })?;
         let encodings: Vec<_> = members.iter().map(|member| member.authentication_key.0).collect();
         let authentication_keys = (0..)
             .zip(AuthenticationKey::decode_batch(&encodings))
@@ -95,7 +96,7 @@ impl Committee {
             })
             .collect::<Result<_, _>>()?;
         let root = compute_committee_root(&members);
-        Ok(Self { members, indices, vote_keys: KeySet::new(vote_keys), authentication_keys, root })
+        Ok(Self { members, indices, vote_keys: OnceLock::new(), authentication_keys, root })
     }
 
     /// Checks that `successor` has this size and replaces at most 10% of the members, rounded up.
@@ -160,7 +161,8 @@ impl Committee {
     }
 
     pub(crate) fn get_vote_keys(&self) -> &KeySet {
-        &self.vote_keys
+        self.vote_keys
+            .get_or_init(|| decode_vote_keys(&self.members).expect("a stored committee was validated"))
     }
 
     /// Returns the authentication keys in index order.
@@ -195,6 +197,16 @@ pub fn is_valid_address(address: &str) -> bool {
                 && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
                 && port.parse::<u16>().is_ok_and(|port| port != 0)
         })
+}
+
+fn decode_vote_keys(members: &[PublicIdentity]) -> Result<KeySet, CommitteeError> {
+    let encodings: Vec<_> = members.iter().map(|member| member.vote_key.0).collect();
+    let vote_keys = decode_public_keys(&encodings).map_err(|_| {
+        let index =
+            encodings.iter().take_while(|encoding| PublicKey::from_bytes(encoding).is_ok()).count() as u16;
+        CommitteeError::InvalidKey { field: "vote_key", index }
+    })?;
+    Ok(KeySet::new(vote_keys))
 }
 
 fn index_members<K: Ord>(

@@ -91,6 +91,24 @@ pub(crate) struct HandoffDeadlines {
 impl Genesis {
     /// Validates `file`.
     pub fn new(file: GenesisFile) -> Result<Self, GenesisError> {
+        Self::from_file(file, Committee::new)
+    }
+
+    /// Like [`Self::new`], but skips the costly checks of the members if `file` has the hash `validated_hash`,
+    /// which must be that of a genesis that this validator has validated before.
+    pub fn restore(file: GenesisFile, validated_hash: Option<Hash>) -> Result<Self, GenesisError> {
+        let restored = validated_hash.and_then(|hash| {
+            Self::from_file(file.clone(), Committee::restore_unchecked)
+                .ok()
+                .filter(|genesis| genesis.hash == hash)
+        });
+        restored.map_or_else(|| Self::new(file), Ok)
+    }
+
+    fn from_file(
+        file: GenesisFile,
+        create_committee: fn(Vec<PublicIdentity>) -> Result<Committee, CommitteeError>,
+    ) -> Result<Self, GenesisError> {
         if file.version != GENESIS_VERSION {
             return Err(GenesisError::UnsupportedVersion { version: file.version });
         }
@@ -107,7 +125,7 @@ impl Genesis {
                 return Err(GenesisError::OutOfRange { parameter, value, maximum });
             }
         }
-        let committee = Arc::new(Committee::new(file.members)?);
+        let committee = Arc::new(create_committee(file.members)?);
         let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
         let hash =
             Hash::compute_tagged("PELAGIC-GENESIS-V1", &(&file.chain_id, parameters, committee.get_root()));

@@ -48,6 +48,15 @@ pub(crate) enum Object {
     Sharing(Arc<Sharing>),
 }
 
+/// Where an encoded object comes from, which determines the checks beyond its hash.
+#[derive(Clone, Copy)]
+pub(crate) enum Origin {
+    /// Its points are checked.
+    Foreign,
+    /// This validator checked or derived its points before it stored them.
+    OwnStore,
+}
+
 /// Returns the hash of an encoded [`Entry`].
 pub fn compute_entry_hash(encoded: &[u8]) -> Hash {
     Hash::compute_tagged("PELAGIC-ENTRY-V1", &encoded)
@@ -81,19 +90,27 @@ impl ObjectId {
 
 impl Object {
     /// Decodes `encoded` if it is the object `id`. The hash is checked before any curve arithmetic.
-    pub fn decode(id: ObjectId, encoded: &[u8]) -> Option<Self> {
+    pub fn decode(id: ObjectId, encoded: &[u8], origin: Origin) -> Option<Self> {
         if !id.matches_encoding(encoded) {
             return None;
         }
         match id {
-            ObjectId::Committee(_) => Some(Self::Committee(Arc::new(
-                Committee::new_unchecked(borsh::from_slice(encoded).ok()?).ok()?,
-            ))),
+            ObjectId::Committee(_) => {
+                let members = borsh::from_slice(encoded).ok()?;
+                let committee = match origin {
+                    Origin::Foreign => Committee::new_unchecked(members),
+                    Origin::OwnStore => Committee::restore_unchecked(members),
+                };
+                Some(Self::Committee(Arc::new(committee.ok()?)))
+            }
             ObjectId::Entry(_) => Some(Self::Entry(Arc::new(borsh::from_slice(encoded).ok()?))),
             ObjectId::Sharing(_) => {
                 let record: SharingRecord = borsh::from_slice(encoded).ok()?;
-                let public = Arc::new(PublicSharing::decode(&record.public_sharing).ok()?);
-                Some(Self::Sharing(Arc::new(Sharing { record, public })))
+                let public = match origin {
+                    Origin::Foreign => PublicSharing::decode(&record.public_sharing),
+                    Origin::OwnStore => PublicSharing::decode_unchecked(&record.public_sharing),
+                };
+                Some(Self::Sharing(Arc::new(Sharing { record, public: Arc::new(public.ok()?) })))
             }
         }
     }
@@ -123,13 +140,13 @@ impl Object {
         Ok((id, encoded))
     }
 
-    pub fn read_from(store: &dyn Store, id: ObjectId) -> io::Result<Option<(Self, Vec<u8>)>> {
+    pub fn read_from(store: &dyn Store, id: ObjectId, origin: Origin) -> io::Result<Option<Self>> {
         let name = id.get_blob_name();
         let Some(encoded) = store.read_blob(&name)? else { return Ok(None) };
-        let object = Self::decode(id, &encoded).ok_or_else(|| {
+        let object = Self::decode(id, &encoded, origin).ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidData, format!("blob {name} does not match its hash"))
         })?;
-        Ok(Some((object, encoded)))
+        Ok(Some(object))
     }
 }
 
@@ -145,10 +162,14 @@ pub(crate) trait ObjectKind: Sized {
     fn build_id(hash: Hash) -> ObjectId;
     fn extract(object: &Object) -> Option<Arc<Self>>;
 
-    /// Reads an object that the data directory must hold.
+    /// Reads an object that the data directory must hold. The directory may be another validator's.
     fn read_required(store: &dyn Store, hash: Hash) -> io::Result<Arc<Self>> {
+        Self::read_with_origin(store, hash, Origin::Foreign)
+    }
+
+    fn read_with_origin(store: &dyn Store, hash: Hash, origin: Origin) -> io::Result<Arc<Self>> {
         let id = Self::build_id(hash);
-        let object = Object::read_from(store, id)?.and_then(|(object, _)| Self::extract(&object));
+        let object = Object::read_from(store, id, origin)?.and_then(|object| Self::extract(&object));
         object.ok_or_else(|| {
             io::Error::new(io::ErrorKind::NotFound, format!("blob {} is missing", id.get_blob_name()))
         })

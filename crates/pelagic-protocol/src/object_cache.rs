@@ -9,7 +9,7 @@ use crate::bytes::{Hash, PeerId};
 use crate::io::Lane;
 use crate::job::JobQueue;
 use crate::message::{Message, Misbehavior};
-use crate::object::{Object, ObjectId, ObjectKind, Sharing};
+use crate::object::{Object, ObjectId, ObjectKind, Origin, Sharing};
 use crate::store::Store;
 use crate::validator::Validator;
 
@@ -86,7 +86,7 @@ impl Validator {
     ) -> Option<Arc<T>> {
         let (id, now) = (T::build_id(hash), self.now);
         let Some(entry) = self.objects.entries.get_mut(&id) else {
-            self.load_object(id, move |store| Ok(Object::read_from(store, id)?.map(|(object, _)| object)));
+            self.load_object(id, move |store| Object::read_from(store, id, Origin::OwnStore));
             return None;
         };
         entry.used_at = now;
@@ -129,7 +129,7 @@ impl Validator {
                 return Err(Misbehavior::Inconsistent("object that does not match its hash"));
             }
             self.load_object(id, move |store| {
-                let object = Object::decode(id, &encoded);
+                let object = Object::decode(id, &encoded, Origin::Foreign);
                 object.as_ref().map(|_| store.write_blob(&id.get_blob_name(), &encoded)).transpose()?;
                 Ok(object)
             });

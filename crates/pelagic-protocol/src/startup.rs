@@ -16,7 +16,8 @@ use crate::entry::Entry;
 use crate::genesis::Genesis;
 use crate::heights::StoredCertificate;
 use crate::io::{StartError, Startup};
-use crate::object::{Object, ObjectKind};
+use crate::job::JobQueue;
+use crate::object::{Object, ObjectKind, Origin};
 use crate::outbox::Outbox;
 use crate::record::Record;
 use crate::recovery::Recovery;
@@ -87,7 +88,18 @@ impl Validator {
         validator.blocks.remove_through(validator.heights.final_height);
         validator.prune_instances();
         validator.advance_epochs();
+        validator.prepare_vote_keys();
         Ok(validator)
+    }
+
+    /// Decodes the sitting committee's vote keys during the recovery poll, ahead of the first vote quorum.
+    fn prepare_vote_keys(&mut self) {
+        let committee = self.epochs[&self.get_sitting_log()].committee.clone();
+        let task = move |_: &dyn Store| {
+            committee.get_vote_keys();
+            Ok(())
+        };
+        self.spawn_job(JobQueue::Arithmetic, task, |_, ()| {});
     }
 
     /// Sets the final height to the end of the unbroken run that starts the newest stored epoch.
@@ -178,9 +190,10 @@ impl Validator {
 
     fn read_committee(&self, store: &dyn Store, root: Hash) -> io::Result<Arc<Committee>> {
         let mut known = self.epochs.values().map(|epoch| &epoch.committee).chain([&self.genesis.committee]);
-        known
-            .find(|committee| committee.get_root() == root)
-            .map_or_else(|| Committee::read_required(store, root), |committee| Ok(committee.clone()))
+        known.find(|committee| committee.get_root() == root).map_or_else(
+            || Committee::read_with_origin(store, root, Origin::OwnStore),
+            |committee| Ok(committee.clone()),
+        )
     }
 
     fn replay_record(&mut self, record: Record) -> io::Result<()> {

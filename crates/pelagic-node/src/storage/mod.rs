@@ -84,6 +84,11 @@ impl DataDirectory {
         Ok(directory)
     }
 
+    /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.
+    pub(crate) fn find_genesis_hash(path: &Path) -> Option<Hash> {
+        Some(read_json_file::<FormatFile>(&path.join(FORMAT_FILE)).ok()?.owner?.genesis_hash)
+    }
+
     pub(crate) fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
         Journal::open(&self.path)
     }

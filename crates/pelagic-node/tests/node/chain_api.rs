@@ -159,6 +159,7 @@ fn stores_accepted_rosters_and_resubmits_them_after_a_crash() {
     forged[2].proof_of_possession = forged[1].proof_of_possession;
     assert_error(submit_roster(1, &forged), 422, "invalid_roster", "proof_of_possession of member 2");
     assert_eq!(submit_roster(1, &members).0, 200);
+    assert_error(submit_roster(1, &forged), 422, "invalid_roster", "proof_of_possession of member 2");
     node.lock_script().roster_error = Some(RosterError::PredecessorUnknown { epoch: 2 });
     assert_error(submit_roster(2, &members), 503, "predecessor_unknown", "retry");
     node.lock_script().roster_error = Some(RosterError::AlreadyFixed { epoch: 1 });

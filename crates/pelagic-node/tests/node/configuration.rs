@@ -5,7 +5,10 @@ use std::os::unix::fs::PermissionsExt;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_node::NodeConfig;
-use pelagic_node::files::{create_identity_file, read_anchor_file, read_genesis_file, read_identity_file};
+use pelagic_node::files::{
+    create_identity_file, read_anchor_file, read_genesis_file, read_identity_file, read_json_file,
+};
+use pelagic_protocol::{CommitteeError, Genesis, GenesisFile};
 use pelagic_test_support::TestChain;
 
 use crate::support::{Network, ScriptedNode};
@@ -54,6 +57,16 @@ fn reads_files_with_a_byte_order_mark_crlf_and_prefixed_upper_case_hex() {
     assert_eq!(keys.derive_public_identity(member.identity.address.clone()), member.identity);
     assert_eq!(read_genesis_file(&config.genesis_file).unwrap().hash, network.genesis_hash);
     assert!(read_anchor_file(&config.anchor_file).unwrap() == anchor);
+}
+
+#[test]
+fn validates_a_genesis_file_that_has_changed_since_the_last_start() {
+    let network = Network::create();
+    let mut file: GenesisFile = read_json_file(&network.members[0].config.genesis_file).unwrap();
+    let restore_hash = |file| Genesis::restore(file, Some(network.genesis_hash)).map(|genesis| genesis.hash);
+    assert_eq!(restore_hash(file.clone()), Ok(network.genesis_hash));
+    file.members[2].proof_of_possession = file.members[1].proof_of_possession;
+    assert_eq!(restore_hash(file), Err(CommitteeError::InvalidProofOfPossession { index: 2 }.into()));
 }
 
 #[test]
