@@ -85,8 +85,8 @@ impl EquivocatingCollector {
         };
         let PendingRequest { quorum, sharing, halves } = self.requests.remove(&slot)?;
         let recipients = [halves.0, halves.1.clone()].concat();
-        context.send_message(recipients, &Message::SignRequest { quorum: second, sharing });
-        context.send_message(halves.1, &Message::SignRequest { quorum, sharing });
+        context.send_message(recipients, &Message::SignRequest { quorum: second, sharing, hint: None });
+        context.send_message(halves.1, &Message::SignRequest { quorum, sharing, hint: None });
         Some(())
     }
 }
@@ -112,7 +112,7 @@ impl Strategy for EquivocatingCollector {
 
     fn alter_message(&mut self, context: &mut Context, recipients: Vec<PeerId>, message: Message) {
         match message {
-            Message::SignRequest { ref quorum, sharing }
+            Message::SignRequest { ref quorum, sharing, .. }
                 if recipients.len() > 1
                     && let Some((slot @ Slot::Block { .. }, ..)) = quorum.get_vote() =>
             {

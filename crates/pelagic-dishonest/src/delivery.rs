@@ -31,7 +31,7 @@ impl MessageClass {
                     | Message::Split(_)
                     | Message::SignRequest { .. }
                     | Message::Certificate { is_retry: false, .. }
-                    | Message::Final(_)
+                    | Message::Final { .. }
                     | Message::Proposal { .. }
             ),
         }

@@ -83,7 +83,7 @@ impl Strategy for DoubleVotes {
             Message::Proposal { slot, view, value, .. } => {
                 context.send_statement(vec![peer], Statement::Vote { slot, view, value });
             }
-            Message::SignRequest { ref quorum, sharing } => {
+            Message::SignRequest { ref quorum, sharing, .. } => {
                 answer_sign_request(context, peer, quorum, sharing);
             }
             _ => {}

@@ -11,7 +11,7 @@ use pelagic_crypto::bls::sign_message;
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::committee::Committee;
 use crate::io::Event;
-use crate::message::{Message, Misbehavior, ShareStep, ViewProof};
+use crate::message::{Hint, Message, Misbehavior, ShareStep, ViewProof};
 use crate::record::Record;
 use crate::reservation::Reservation;
 use crate::safety::{SafetyState, find_signable_parent};
@@ -167,13 +167,23 @@ impl Validator {
         aggregate: &Multisignature,
         is_quorum: bool,
     ) -> Result<bool, Misbehavior> {
+        self.verify_hinted_aggregate(peer, aggregate, is_quorum, None)
+    }
+
+    fn verify_hinted_aggregate(
+        &mut self,
+        peer: PeerId,
+        aggregate: &Multisignature,
+        is_quorum: bool,
+        hint: Option<Hint>,
+    ) -> Result<bool, Misbehavior> {
         let Some(committee) = self.get_committee(aggregate.statement.get_log(&self.genesis.schedule)) else {
             return Ok(false);
         };
         let is_valid = peer == self.own_peer || {
             let message = self.hash_statement(&aggregate.statement);
             (!is_quorum || aggregate.count_signers() >= committee.get_quorum())
-                && aggregate.verify_signature(&committee, &message)
+                && aggregate.verify_signature(&committee, &message, hint)
         };
         if is_valid {
             Ok(true)
@@ -238,12 +248,16 @@ impl Validator {
         if !self.is_aggregate_useful(&quorum.statement) || !self.verify_aggregate(peer, &quorum, true)? {
             return Ok(false);
         }
+        self.adopt_quorum(slot, view, quorum);
+        Ok(true)
+    }
+
+    fn adopt_quorum(&mut self, slot: Slot, view: u32, quorum: Multisignature) {
         self.agreement.modify_instance(slot).highest = Some(quorum.clone());
         if let Slot::Block { height, .. } = slot {
             self.heights.record_quorum_time(height, self.now);
         }
         self.enter_view(slot, view, ViewProof::Quorum(quorum));
-        Ok(true)
     }
 
     pub(crate) fn handle_split(
@@ -305,6 +319,7 @@ impl Validator {
         peer: PeerId,
         quorum: Multisignature,
         sharing: Hash,
+        hint: Option<Hint>,
     ) -> Result<(), Misbehavior> {
         let (slot, view, _) =
             quorum.get_vote().ok_or(Misbehavior::Inconsistent("sign request on another statement"))?;
@@ -322,10 +337,10 @@ impl Validator {
         }
         let is_known = previous == Some(&quorum)
             || instance.is_some_and(|instance| instance.highest.as_ref() == Some(&quorum));
-        if is_known
-            || self.observe_quorum(peer, quorum.clone())?
-            || self.verify_aggregate(peer, &quorum, true)?
-        {
+        if is_known || self.verify_hinted_aggregate(peer, &quorum, true, hint)? {
+            if self.is_aggregate_useful(&quorum.statement) {
+                self.adopt_quorum(slot, view, quorum.clone());
+            }
             self.agreement
                 .modify_instance(slot)
                 .requests

@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use pelagic_certificate::{Certificate, FinalCertificate};
-use pelagic_crypto::bls::{Signature, sign_message};
+use pelagic_crypto::bls::sign_message;
 
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::heights::StoredCertificate;
 use crate::io::{Effect, Event};
-use crate::message::{Message, Misbehavior, Partial, ShareStep};
+use crate::message::{Hint, Message, Misbehavior, Partial, ShareStep};
 use crate::record::Record;
 use crate::statement::Slot;
 use crate::validator::Validator;
@@ -23,6 +23,7 @@ impl Validator {
         peer: PeerId,
         encoded: &[u8],
         is_retry: bool,
+        hint: Option<Hint>,
     ) -> Result<(), Misbehavior> {
         let certificate = Certificate::decode(encoded)?;
         let height = certificate.body.height;
@@ -36,19 +37,24 @@ impl Validator {
         if !self.heights.is_in_window(height) {
             return Ok(());
         }
-        let Some(digest) = self.verify_certificate(peer, &certificate)? else { return Ok(()) };
+        let Some(digest) = self.verify_certificate(peer, &certificate, hint)? else { return Ok(()) };
         let (log, term, is_own) =
             (self.genesis.schedule.compute_log(height), self.terms.term, peer == self.own_peer);
         let should_adopt = is_retry && self.find_collector_rank(log, &self.own_peer).is_some();
         let stored = self.insert_certificate(certificate, digest);
         if (should_adopt || is_own) && stored.broadcast_term.replace(term) != Some(term) && is_retry {
-            let message = Message::Certificate { encoded: encoded.to_vec(), is_retry: false };
+            let message = Message::Certificate { encoded: encoded.to_vec(), is_retry: false, hint: None };
             self.outbox.send_message(self.list_audience(), message);
         }
         Ok(())
     }
 
-    pub(crate) fn handle_final(&mut self, peer: PeerId, encoded: &[u8]) -> Result<(), Misbehavior> {
+    pub(crate) fn handle_final(
+        &mut self,
+        peer: PeerId,
+        encoded: &[u8],
+        hint: Option<Hint>,
+    ) -> Result<(), Misbehavior> {
         let certificate = Certificate::decode(encoded)?;
         let height = certificate.body.height;
         let is_new = height > self.heights.get_highest_final_height()
@@ -58,9 +64,9 @@ impl Validator {
         if !is_new {
             return Ok(());
         }
-        let Some(digest) = self.verify_certificate(peer, &certificate)? else { return Ok(()) };
+        let Some(digest) = self.verify_certificate(peer, &certificate, None)? else { return Ok(()) };
         if peer != self.own_peer
-            && !self.verify_group_signature(ShareStep::Store.compute_signed_digest(digest), &receipt)
+            && !self.verify_group_signature(ShareStep::Store.compute_signed_digest(digest), &receipt, hint)
         {
             return Err(Misbehavior::Inconsistent("invalid receipt"));
         }
@@ -74,6 +80,7 @@ impl Validator {
         &mut self,
         peer: PeerId,
         certificate: &Certificate,
+        hint: Option<Hint>,
     ) -> Result<Option<Hash>, Misbehavior> {
         let Some(anchor) = &self.anchor else { return Ok(None) };
         certificate.body.validate(anchor)?;
@@ -81,19 +88,17 @@ impl Validator {
         let known = self.heights.find_certificate(certificate.body.height, &digest);
         if peer == self.own_peer
             || known.is_some_and(|known| known.signature == certificate.signature)
-            || self.verify_group_signature(digest, &certificate.signature)
+            || self.verify_group_signature(digest, &certificate.signature, hint)
         {
             return Ok(Some(digest));
         }
         Err(Misbehavior::Inconsistent("invalid certificate signature"))
     }
 
-    fn verify_group_signature(&mut self, digest: Hash, signature: &[u8; 48]) -> bool {
+    fn verify_group_signature(&mut self, digest: Hash, signature: &[u8; 48], hint: Option<Hint>) -> bool {
         let message = self.hash_digest(digest);
-        let (Some(anchor), Ok(signature)) = (&self.anchor, Signature::from_bytes(signature)) else {
-            return false;
-        };
-        anchor.get_group_key().verify_signature(&message, &signature)
+        let Some(anchor) = &self.anchor else { return false };
+        anchor.get_group_key().verify_encoded(&message, signature, hint.as_deref())
     }
 
     /// Journals a verified certificate above the final height, unless it is known.
@@ -217,7 +222,8 @@ impl Validator {
                 .next()
                 .filter(|_| self.can_sign(log) && !self.heights.early_finals.contains_key(height))
             {
-                let message = Message::Certificate { encoded: stored.certificate.encode(), is_retry: true };
+                let message =
+                    Message::Certificate { encoded: stored.certificate.encode(), is_retry: true, hint: None };
                 self.outbox.send_message(self.list_collectors(log, includes_backups), message);
             }
         }

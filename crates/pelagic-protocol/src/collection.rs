@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pelagic_crypto::bls::{Signature, UncheckedSignature};
 
+use crate::message::Hint;
+
 /// A sender's older subjects are evicted, which bounds the memory that it can claim.
 const SUBJECTS_PER_SENDER: usize = 2;
 /// How long a group must be short of its threshold before quarantined signatures are tried. Trying them costs a
@@ -24,6 +26,8 @@ pub(crate) struct Group<X> {
     pub submissions: Vec<Submission<X>>,
     /// When the result was first available, or last announced.
     pub marked_at: Option<Duration>,
+    /// The hint of the newest combination.
+    hint: Option<Hint>,
     created_at: Duration,
 }
 
@@ -35,8 +39,8 @@ pub(crate) struct Collection<S, X> {
 
 /// How to combine and check the signatures of one group.
 pub(crate) trait Combiner<X> {
-    /// Returns the combined signature if it verifies.
-    fn combine_and_verify(&mut self, submissions: &[&Submission<X>]) -> Option<Signature>;
+    /// Returns the combined signature and its hint, if it verifies.
+    fn combine_and_verify(&mut self, submissions: &[&Submission<X>]) -> Option<(Signature, Hint)>;
     /// Returns the positions of the invalid `submissions`, or `None` if they cannot be checked yet.
     fn find_invalid(&mut self, submissions: &[&Submission<X>]) -> Option<Vec<usize>>;
 }
@@ -81,6 +85,7 @@ impl<S: Ord + Copy, X> Collection<S, X> {
         let group = self.groups.entry(subject).or_insert_with(|| Group {
             submissions: Vec::with_capacity(1),
             marked_at: None,
+            hint: None,
             created_at: now,
         });
         if is_repeat
@@ -106,6 +111,10 @@ impl<S: Ord + Copy, X> Collection<S, X> {
 
     pub fn get_group(&mut self, subject: &S) -> Option<&mut Group<X>> {
         self.groups.get_mut(subject)
+    }
+
+    pub fn get_hint(&self, subject: &S) -> Option<Hint> {
+        self.groups.get(subject)?.hint.clone()
     }
 
     pub fn remove_older_than(&mut self, cutoff: Duration) {
@@ -136,7 +145,8 @@ impl<X> Group<X> {
             if selected.len() < threshold {
                 return None;
             }
-            if let Some(signature) = combiner.combine_and_verify(&selected) {
+            if let Some((signature, hint)) = combiner.combine_and_verify(&selected) {
+                self.hint = Some(hint);
                 return Some((signature, selected.iter().map(|submission| submission.index).collect()));
             }
             selected.retain(|submission| !submission.is_cleared);

@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pelagic_certificate::{Certificate, CertificateBody};
-use pelagic_crypto::bls::{PublicKey, Signature, UncheckedSignature};
+use pelagic_crypto::bls::{PublicKey, UncheckedSignature};
 
 use crate::agreement::{MAX_SPLIT_GROUPS, is_split};
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::collection::{Collection, Quarantine};
 use crate::combiner::{ShareCombiner, VoteCombiner};
 use crate::io::Event;
-use crate::message::{Message, Misbehavior, Partial, ShareStep};
+use crate::message::{Hint, Message, Misbehavior, Partial, ShareStep};
 use crate::statement::{Multisignature, Slot, Statement, Value, build_bitmap, contains_index};
 use crate::validator::Validator;
 
@@ -212,7 +212,7 @@ impl Validator {
         if let Some(request) = self.collector.requests.get(&slot).filter(is_usable) {
             return self.outbox.send_message(
                 requester,
-                Message::SignRequest { quorum: request.quorum.clone(), sharing: request.sharing },
+                Message::SignRequest { quorum: request.quorum.clone(), sharing: request.sharing, hint: None },
             );
         }
         let certificate =
@@ -227,9 +227,11 @@ impl Validator {
             term: self.terms.term,
             certificate,
         };
+        let votes = self.collector.statements.get(&Topic::from_statement(&quorum.statement));
+        let hint = votes.and_then(|votes| votes.get_hint(&quorum.statement));
         self.outbox.send_message(
             epoch.committee.iterate_peers(),
-            Message::SignRequest { quorum: quorum.clone(), sharing: newest_sharing },
+            Message::SignRequest { quorum: quorum.clone(), sharing: newest_sharing, hint },
         );
         self.collector.requests.insert(slot, request);
     }
@@ -400,9 +402,9 @@ impl Validator {
                 ShareStep::Store => {
                     self.heights.find_unfinalized_certificate(height, &digest).cloned().and_then(
                         |mut certificate| {
-                            certificate.receipt =
-                                Some(self.interpolate_partials(height, step, subject)?.to_bytes());
-                            Some(Message::Final(certificate.encode()))
+                            let (receipt, hint) = self.interpolate_partials(height, step, subject)?;
+                            certificate.receipt = Some(receipt);
+                            Some(Message::Final { encoded: certificate.encode(), hint })
                         },
                     )
                 }
@@ -418,10 +420,11 @@ impl Validator {
             self.collector.requests.values().filter_map(|request| request.certificate.as_ref());
         let (body, _) =
             requested.find(|(body, digest)| body.height == height && *digest == subject.0)?.clone();
-        let signature = self.interpolate_partials(height, ShareStep::Sign, subject)?.to_bytes();
+        let (signature, hint) = self.interpolate_partials(height, ShareStep::Sign, subject)?;
         Some(Message::Certificate {
             encoded: Certificate { body, signature, receipt: None }.encode(),
             is_retry: false,
+            hint,
         })
     }
 
@@ -430,12 +433,13 @@ impl Validator {
         height: u64,
         step: ShareStep,
         subject: PartialSubject,
-    ) -> Option<Signature> {
+    ) -> Option<([u8; 48], Option<Hint>)> {
         let (digest, root) = subject;
         let message = self.hash_digest(step.compute_signed_digest(digest));
         let sharing = self.objects.peek_sharing(&root);
         let epoch = self.epochs.get_mut(&self.genesis.schedule.compute_log(height))?;
-        let group = self.collector.partials.get_mut(&(height, step))?.get_group(&subject)?;
+        let collection = self.collector.partials.get_mut(&(height, step))?;
+        let group = collection.get_group(&subject)?;
         let threshold = epoch.committee.get_quorum();
         let mut quarantine = Quarantine { indices: &mut epoch.quarantined, now: self.now, added: Vec::new() };
         let mut combiner = ShareCombiner {
@@ -448,6 +452,6 @@ impl Validator {
         };
         let result = group.combine_signatures(threshold, &mut quarantine, &mut combiner);
         quarantine.added.into_iter().for_each(|index| self.outbox.report_event(Event::Quarantined { index }));
-        result.map(|(signature, _)| signature)
+        result.map(|(signature, _)| (signature.to_bytes(), collection.get_hint(&subject)))
     }
 }

@@ -12,6 +12,7 @@ use pelagic_dkg::PublicSharing;
 use crate::bytes::Bytes;
 use crate::collection::{Combiner, Submission};
 use crate::committee::Committee;
+use crate::message::Hint;
 use crate::statement::build_bitmap;
 
 pub(crate) struct VoteCombiner<'a> {
@@ -21,12 +22,13 @@ pub(crate) struct VoteCombiner<'a> {
 }
 
 impl Combiner<()> for VoteCombiner<'_> {
-    fn combine_and_verify(&mut self, submissions: &[&Submission<()>]) -> Option<Signature> {
+    fn combine_and_verify(&mut self, submissions: &[&Submission<()>]) -> Option<(Signature, Hint)> {
         let signatures: Vec<_> = submissions.iter().map(|submission| submission.signature).collect();
         let bitmap =
             build_bitmap(self.committee.get_size(), submissions.iter().map(|submission| submission.index));
         let key = self.committee.get_vote_keys().aggregate_keys(&bitmap)?;
-        aggregate_signatures(&signatures).filter(|signature| key.verify_signature(&self.message, signature))
+        let signature = aggregate_signatures(&signatures)?;
+        Some((signature, key.verify_and_create_hint(&self.message, &signature)?.into()))
     }
 
     fn find_invalid(&mut self, submissions: &[&Submission<()>]) -> Option<Vec<usize>> {
@@ -73,12 +75,11 @@ impl ShareCombiner<'_> {
 }
 
 impl Combiner<Bytes<96>> for ShareCombiner<'_> {
-    fn combine_and_verify(&mut self, submissions: &[&Submission<Bytes<96>>]) -> Option<Signature> {
+    fn combine_and_verify(&mut self, submissions: &[&Submission<Bytes<96>>]) -> Option<(Signature, Hint)> {
         let partials: Vec<_> =
             submissions.iter().map(|submission| (submission.index, submission.signature)).collect();
-        combine_partials(&partials, self.threshold)
-            .ok()
-            .filter(|signature| self.group_key.verify_signature(&self.message, signature))
+        let signature = combine_partials(&partials, self.threshold).ok()?;
+        Some((signature, self.group_key.verify_and_create_hint(&self.message, &signature)?.into()))
     }
 
     fn find_invalid(&mut self, submissions: &[&Submission<Bytes<96>>]) -> Option<Vec<usize>> {

@@ -130,13 +130,17 @@ impl Heights {
         self.find_recent(height)
             .or(self.early_finals.get(&height))
             .or(later)
-            .map(|certificate| Message::Final(certificate.encode()))
+            .map(|certificate| Message::Final { encoded: certificate.encode(), hint: None })
     }
 
     /// Returns the most advanced result for `height`.
     pub fn build_result_message(&self, height: u64) -> Option<Message> {
         let certificate = || {
-            Some(Message::Certificate { encoded: self.get_first_variant(height)?.encode(), is_retry: false })
+            Some(Message::Certificate {
+                encoded: self.get_first_variant(height)?.encode(),
+                is_retry: false,
+                hint: None,
+            })
         };
         self.build_final_message(height).or_else(certificate)
     }

@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::compute_receipt_digest;
+use pelagic_crypto::bls::HINT_SIZE;
 use pelagic_dkg::Complaint;
 
 use crate::bytes::{Bytes, Hash, PeerId, encode_value};
@@ -12,7 +13,10 @@ use crate::object::ObjectId;
 use crate::statement::{Multisignature, Slot, Statement, Value};
 
 /// The version of this module's encoding.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
+
+/// A collector's untrusted advice, which speeds up the check of its combined signature but never changes the result.
+pub type Hint = Box<[u8; HINT_SIZE]>;
 
 /// The collection that a partial signature belongs to.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -105,13 +109,13 @@ pub enum Message {
     /// See [`ViewProof::Split`].
     Split(Vec<Multisignature>),
     /// A collector asks for signatures on a vote quorum, with shares of `sharing` if it is for a block.
-    SignRequest { quorum: Multisignature, sharing: Hash },
+    SignRequest { quorum: Multisignature, sharing: Hash, hint: Option<Hint> },
     /// One share signature.
     Partial(Partial),
     /// An encoded certificate without a receipt. A retry is answered with the final certificate.
-    Certificate { encoded: Vec<u8>, is_retry: bool },
-    /// An encoded final certificate.
-    Final(Vec<u8>),
+    Certificate { encoded: Vec<u8>, is_retry: bool, hint: Option<Hint> },
+    /// An encoded final certificate. `hint` is for its receipt.
+    Final { encoded: Vec<u8>, hint: Option<Hint> },
     /// The sender has entered `view`; `highest` is its highest vote quorum.
     ViewChange { slot: Slot, view: u32, highest: Option<Multisignature> },
     /// The leader's value. `support` is at least `f + 1` earlier votes for it.
@@ -184,7 +188,7 @@ impl Message {
             | Self::SignRequest { .. }
             | Self::Partial(_)
             | Self::Certificate { .. }
-            | Self::Final(_)
+            | Self::Final { .. }
             | Self::ViewChange { .. }
             | Self::Proposal { .. } => Lane::Certification,
             _ => Lane::Background,

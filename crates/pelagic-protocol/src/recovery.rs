@@ -184,16 +184,16 @@ impl Validator {
         self.recovery.has_unverified_reports |=
             self.anchor.is_none() && (status.final_certificate.is_some() || status.certificate.is_some());
         if let Some(encoded) = &status.final_certificate {
-            self.handle_final(peer, encoded)?;
+            self.handle_final(peer, encoded, None)?;
         }
         if let Some(encoded) = &status.certificate {
-            self.handle_certificate(peer, encoded, false)?;
+            self.handle_certificate(peer, encoded, false, None)?;
             let certificate = Certificate::decode(encoded)?;
             let is_higher =
                 certificate.body.height > self.recovery.required_height.max(self.heights.final_height);
             if !self.recovery.is_recovered
                 && is_higher
-                && self.verify_certificate(peer, &certificate)?.is_some()
+                && self.verify_certificate(peer, &certificate, None)?.is_some()
             {
                 self.recovery.required_height = certificate.body.height;
             }

@@ -2,12 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::CertificateBody;
-use pelagic_crypto::bls::{HashedMessage, Signature};
+use pelagic_crypto::bls::HashedMessage;
 
 use crate::bytes::{Bytes, Hash};
 use crate::committee::Committee;
 use crate::genesis::{Genesis, Schedule};
 use crate::io::Block;
+use crate::message::Hint;
 
 /// Names one instance of agreement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -140,15 +141,20 @@ impl Multisignature {
         })
     }
 
-    pub(crate) fn verify_signature(&self, committee: &Committee, message: &HashedMessage) -> bool {
+    pub(crate) fn verify_signature(
+        &self,
+        committee: &Committee,
+        message: &HashedMessage,
+        hint: Option<Hint>,
+    ) -> bool {
         let size = committee.get_size();
         let is_canonical = self.bitmap.len() == usize::from(size.div_ceil(8))
             && (size..size.next_multiple_of(8)).all(|index| !contains_index(&self.bitmap, index));
         is_canonical
-            && Signature::from_bytes(&self.signature.0).is_ok_and(|signature| {
-                let key = committee.get_vote_keys().aggregate_keys(&self.bitmap);
-                key.is_some_and(|key| key.verify_signature(message, &signature))
-            })
+            && committee
+                .get_vote_keys()
+                .aggregate_keys(&self.bitmap)
+                .is_some_and(|key| key.verify_encoded(message, &self.signature.0, hint.as_deref()))
     }
 }
 

@@ -108,7 +108,7 @@ impl Validator {
                 self.schedule_control(Duration::ZERO);
             }
             Input::FinalCertificate(encoded) => {
-                if let Err(error) = self.handle_final(PeerId::ZERO, &encoded) {
+                if let Err(error) = self.handle_final(PeerId::ZERO, &encoded, None) {
                     self.outbox.report_event(Event::InvalidMessage {
                         peer: PeerId::ZERO,
                         reason: format!("from a relay: {error}"),
@@ -291,12 +291,14 @@ impl Validator {
             }
             Message::Aggregate(aggregate) => self.handle_aggregate(peer, aggregate)?,
             Message::Split(groups) => self.handle_split(peer, groups)?,
-            Message::SignRequest { quorum, sharing } => self.handle_sign_request(peer, quorum, sharing)?,
-            Message::Partial(partial) => self.handle_partial(peer, partial)?,
-            Message::Certificate { encoded, is_retry } => {
-                self.handle_certificate(peer, &encoded, is_retry)?
+            Message::SignRequest { quorum, sharing, hint } => {
+                self.handle_sign_request(peer, quorum, sharing, hint)?
             }
-            Message::Final(encoded) => self.handle_final(peer, &encoded)?,
+            Message::Partial(partial) => self.handle_partial(peer, partial)?,
+            Message::Certificate { encoded, is_retry, hint } => {
+                self.handle_certificate(peer, &encoded, is_retry, hint)?
+            }
+            Message::Final { encoded, hint } => self.handle_final(peer, &encoded, hint)?,
             Message::ViewChange { slot, view, highest } => {
                 self.handle_view_change(peer, slot, view, highest)?
             }

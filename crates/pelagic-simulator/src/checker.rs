@@ -91,7 +91,7 @@ impl Simulation {
             "wire: node {index} sent a malformed or oversized message"
         );
         match message {
-            Ok(Message::Certificate { encoded, .. } | Message::Final(encoded)) => {
+            Ok(Message::Certificate { encoded, .. } | Message::Final { encoded, .. }) => {
                 let is_valid = self.check_certificate(&encoded);
                 assert!(is_valid || !is_honest, "P1: node {index} sent an invalid certificate");
             }

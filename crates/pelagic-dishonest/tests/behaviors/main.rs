@@ -307,7 +307,7 @@ fn censoring_leader_proposes_an_incomplete_open() {
 fn replays_repeat_certificates_of_the_collector() {
     assert_symptom(Behavior::Replays, Voter, |run| {
         run.iterate_messages().any(
-            |message| matches!(message, Message::Certificate { encoded, is_retry: false } if Certificate::decode(encoded).is_ok()),
+            |message| matches!(message, Message::Certificate { encoded, is_retry: false, .. } if Certificate::decode(encoded).is_ok()),
         )
     });
 }

@@ -4,6 +4,7 @@ mod ceremonies;
 mod epochs;
 mod fuzz;
 mod heartbeats;
+mod hints;
 mod refusals;
 mod reservations;
 mod restarts;

@@ -40,7 +40,7 @@ impl RawPeer {
         lane: Lane,
         genesis_hash: Hash,
     ) -> Result<RawConnection, snow::Error> {
-        let preamble = [&b"PLGC\x01"[..], &[u8::from(lane == Lane::Background)]].concat();
+        let preamble = [&b"PLGC\x02"[..], &[u8::from(lane == Lane::Background)]].concat();
         let prologue = [&preamble[..], &genesis_hash.0].concat();
         let mut handshake = create_builder()
             .local_private_key(&self.key_pair.private)?
