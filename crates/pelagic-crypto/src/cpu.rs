@@ -56,3 +56,17 @@ pub fn limit_instruction_set(limit: InstructionSet) {
 pub(crate) fn has_sha_extensions() -> bool {
     get_instruction_set() != InstructionSet::Portable && x86::has_sha()
 }
+
+/// Starts loading `value` into the cache.
+#[allow(unsafe_code)]
+#[inline(always)]
+pub(crate) fn prefetch_value<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of::<T>() + 64 - align_of::<T>().min(64)).step_by(64) {
+        use core::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: every x86-64 processor has SSE, and a prefetch never faults.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(core::ptr::from_ref(value).cast::<i8>().wrapping_add(offset)) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}

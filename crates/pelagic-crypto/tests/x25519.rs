@@ -82,3 +82,18 @@ fn rejects_points_of_small_order() {
         }
     });
 }
+
+#[test]
+fn derives_the_same_public_keys_as_dalek() {
+    run_with_each_backend(|| {
+        let mut rng = RandomGenerator::from_seed([6; 32]);
+        for fill in 0..=255 {
+            for scalar in [[fill; 32], rng.generate_array(), rng.generate_array()] {
+                assert_eq!(
+                    X25519SecretKey::from_bytes(scalar).derive_public_key(),
+                    x25519_dalek::x25519(scalar, x25519_dalek::X25519_BASEPOINT_BYTES)
+                );
+            }
+        }
+    });
+}

@@ -247,13 +247,8 @@ fn add_affine_pairs<L: Lanes>(
 #[inline(always)]
 pub(crate) fn add_along_chord<F: Field>(left_x: &F, left_y: &F, right_x: &F, slope: &F) -> Affine<F> {
     // Subtracting before the reduction keeps the magnitudes at 1 over any number of rounds.
-    let mut x = slope.square_wide();
-    F::accumulate_element(&mut x, &left_x.add(right_x).negate());
-    let [x] = F::reduce([x]);
-    let mut y = slope.multiply_wide(&left_x.subtract(&x));
-    F::accumulate_element(&mut y, &left_y.negate());
-    let [y] = F::reduce([y]);
-    Affine { x, y }
+    let x = slope.square_and_add(&left_x.add(right_x).negate());
+    Affine { x, y: slope.multiply_and_add(&left_x.subtract(&x), &left_y.negate()) }
 }
 
 /// Runs `schedule` with the complete formulas, at twice the cost, and returns its bit sums.

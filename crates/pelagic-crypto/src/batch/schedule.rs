@@ -116,18 +116,28 @@ impl Schedule {
             let is_leaf = (level == 0) | (sorted[index + 1].1 == 0);
             select_unpredictable(is_leaf, sorted[index].0, get_temporary(index))
         };
-        // The subtree at a rank with `level` trailing zeros joins its left sibling in round `level`. Rank zero
-        // goes to a discarded round, because a branch on the random group lengths costs more.
+        // The subtree at a rank with `level` trailing zeros joins its left sibling in round `level`.
         let round_count = max_length.next_power_of_two().ilog2() as usize;
-        let capacities = (1..=round_count).map(|level| members.len() / ((1 << (level - 1)) + 1));
-        let mut rounds: Vec<_> = capacities.chain([occupied_groups.len()]).map(Vec::with_capacity).collect();
-        for (index, &(_, rank)) in sorted[..members.len()].iter().enumerate() {
-            let level = (rank | 1 << round_count).trailing_zeros() as usize;
-            let sibling = index - (rank & rank.wrapping_neg()) as usize;
-            let (left, right) = (get_subtree(sibling, level), get_subtree(index, level));
-            rounds[level].push(Addition { left, right, output: get_temporary(sibling) });
+        let mut pending: Vec<u32> = (0..end).collect();
+        let mut joining = vec![0; pending.len()];
+        for level in 0..round_count {
+            // This partition has no branch, because the group lengths are random.
+            let (mut joining_count, mut pending_count) = (0, 0);
+            for position in 0..pending.len() {
+                let index = pending[position];
+                let rank = sorted[index as usize].1 as usize >> level;
+                (joining[joining_count], pending[pending_count]) = (index, index);
+                joining_count += rank % 2;
+                pending_count += rank.min(1) - rank % 2;
+            }
+            pending.truncate(pending_count);
+            let join_siblings = |&index: &u32| {
+                let sibling = index as usize - (1 << level);
+                let (left, right) = (get_subtree(sibling, level), get_subtree(index as usize, level));
+                Addition { left, right, output: get_temporary(sibling) }
+            };
+            self.rounds.push(joining[..joining_count].iter().map(join_siblings).collect());
         }
-        self.rounds.extend(rounds.into_iter().take(round_count));
         occupied_groups.into_iter().map(|(group, start)| (group, get_subtree(start, round_count))).collect()
     }
 }

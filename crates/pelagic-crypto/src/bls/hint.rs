@@ -117,6 +117,20 @@ mod tests {
     use crate::random::RandomGenerator;
     use crate::scalar::SecretScalar;
 
+    #[test]
+    fn rejects_point_outside_the_subgroup_despite_a_valid_witness() {
+        let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([4; 32]));
+        let (key, message) = (PublicKey::from_secret(&secret), HashedMessage::hash(b"message"));
+        let order_three_point = G1Affine { x: Fp::from_u64(0), y: Fp::from_u64(2) };
+        let shifted = (sign_message(&secret, &message).0.to_projective() + order_three_point).to_affine();
+        let mut hint = key.verify_and_create_hint(&message, &Signature(shifted)).unwrap();
+        assert!(!key.verify_encoded(&message, &shifted.to_compressed(), Some(&hint)));
+        for preimage in [G1Affine::IDENTITY, order_three_point, shifted] {
+            hint[..PREIMAGE_SIZE].copy_from_slice(&preimage.to_uncompressed());
+            assert!(!key.verify_encoded(&message, &shifted.to_compressed(), Some(&hint)));
+        }
+    }
+
     /// The fallback hides from the public interface whether a hint was accepted.
     #[test]
     fn accepts_created_hints_and_no_modified_hint() {

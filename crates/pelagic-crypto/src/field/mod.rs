@@ -156,6 +156,22 @@ pub trait Field: Copy {
         self.multiply(self)
     }
 
+    /// Returns `self * other + term`, with magnitude 1.
+    #[inline(always)]
+    fn multiply_and_add(&self, other: &Self, term: &Self) -> Self {
+        let mut sum = self.multiply_wide(other);
+        Self::accumulate_element(&mut sum, term);
+        Self::reduce([sum])[0]
+    }
+
+    /// Returns `self * self + term`, with magnitude 1.
+    #[inline(always)]
+    fn square_and_add(&self, term: &Self) -> Self {
+        let mut sum = self.square_wide();
+        Self::accumulate_element(&mut sum, term);
+        Self::reduce([sum])[0]
+    }
+
     /// Squares each of `values` `count` times. `count` must be positive.
     #[inline(always)]
     fn square_repeatedly<const N: usize>(values: &mut [Self; N], count: u8) {

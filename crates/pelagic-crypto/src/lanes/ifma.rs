@@ -207,6 +207,12 @@ fn reduce_partially(mut limbs: Limbs) -> Limbs {
     limbs
 }
 
+/// Returns the representative in `-p..p / 8`.
+#[inline(always)]
+fn reduce_magnitude(value: &IfmaLanes) -> Limbs {
+    reduce_partially(clear_carries(prepare_operand(value)))
+}
+
 /// Adds `factor * operand * 2^(52 row)` to `sum`.
 #[inline(always)]
 fn accumulate_row(sum: &mut WideLimbs, row: usize, operand: &Limbs, factor: __m512i) {
@@ -264,6 +270,20 @@ fn compute_square(limbs: Limbs) -> WideLimbs {
     square
 }
 
+#[inline(always)]
+fn compute_reduced_product(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
+    let (left, right, mut sum) = (prepare_operand(left), prepare_operand(right), WIDE_ZERO);
+    accumulate_row(&mut sum, 0, &left, right[0]);
+    // Each product row fills the latency of the preceding row's elimination.
+    unroll!(row => {
+        if let Some(&factor) = right.get(row + 1) {
+            accumulate_row(&mut sum, row + 1, &left, factor);
+        }
+        eliminate_limb(&mut sum, row);
+    });
+    get_upper_half(&sum)
+}
+
 /// Defines functions that are compiled once, with the target features. Inlining them into the curve formulas
 /// gains about 10% but multiplies the build time by six (journal/batch-lane-field.md).
 macro_rules! define_kernels {
@@ -293,7 +313,7 @@ define_kernels! {
     }
 
     fn accumulate_element(sum: &mut WideLimbs, term: &IfmaLanes) {
-        let limbs = reduce_partially(clear_carries(prepare_operand(term)));
+        let limbs = reduce_magnitude(term);
         unroll!(index => sum[LIMB_COUNT + index] = add(sum[LIMB_COUNT + index], limbs[index]));
     }
 
@@ -311,16 +331,15 @@ define_kernels! {
     }
 
     fn multiply_reduced(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
-        let (left, right, mut sum) = (prepare_operand(left), prepare_operand(right), WIDE_ZERO);
-        accumulate_row(&mut sum, 0, &left, right[0]);
-        // Each product row fills the latency of the preceding row's elimination.
-        unroll!(row => {
-            if let Some(&factor) = right.get(row + 1) {
-                accumulate_row(&mut sum, row + 1, &left, factor);
-            }
-            eliminate_limb(&mut sum, row);
-        });
-        get_upper_half(&sum)
+        compute_reduced_product(left, right)
+    }
+
+    fn multiply_and_add(left: &IfmaLanes, right: &IfmaLanes, term: &IfmaLanes) -> IfmaLanes {
+        compute_reduced_product(left, right).add(&IfmaLanes(reduce_magnitude(term)))
+    }
+
+    fn square_and_add(value: &IfmaLanes, term: &IfmaLanes) -> IfmaLanes {
+        reduce_montgomery(compute_square(prepare_operand(value))).add(&IfmaLanes(reduce_magnitude(term)))
     }
 
     fn square_reduced(value: &IfmaLanes) -> IfmaLanes {
@@ -358,7 +377,7 @@ impl IfmaLanes {
         Self::run_outlined(
             #[inline(always)]
             || {
-                let mut limbs = reduce_partially(clear_carries(prepare_operand(self)));
+                let mut limbs = reduce_magnitude(self);
                 let is_negative = test_bits(propagate_carries(limbs)[7], 1 << 63);
                 unroll!(index => {
                     limbs[index] = blend(is_negative, add(limbs[index], broadcast(MODULUS[index])), limbs[index]);
@@ -456,6 +475,16 @@ impl Field for IfmaLanes {
     #[inline(always)]
     fn square(&self) -> Self {
         square_reduced(self)
+    }
+
+    #[inline(always)]
+    fn multiply_and_add(&self, other: &Self, term: &Self) -> Self {
+        multiply_and_add(self, other, term)
+    }
+
+    #[inline(always)]
+    fn square_and_add(&self, term: &Self) -> Self {
+        square_and_add(self, term)
     }
 
     #[inline(always)]

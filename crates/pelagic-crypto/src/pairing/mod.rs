@@ -14,6 +14,7 @@ use fp12::Fp12;
 use once_cell::race::OnceBox;
 pub(crate) use witness::Witness;
 
+use crate::cpu::prefetch_value;
 use crate::curve::{CURVE_PARAMETER, Projective, multiply_by_3b};
 use crate::field::{Backend, BaseField, Field, Fp2, dispatch_backend, invert_batch};
 use crate::g1::G1Projective;
@@ -118,6 +119,8 @@ fn run_miller_loop<F: Backend>(
                     product.multiply(witness);
                 }
                 for (g1_point, lines) in &tables {
+                    // A validator reads the table from main memory.
+                    prefetch_value(&lines[(index + 2).min(lines.len() - 1)]);
                     lines[index].multiply_value(g1_point, &mut product);
                 }
                 for (g1_point, generator) in &mut generators {

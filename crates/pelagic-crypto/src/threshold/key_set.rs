@@ -4,7 +4,11 @@ use alloc::vec::Vec;
 
 use crate::batch::{check_g2_membership, decompress_g2_points_unchecked};
 use crate::bls::{PointError, PublicKey};
+use crate::cpu::prefetch_value;
 use crate::g2::{G2Affine, G2Projective};
+
+/// Members per window of [`KeySet::subset_sums`]. It must divide 8.
+const WINDOW_BITS: usize = 4;
 
 /// Decodes compressed keys. It accepts exactly what [`PublicKey::from_bytes`] accepts.
 pub fn decode_public_keys(encodings: &[[u8; 96]]) -> Result<Vec<PublicKey>, PointError> {
@@ -21,14 +25,26 @@ pub struct KeySet {
     keys: Vec<PublicKey>,
     /// The sum of all `keys`. A quorum's key is this total minus the few absent members' keys.
     total: G2Projective,
+    /// Entry `window << WINDOW_BITS | subset` is the sum of that subset of the window's keys: 768 bytes per key.
+    subset_sums: Vec<G2Affine>,
 }
 
 impl KeySet {
     /// Assigns `keys[index]` to member `index`.
     pub fn new(keys: Vec<PublicKey>) -> Self {
-        let total =
-            G2Projective::sum_affine_vartime(&keys.iter().map(PublicKey::get_point).collect::<Vec<_>>());
-        Self { keys, total }
+        let mut total = G2Projective::IDENTITY;
+        let mut subset_sums = Vec::with_capacity(keys.len().div_ceil(WINDOW_BITS) << WINDOW_BITS);
+        for window in keys.chunks(WINDOW_BITS) {
+            let mut sums = [G2Projective::IDENTITY; 1 << WINDOW_BITS];
+            for subset in 1..sums.len() {
+                let key =
+                    window.get(subset.trailing_zeros() as usize).map_or(G2Affine::IDENTITY, |key| key.0);
+                sums[subset] = sums[subset & (subset - 1)] + key;
+            }
+            total += sums[sums.len() - 1];
+            subset_sums.extend(G2Projective::normalize_batch(&sums));
+        }
+        Self { keys, total, subset_sums }
     }
 
     /// Returns the key of member `index`.
@@ -48,9 +64,14 @@ impl KeySet {
         if bitmap.len() != self.keys.len().div_ceil(8) || (self.keys.len()..8 * bitmap.len()).any(is_set) {
             return None;
         }
-        let keys = self.keys.iter().enumerate();
-        let absent_keys: Vec<&G2Affine> =
-            keys.filter(|(index, _)| !is_set(*index)).map(|(_, key)| key.get_point()).collect();
+        let mut absent_keys = Vec::with_capacity(self.keys.len().div_ceil(WINDOW_BITS));
+        for (index, sums) in (0..).step_by(WINDOW_BITS).zip(self.subset_sums.chunks(1 << WINDOW_BITS)) {
+            let subset = usize::from(!bitmap[index / 8] >> (index % 8)) % (1 << WINDOW_BITS);
+            if subset != 0 {
+                prefetch_value(&sums[subset]);
+                absent_keys.push(&sums[subset]);
+            }
+        }
         (self.total - G2Projective::sum_affine_vartime(&absent_keys))
             .to_affine()
             .reject_identity()

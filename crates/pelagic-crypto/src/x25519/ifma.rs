@@ -12,7 +12,7 @@ use super::{LADDER_CONSTANT, iterate_swaps};
 use crate::lanes::ifma::{broadcast, from_words, to_words};
 
 /// Eight field elements, one vector per 51-bit limb.
-type Lanes = [__m512i; 5];
+pub(super) type Lanes = [__m512i; 5];
 
 /// Builds `Lanes` from an expression for each limb. A closure passed to `from_fn` would not be inlined.
 macro_rules! map_limbs {
@@ -24,6 +24,7 @@ macro_rules! map_limbs {
         limbs
     }};
 }
+pub(super) use map_limbs;
 
 /// Returns the projective coordinates `[x, z]` of `scalar` times the point with coordinate `x1`.
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
@@ -57,7 +58,7 @@ pub(super) fn run_ladder(scalar: &[u8; 32], x1: FieldElement) -> [FieldElement; 
 /// Moves lane `order[i]` to lane `i`.
 #[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn permute(lanes: Lanes, order: __m512i) -> Lanes {
+pub(super) fn permute(lanes: Lanes, order: __m512i) -> Lanes {
     map_limbs!(|index| _mm512_permutexvar_epi64(order, lanes[index]))
 }
 
@@ -75,14 +76,14 @@ fn add_alternating(left: Lanes, right: Lanes, lane_mask: u8) -> Lanes {
 
 #[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn propagate_carries(lanes: Lanes) -> Lanes {
+pub(super) fn propagate_carries(lanes: Lanes) -> Lanes {
     add_carries(lanes, map_limbs!(|index| _mm512_srli_epi64::<51>(lanes[index])))
 }
 
 /// Like [`propagate_carries`], but also multiplies by `factors`, which must be below 2^17.
 #[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn multiply_small(lanes: Lanes, factors: __m512i) -> Lanes {
+pub(super) fn multiply_small(lanes: Lanes, factors: __m512i) -> Lanes {
     let carries = map_limbs!(|index| _mm512_madd52hi_epu64(
         _mm512_mul_epu32(_mm512_srli_epi64::<51>(lanes[index]), factors),
         _mm512_and_si512(lanes[index], broadcast(LIMB_MASK)),
@@ -107,7 +108,7 @@ fn add_carries(lanes: Lanes, carries: Lanes) -> Lanes {
 
 #[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn multiply(left: Lanes, right: Lanes) -> Lanes {
+pub(super) fn multiply(left: Lanes, right: Lanes) -> Lanes {
     let (mut low, mut high) = ([_mm512_setzero_si512(); 10], [_mm512_setzero_si512(); 10]);
     for left_index in (0..5).rev() {
         for right_index in (0..5).rev() {

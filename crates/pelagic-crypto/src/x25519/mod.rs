@@ -2,7 +2,8 @@
 
 mod field;
 #[cfg(target_arch = "x86_64")]
-#[allow(unsafe_code)]
+mod fixed_base;
+#[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
 
@@ -41,20 +42,22 @@ impl X25519SecretKey {
 
     /// Returns the public key.
     pub fn derive_public_key(&self) -> [u8; KEY_SIZE] {
-        self.multiply_point(BASE_POINT)
+        self.encode_product(multiply_base_point)
     }
 
     /// Returns the shared secret, or `None` if `public_key` has small order and the secret would be zero.
     pub fn compute_shared_secret(&self, public_key: &[u8; KEY_SIZE]) -> Option<Zeroizing<[u8; KEY_SIZE]>> {
-        let secret = Zeroizing::new(self.multiply_point(FieldElement::from_bytes(public_key)));
+        let point = FieldElement::from_bytes(public_key);
+        let secret = Zeroizing::new(self.encode_product(|scalar| run_ladder(scalar, point)));
         bool::from(secret.ct_ne(&[0; KEY_SIZE])).then_some(secret)
     }
 
-    fn multiply_point(&self, point: FieldElement) -> [u8; KEY_SIZE] {
+    /// Encodes the projective coordinates that `multiply` returns for the clamped key.
+    fn encode_product(&self, multiply: impl FnOnce(&[u8; KEY_SIZE]) -> [FieldElement; 2]) -> [u8; KEY_SIZE] {
         let mut scalar = self.to_bytes();
         scalar[0] &= 0b1111_1000;
         scalar[31] = scalar[31] & 0b0111_1111 | 0b0100_0000;
-        let [x, z] = run_ladder(&scalar, point);
+        let [x, z] = multiply(&scalar);
         (x * z.invert()).to_bytes()
     }
 }
@@ -69,10 +72,20 @@ impl core::fmt::Debug for X25519SecretKey {
 fn run_ladder(scalar: &[u8; KEY_SIZE], point: FieldElement) -> [FieldElement; 2] {
     #[cfg(target_arch = "x86_64")]
     if crate::cpu::get_instruction_set() == crate::cpu::InstructionSet::Ifma {
-        // SAFETY: the processor has AVX-512F, AVX-512VL and IFMA.
+        // SAFETY: the processor has AVX-512F, AVX-512DQ and IFMA.
         return unsafe { ifma::run_ladder(scalar, point) };
     }
     portable::run_ladder(scalar, point)
+}
+
+#[allow(unsafe_code)]
+fn multiply_base_point(scalar: &[u8; KEY_SIZE]) -> [FieldElement; 2] {
+    #[cfg(target_arch = "x86_64")]
+    if crate::cpu::get_instruction_set() == crate::cpu::InstructionSet::Ifma {
+        // SAFETY: the processor has AVX-512F, AVX-512DQ and IFMA.
+        return unsafe { fixed_base::multiply_base_point(scalar) };
+    }
+    portable::run_ladder(scalar, BASE_POINT)
 }
 
 /// Yields, for each ladder step, whether its bit of the clamped `scalar` differs from the previous one.
