@@ -199,11 +199,8 @@ impl<M: StateMachine> Driver<M> {
                 tracing::info!(path = %resources.anchor_file.display(), "stored the trust anchor");
             }
             Effect::Report(event) => {
-                // With a stored height, readiness waits for `PublishHeight`, or `latest` could be stale.
-                let history = resources.directory.get_history();
-                if event == Event::Recovered
-                    && history.and_then(|history| history.get_highest_height()).is_none()
-                {
+                // With a certified height, readiness waits for `PublishHeight`, or `latest` could be stale.
+                if matches!(event, Event::Recovered { has_certificates: false }) {
                     resources.server.set_ready(true);
                 }
                 report_event(event, &resources.metrics);

@@ -162,8 +162,8 @@ pub struct JournalWrite {
 pub enum Event {
     /// A height that this validator voted for became final. The three durations are consecutive.
     HeightFinal { height: u64, vote_step: Duration, sign_step: Duration, store_step: Duration },
-    /// Recovery finished, and the validator votes.
-    Recovered,
+    /// Recovery finished, and the validator votes. `has_certificates` is whether it knows of any certified height.
+    Recovered { has_certificates: bool },
     /// The collectors changed.
     TermAdvanced { term: u64 },
     /// An agreement instance left a view.

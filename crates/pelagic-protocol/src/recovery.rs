@@ -329,7 +329,8 @@ impl Validator {
         self.recovery.backlog =
             (has_stalled && self.control.log > 0).then_some((self.heights.final_height, deadline));
         self.recovery.clear_poll();
-        self.outbox.report_event(Event::Recovered);
+        let has_certificates = self.recovery.required_height >= self.genesis.schedule.first_height;
+        self.outbox.report_event(Event::Recovered { has_certificates });
         self.prune_instances();
         self.greet_collectors(self.get_sitting_log());
         self.resend_unfinished();

@@ -173,7 +173,7 @@ fn serves_published_heights_and_refetches_corrupt_ones() {
     write_anchor_file(&member.config.anchor_file, &chain.anchor).unwrap();
     let node = ScriptedNode::start(&member.config);
     node.emit_effect(Effect::StoreHistory(certificates.clone()));
-    node.emit_effect(Effect::Report(Event::Recovered));
+    node.emit_effect(Effect::Report(Event::Recovered { has_certificates: true }));
     fetch_url(member.get_client_url("/v1/certificates/latest")).assert_error(503, "catching_up");
     node.emit_effect(Effect::PublishHeight(3));
     wait_until(|| fetch_url(member.get_client_url("/readyz")).status == 200);
@@ -195,13 +195,27 @@ fn serves_published_heights_and_refetches_corrupt_ones() {
 }
 
 #[test]
+fn is_not_ready_while_an_empty_history_lacks_reported_heights() {
+    let network = Network::create();
+    let member = &network.members[0];
+    write_anchor_file(&member.config.anchor_file, &TestChain::new(1, 4).anchor).unwrap();
+    let node = ScriptedNode::start(&member.config);
+    node.emit_effect(Effect::Report(Event::Recovered { has_certificates: true }));
+    // Effects are executed in order, so the counter shows that the first one has been.
+    node.emit_effect(Effect::Report(Event::ViewAdvanced { view: 1 }));
+    wait_until(|| member.fetch_metric("pelagic_view_changes_total") == 1);
+    assert_eq!(fetch_url(member.get_client_url("/readyz")).status, 503);
+    fetch_url(member.get_client_url("/v1/certificates/1")).assert_error(503, "catching_up");
+}
+
+#[test]
 fn is_ready_after_recovery_when_no_height_is_final_yet() {
     let network = Network::create();
     let member = &network.members[0];
     write_anchor_file(&member.config.anchor_file, &TestChain::new(1, 4).anchor).unwrap();
     let node = ScriptedNode::start(&member.config);
     assert_eq!(fetch_url(member.get_client_url("/readyz")).status, 503);
-    node.emit_effect(Effect::Report(Event::Recovered));
+    node.emit_effect(Effect::Report(Event::Recovered { has_certificates: false }));
     wait_until(|| fetch_url(member.get_client_url("/readyz")).status == 200);
     fetch_url(member.get_client_url("/v1/certificates/1")).assert_error(404, "not_final");
 }
