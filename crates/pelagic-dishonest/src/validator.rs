@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pelagic_protocol::message::Message;
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, RosterError, StartError, Startup, StatusReport, Store,
-    Validator,
+    Block, BlockError, Committee, Effect, Input, RosterError, StartError, Startup, StateMachine,
+    StatusReport, Store, Validator,
 };
 
 use crate::behavior::Behavior;
@@ -34,9 +34,10 @@ impl DishonestValidator {
         let strategy = behavior.create_strategy(&context.own_peer);
         Ok(Self { validator: Validator::new(startup, &*store, now)?, strategy, context })
     }
+}
 
-    /// See [`Validator::handle_input`].
-    pub fn handle_input(&mut self, now: Duration, mut input: Input) {
+impl StateMachine for DishonestValidator {
+    fn handle_input(&mut self, now: Duration, mut input: Input) {
         self.context.now = now;
         if let Input::Message { peer, payload, .. } = &mut input
             && let Ok(mut message) = Message::decode(payload)
@@ -50,8 +51,7 @@ impl DishonestValidator {
         self.validator.handle_input(now, input);
     }
 
-    /// See [`Validator::poll_effect`].
-    pub fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
+    fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
         self.context.now = now;
         loop {
             if let Some(effect) = self.context.pop_due_effect() {
@@ -74,13 +74,11 @@ impl DishonestValidator {
         }
     }
 
-    /// See [`Validator::get_deadline`].
-    pub fn get_deadline(&self) -> Duration {
+    fn get_deadline(&self) -> Duration {
         self.validator.get_deadline().min(self.context.get_deadline())
     }
 
-    /// See [`Validator::submit_block`].
-    pub fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError> {
+    fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError> {
         self.context.now = now;
         let sequence = self.validator.submit_block(now, block)?;
         self.context.record_block(block);
@@ -88,8 +86,7 @@ impl DishonestValidator {
         Ok(sequence)
     }
 
-    /// See [`Validator::submit_roster`].
-    pub fn submit_roster(
+    fn submit_roster(
         &mut self,
         now: Duration,
         epoch: u64,
@@ -98,8 +95,7 @@ impl DishonestValidator {
         self.validator.submit_roster(now, epoch, roster)
     }
 
-    /// See [`Validator::get_status`].
-    pub fn get_status(&self) -> StatusReport {
+    fn get_status(&self) -> StatusReport {
         self.validator.get_status()
     }
 }

@@ -24,7 +24,6 @@ mod metrics;
 mod node;
 mod relays;
 mod rosters;
-mod state_machine;
 mod storage;
 mod threads;
 mod transport;
@@ -33,7 +32,7 @@ pub use config::NodeConfig;
 pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
-pub use state_machine::StateMachine;
+pub use pelagic_protocol::StateMachine;
 pub use storage::StoppedNode;
 
 /// Returns a generator seeded by the operating system.

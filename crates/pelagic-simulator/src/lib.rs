@@ -12,7 +12,6 @@ mod liveness;
 mod network;
 mod node;
 mod parameters;
-mod participant;
 mod simulation;
 
 use pelagic_protocol::safety;

@@ -9,12 +9,11 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, Event, IdentityKeys, Input, Job, JobQueue, JournalWrite, Lane,
-    PeerId, PublicIdentity, RosterError, Startup, State, StatusReport, Validator,
+    PeerId, PublicIdentity, RosterError, Startup, State, StateMachine, StatusReport, Validator,
 };
 
 use crate::disk::{Contents, Disk};
 use crate::parameters::{choose_item, draw_duration};
-use crate::participant::Participant;
 use crate::simulation::{ProcessEvent, Simulation, trace};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
@@ -34,7 +33,7 @@ pub enum Role {
 
 /// The state that a crash discards.
 pub(crate) struct Process {
-    validator: Participant,
+    validator: Box<dyn StateMachine>,
     started_at: Duration,
     clock_offset: Duration,
     /// The earliest scheduled [`ProcessEvent::PollEffects`].
@@ -158,10 +157,10 @@ impl Simulation {
         let validator = match node.role.clone() {
             Role::Dishonest(behavior) => {
                 DishonestValidator::new(behavior, startup, node.disk.clone(), Duration::ZERO)
-                    .map(|validator| Participant::Dishonest(validator.into()))
+                    .map(|validator| Box::new(validator) as Box<dyn StateMachine>)
             }
             _ => Validator::new(startup, &*node.disk, Duration::ZERO)
-                .map(|validator| Participant::Honest(validator.into())),
+                .map(|validator| Box::new(validator) as Box<dyn StateMachine>),
         };
         let validator =
             validator.unwrap_or_else(|error| panic!("restart: node {index} cannot start: {error}"));
@@ -299,10 +298,10 @@ impl Simulation {
     }
 
     /// Returns the validator and its clock, whose origin is the start of the process.
-    fn get_validator(&mut self, index: usize) -> (&mut Participant, Duration) {
+    fn get_validator(&mut self, index: usize) -> (&mut dyn StateMachine, Duration) {
         let now = self.now;
         let process = self.get_process(index);
-        (&mut process.validator, now - process.started_at + process.clock_offset)
+        (&mut *process.validator, now - process.started_at + process.clock_offset)
     }
 
     /// Some inputs are batched with those that follow within a millisecond.

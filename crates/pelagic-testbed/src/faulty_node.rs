@@ -55,44 +55,11 @@ pub fn run_faulty_node(config_path: &Path, behavior: Option<&str>) -> Result<()>
     let behavior: Option<Behavior> = behavior.map(serde_json::from_str).transpose()?;
     Ok(run_node_with(config, |startup, store, now| {
         let machine: Box<dyn StateMachine> = match behavior {
-            Some(behavior) => Box::new(Dishonest(DishonestValidator::new(behavior, startup, store, now)?)),
+            Some(behavior) => Box::new(DishonestValidator::new(behavior, startup, store, now)?),
             None => Box::new(Validator::new(startup, &*store, now)?),
         };
         Ok(FaultyLinks::new(machine, path))
     })?)
-}
-
-struct Dishonest(DishonestValidator);
-
-impl StateMachine for Dishonest {
-    fn handle_input(&mut self, now: Duration, input: Input) {
-        self.0.handle_input(now, input);
-    }
-
-    fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
-        self.0.poll_effect(now)
-    }
-
-    fn get_deadline(&self) -> Duration {
-        self.0.get_deadline()
-    }
-
-    fn submit_block(&mut self, now: Duration, block: Block) -> Result<u64, BlockError> {
-        self.0.submit_block(now, block)
-    }
-
-    fn submit_roster(
-        &mut self,
-        now: Duration,
-        epoch: u64,
-        roster: Arc<Committee>,
-    ) -> Result<(), RosterError> {
-        self.0.submit_roster(now, epoch, roster)
-    }
-
-    fn get_status(&self) -> StatusReport {
-        self.0.get_status()
-    }
 }
 
 enum DelayedMessage {

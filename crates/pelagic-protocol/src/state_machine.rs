@@ -1,11 +1,11 @@
-//! The interface through which the driver calls the protocol.
+//! The interface through which a driver calls the protocol.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Block, BlockError, Committee, Effect, Input, RosterError, StatusReport, Validator};
+use crate::{Block, BlockError, Committee, Effect, Input, RosterError, StatusReport, Validator};
 
-/// The methods of [`Validator`], so that a test harness can wrap one; see [`crate::run_node_with`].
+/// The methods of [`Validator`], so that a test harness can wrap one.
 pub trait StateMachine: Send + 'static {
     /// See [`Validator::handle_input`].
     fn handle_input(&mut self, now: Duration, input: Input);
