@@ -1,5 +1,8 @@
 //! Scalar arithmetic against big integers, and Shamir interpolation.
 
+mod backends;
+
+use backends::run_with_each_backend;
 use num_bigint::BigUint;
 use pelagic_crypto::polynomial::{InterpolationError, SecretPolynomial, compute_lagrange_coefficients};
 use pelagic_crypto::random::RandomGenerator;
@@ -102,6 +105,10 @@ fn interpolate_secret(polynomial: &SecretPolynomial, indices: &[u16]) -> SecretS
 
 #[test]
 fn threshold_shares_interpolate_the_secret_and_fewer_do_not() {
+    run_with_each_backend(check_interpolation);
+}
+
+fn check_interpolation() {
     let mut rng = RandomGenerator::from_seed([5; 32]);
     for (member_count, threshold) in
         [(1, 1), (4, 3), (5, 4), (400, 267), (400, 400), (1000, 667), (65536, 40)]

@@ -92,11 +92,24 @@ fn compare_verification(
         let (message, bytes) = get_input(iteration);
         assert!(key.verify_signature(&HashedMessage::hash(message), &Signature::from_bytes(bytes).unwrap()));
     };
+    let create_hint = |iteration| {
+        let (message, bytes) = get_input(iteration);
+        key.verify_and_create_hint(&HashedMessage::hash(message), &Signature::from_bytes(bytes).unwrap())
+            .unwrap()
+    };
+    let hints: Vec<_> = (0..BATCH_SIZE).map(create_hint).collect();
     runner.compare_contenders(
         "verify a signature, prepared key",
         [
             Contender::new("pelagic", verify_signature),
             Contender::without_ifma(verify_signature),
+            Contender::new("pelagic, with a hint", |iteration| {
+                let ((message, bytes), hint) = (get_input(iteration), &hints[iteration % BATCH_SIZE]);
+                assert!(key.verify_encoded(&HashedMessage::hash(message), bytes, Some(hint)));
+            }),
+            Contender::new("pelagic, creating the hint", |iteration| {
+                assert_eq!(create_hint(iteration), hints[iteration % BATCH_SIZE]);
+            }),
             Contender::new("blst", |iteration| {
                 let (message, bytes) = get_input(iteration);
                 let signature = min_sig::Signature::from_bytes(bytes).unwrap();

@@ -104,6 +104,7 @@ fn test_transport(tester: &mut Tester) {
     let valid_tag = encrypt_in_place(&[1; 32], &[0; 12], &[], &mut ciphertext);
     tester
         .test_operation("X25519", X25519SecretKey::from_bytes, |key| key.compute_shared_secret(&public_key));
+    tester.test_operation("X25519 public key", X25519SecretKey::from_bytes, |key| key.derive_public_key());
     tester.test_operation("HKDF", |secret| secret, |secret| derive_key::<64>(b"salt", secret, &[]));
     tester.test_operation(
         "ChaCha20-Poly1305, 1,024 bytes",

@@ -23,7 +23,7 @@ const BASE_X: FieldElement = FieldElement([
     0x2_1693_6d3c_d6e5,
 ]);
 
-/// Eight points in extended coordinates `[x, y, z, t]` with x y = z t. Each coordinate is a valid factor.
+/// Eight points in extended coordinates `[x, y, z, t]` with x y = z t. Each coordinate has the bounds of a product.
 type Points = [Lanes; 4];
 
 const ZERO: Lanes = [broadcast(0); 5];
@@ -39,17 +39,14 @@ pub(super) fn multiply_base_point(scalar: &[u8; 32]) -> [FieldElement; 2] {
     for bit in (0..8).rev() {
         let collect_bits = |bytes: [u8; 4]| bytes.iter().rfold(0, |bits, byte| bits << 1 | byte >> bit & 1);
         let digits = from_words(from_fn(|lane| collect_bits(scalar.as_chunks().0[lane]).into()));
-        let mut term = IDENTITY;
-        for (digit, entry) in (0..).zip(table) {
-            copy_lanes(&mut term, entry, _mm512_cmpeq_epi64_mask(digits, broadcast(digit)));
-        }
-        sum = add_points(&double_repeatedly(sum, 1), &term);
+        sum = add_points(&double_repeatedly(sum, 1), &select_entries(table, digits));
     }
     for distance in [4, 2, 1] {
         let order = from_words(from_fn(|lane| lane as u64 ^ distance));
         sum = add_points(&sum, &sum.map(|coordinate| permute(coordinate, order)));
     }
-    let [_, y, z, _] = sum.map(|coordinate| FieldElement(coordinate.map(|limb| to_words(limb)[0])));
+    let [_, y, z, _] =
+        sum.map(|coordinate| FieldElement(propagate_carries(coordinate).map(|limb| to_words(limb)[0])));
     [z + y, z - y]
 }
 
@@ -60,7 +57,11 @@ fn build_table() -> Box<[Points; 16]> {
     let mut multiple = coordinates.map(|(value, factor)| value.multiply_small(factor).0.map(broadcast));
     let mut table = Box::new([IDENTITY; 16]);
     for byte_index in 0..32 {
-        copy_lanes(&mut table[1 << (byte_index % 4)], &multiple, 1 << (byte_index / 4));
+        for (target, &source) in
+            table[1 << (byte_index % 4)].as_flattened_mut().iter_mut().zip(multiple.as_flattened())
+        {
+            *target = _mm512_mask_mov_epi64(*target, 1 << (byte_index / 4), source);
+        }
         multiple = double_repeatedly(multiple, 8);
     }
     for index in 1..table.len() {
@@ -70,15 +71,22 @@ fn build_table() -> Box<[Points; 16]> {
     table
 }
 
-/// Copies the lanes in `lane_mask`, and reads all of `source`.
-#[inline]
+/// Returns in each lane the entry that its digit names, reading all of `table`.
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
-fn copy_lanes(target: &mut Points, source: &Points, lane_mask: u8) {
-    // The barrier prevents masked loads, whose memory accesses could depend on `lane_mask`.
-    let mask = core::hint::black_box(_mm512_movm_epi64(lane_mask));
-    for (target, &source) in target.as_flattened_mut().iter_mut().zip(source.as_flattened()) {
-        *target = _mm512_or_si512(_mm512_and_si512(mask, source), _mm512_andnot_si512(mask, *target));
+fn select_entries(table: &[Points; 16], digits: __m512i) -> Points {
+    let mut masks = [digits; 16];
+    for (digit, mask) in (0..).zip(&mut masks) {
+        *mask = _mm512_movm_epi64(_mm512_cmpeq_epi64_mask(digits, broadcast(digit)));
     }
+    // The barrier prevents masked loads, whose memory accesses could depend on `digits`.
+    let masks = core::hint::black_box(&masks);
+    let mut selected = [ZERO; 4];
+    for (index, limb) in selected.as_flattened_mut().iter_mut().enumerate() {
+        for (entry, &mask) in table.iter().zip(masks) {
+            *limb = _mm512_or_si512(*limb, _mm512_and_si512(mask, entry.as_flattened()[index]));
+        }
+    }
+    selected
 }
 
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
@@ -101,12 +109,15 @@ fn add_points(&[x1, y1, z1, t1]: &Points, &[x2, y2, z2, t2]: &Points) -> Points 
     multiply_pairwise(&[e, g, f, e], &[f, h, g, h])
 }
 
-/// Multiplies corresponding entries, and propagates the carries of operands and products.
+/// Multiplies corresponding entries, after propagating their carries.
+#[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 fn multiply_pairwise(left: &[Lanes; 4], right: &[Lanes; 4]) -> [Lanes; 4] {
-    from_fn(|index| {
-        propagate_carries(multiply(propagate_carries(left[index]), propagate_carries(right[index])))
-    })
+    let mut products = [ZERO; 4];
+    for index in 0..4 {
+        products[index] = multiply(propagate_carries(left[index]), propagate_carries(right[index]));
+    }
+    products
 }
 
 #[inline]
@@ -115,9 +126,9 @@ fn add(left: Lanes, right: Lanes) -> Lanes {
     map_limbs!(|index| _mm512_add_epi64(left[index], right[index]))
 }
 
-/// `right` must be a valid factor.
+/// `right` must be within the bounds of a product.
 #[inline]
 #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
 fn subtract(left: Lanes, right: Lanes) -> Lanes {
-    add(left, map_limbs!(|index| _mm512_sub_epi64(broadcast(4 * MODULUS[index]), right[index])))
+    add(left, map_limbs!(|index| _mm512_sub_epi64(broadcast(MODULUS[index] << 10), right[index])))
 }
