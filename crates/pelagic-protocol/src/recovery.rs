@@ -307,9 +307,12 @@ impl Validator {
     /// other members' recovery and the heights that the restart has stalled.
     pub(crate) fn is_draining_backlog(&mut self) -> bool {
         self.recovery.backlog.take_if(|(stalled_height, deadline)| {
-            let is_drained = self.heights.final_height > *stalled_height
-                && !self.agreement.instances.keys().any(|slot| matches!(slot, Slot::Block { .. }));
-            is_drained || self.now >= *deadline
+            let (height, mut instances) = (self.heights.final_height, self.agreement.instances.iter());
+            let is_drained = height > *stalled_height
+                && !instances
+                    .any(|(slot, instance)| matches!(slot, Slot::Block { .. }) && instance.is_active());
+            let awaits_seal = self.genesis.schedule.compute_log(height + 1) > self.control.log;
+            is_drained || awaits_seal || self.now >= *deadline
         });
         if let Some((_, deadline)) = self.recovery.backlog {
             self.schedule_control(BACKLOG_CHECK_INTERVAL.min(deadline - self.now));
@@ -326,8 +329,7 @@ impl Validator {
             self.recovery.required_height.max(own_height).max(self.heights.get_highest_final_height());
         let has_stalled = self.recovery.recovering_peers.len() >= self.genesis.committee.get_weak_quorum();
         let deadline = self.now + BACKLOG_TIMEOUT_PER_PEER * self.admitted.len() as u32;
-        self.recovery.backlog =
-            (has_stalled && self.control.log > 0).then_some((self.heights.final_height, deadline));
+        self.recovery.backlog = has_stalled.then_some((self.heights.final_height, deadline));
         self.recovery.clear_poll();
         let has_certificates = self.recovery.required_height >= self.genesis.schedule.first_height;
         self.outbox.report_event(Event::Recovered { has_certificates });

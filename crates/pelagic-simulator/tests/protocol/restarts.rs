@@ -142,6 +142,12 @@ fn restart_nodes(simulation: &mut Simulation, indices: &[usize]) -> Duration {
     simulation.now - started_at
 }
 
+fn count_registrations(traffic: &Traffic) -> usize {
+    let is_registration =
+        |message: &Message| matches!(message, Message::Contribution(Contribution::Registration(_)));
+    traffic.borrow().iter().filter(|(_, message)| is_registration(message)).count()
+}
+
 #[test]
 fn one_side_of_each_pair_polls_first() {
     let mut simulation = create_stopped_chain();
@@ -171,13 +177,31 @@ fn lone_restart_reaches_a_quorum_before_the_poll_timeout() {
 fn registrations_follow_a_restart_of_all_after_a_bounded_delay() {
     let mut simulation = create_stopped_chain();
     let traffic = record_traffic(&mut simulation, |_| true);
-    let count_registrations = || {
-        let is_registration =
-            |message: &Message| matches!(message, Message::Contribution(Contribution::Registration(_)));
-        traffic.borrow().iter().filter(|(_, message)| is_registration(message)).count()
-    };
     assert!(restart_nodes(&mut simulation, &[0, 1, 2, 3, 4, 5, 6]) < Duration::from_millis(200));
-    assert_eq!(count_registrations(), 0);
+    assert_eq!(count_registrations(&traffic), 0);
     simulation.advance_time(Duration::from_millis(200));
-    assert_eq!(count_registrations(), 7 * 6);
+    assert_eq!(count_registrations(&traffic), 7 * 6);
+}
+
+#[test]
+fn registrations_follow_the_backlog_without_waiting_for_the_timeout() {
+    let latency = Duration::from_millis(1);
+    let parameters = Parameters {
+        committee_size: 31,
+        max_latency: latency,
+        max_disk_latency: latency,
+        ..Parameters::new_fault_free(1)
+    };
+    let (mut simulation, indices) = (Simulation::new(parameters), Vec::from_iter(0..31));
+    stop_chain_at(&mut simulation, 1);
+    let traffic = record_traffic(&mut simulation, |_| true);
+    restart_nodes(&mut simulation, &indices);
+    let block = create_block(2, 10_000, 7, simulation.get_certified_hash(1).unwrap());
+    for index in indices {
+        simulation.submit_block(index, block).unwrap();
+    }
+    // The timeout is 248 ms at this size.
+    simulation.advance_time(Duration::from_millis(150));
+    assert_eq!(simulation.get_final_height(), Some(2));
+    assert_eq!(count_registrations(&traffic), 31 * 30);
 }
