@@ -59,7 +59,7 @@ pub fn run_node_with<M: StateMachine>(
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
     let anchor = load_anchor(&config, &directory, &genesis.chain_id, &genesis.schedule)?;
     let (journal, journal_records) = directory.open_journal()?;
-    let schedule = genesis.schedule;
+    let (schedule, genesis_committee) = (genesis.schedule, genesis.committee.clone());
     let startup = Startup {
         genesis,
         keys,
@@ -100,7 +100,12 @@ pub fn run_node_with<M: StateMachine>(
     if let Some(history) = directory.get_history() {
         server.attach_history(history.clone());
     }
-    let rosters = Arc::new(Rosters::new(driver_handle.clone(), directory.clone(), background.handle.clone()));
+    let rosters = Arc::new(Rosters::new(
+        driver_handle.clone(),
+        directory.clone(),
+        background.handle.clone(),
+        genesis_committee,
+    ));
     background.handle.spawn(rosters.clone().resubmit_rosters());
     for relay in config.parse_relays().map_err(NodeError::Config)? {
         background.handle.spawn(poll_relay(relay, driver_handle.clone()));

@@ -44,13 +44,18 @@ pub(crate) struct Rosters {
     /// Its blocking threads have low priority.
     background: Handle,
     /// Serializes submissions, so that the disk and the protocol agree on the last one. It holds the last
-    /// valid roster, so that a retry does not verify the proofs of possession again.
-    last_roster: Mutex<Option<Arc<Committee>>>,
+    /// valid roster, at first the genesis committee, so that only new members' proofs of possession are verified.
+    last_roster: Mutex<Arc<Committee>>,
 }
 
 impl Rosters {
-    pub(crate) fn new(driver: DriverHandle, directory: Arc<DataDirectory>, background: Handle) -> Self {
-        Self { driver, directory, background, last_roster: Mutex::default() }
+    pub(crate) fn new(
+        driver: DriverHandle,
+        directory: Arc<DataDirectory>,
+        background: Handle,
+        genesis_committee: Arc<Committee>,
+    ) -> Self {
+        Self { driver, directory, background, last_roster: Mutex::new(genesis_committee) }
     }
 
     /// Submits the JSON roster `body`, and returns once it is durable.
@@ -99,24 +104,25 @@ impl Rosters {
 
     async fn deliver_roster(
         &self,
-        last_roster: &mut Option<Arc<Committee>>,
+        last_roster: &mut Arc<Committee>,
         epoch: u64,
         body: Vec<u8>,
     ) -> Result<Arc<Committee>, Refusal> {
         let (cached, stored) = (last_roster.clone(), self.read_roster(epoch).await?);
         let validation = self.background.spawn_blocking(move || {
             let RosterFile { members } = serde_json::from_slice(&body).map_err(Refusal::Malformed)?;
-            if let Some(roster) = cached.filter(|roster| roster.get_members() == members) {
-                return Ok(roster);
+            if cached.get_members() == members {
+                return Ok(cached);
             }
             let roster = match stored.and_then(|stored| serde_json::from_slice::<RosterFile>(&stored).ok()) {
                 // Only a valid roster is stored.
                 Some(stored) if stored.members == members => Committee::restore_unchecked(members),
-                _ => Committee::new(members),
+                _ => Committee::new_incremental(members, &cached),
             };
             roster.map(Arc::new).map_err(|error| Refusal::Rejected(error.into()))
         });
-        let roster = last_roster.insert(validation.await.map_err(|_| Stopped)??).clone();
+        let roster = validation.await.map_err(|_| Stopped)??;
+        *last_roster = roster.clone();
         self.driver.submit_roster(epoch, roster.clone()).await?.map_err(Refusal::Rejected)?;
         Ok(roster)
     }

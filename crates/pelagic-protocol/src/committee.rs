@@ -49,26 +49,56 @@ pub struct Committee {
 impl Committee {
     /// Validates `members`, proofs of possession included. Takes tens of milliseconds at 400 members.
     pub fn new(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
-        let committee = Self::new_unchecked(members)?;
+        Self::validate_members(members, None)
+    }
+
+    /// Like [`Self::new`], but does not check again the vote keys and proofs that `members` shares with `validated`.
+    pub fn new_incremental(members: Vec<PublicIdentity>, validated: &Self) -> Result<Self, CommitteeError> {
+        Self::validate_members(members, Some(validated))
+    }
+
+    fn validate_members(
+        members: Vec<PublicIdentity>,
+        validated: Option<&Self>,
+    ) -> Result<Self, CommitteeError> {
+        let committee = Self::restore_unchecked(members)?;
+        let mut keys: Vec<_> =
+            committee.members.iter().map(|member| validated?.find_vote_key(member)).collect();
+        let new_members: Vec<(u16, _)> =
+            (0..).zip(&committee.members).filter(|(index, _)| keys[usize::from(*index)].is_none()).collect();
         let mut proofs = Vec::new();
-        for (index, member) in (0..).zip(&committee.members) {
+        for (&(index, member), key) in new_members.iter().zip(decode_vote_keys(new_members.iter().copied())?)
+        {
             let proof = Signature::from_bytes(&member.proof_of_possession.0)
                 .map_err(|_| CommitteeError::InvalidProofOfPossession { index })?;
-            proofs.push((*committee.get_vote_keys().get_key(index), proof));
+            proofs.push((key, proof));
+            keys[usize::from(index)] = Some(key);
         }
         // The root commits to every proof, so batch weights derived from it are unpredictable.
         if !verify_possessions(&proofs, &mut RandomGenerator::from_seed(committee.root.0)) {
-            let invalid = (0..).zip(&proofs).find(|(_, (key, proof))| !key.verify_possession(proof));
-            let (index, _) = invalid.expect("a failed batch contains an invalid proof");
+            let invalid = proofs.iter().position(|(key, proof)| !key.verify_possession(proof));
+            let (index, _) = new_members[invalid.expect("a failed batch contains an invalid proof")];
             return Err(CommitteeError::InvalidProofOfPossession { index });
         }
-        Ok(committee)
+        Ok(Self { vote_keys: KeySet::new(keys.into_iter().flatten().collect()).into(), ..committee })
+    }
+
+    /// Returns the decoded vote key of `member` if this committee has it with the same proof of possession.
+    fn find_vote_key(&self, member: &PublicIdentity) -> Option<PublicKey> {
+        let index = self.find_index(&member.transport_key)?;
+        let known = &self.members[usize::from(index)];
+        (known.vote_key == member.vote_key && known.proof_of_possession == member.proof_of_possession)
+            .then(|| *self.get_vote_keys().get_key(index))
     }
 
     /// Like [`Self::new`] without the proofs of possession. The caller must authenticate the root.
     pub(crate) fn new_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
         let committee = Self::restore_unchecked(members)?;
-        Ok(Self { vote_keys: decode_vote_keys(&committee.members)?.into(), ..committee })
+        Ok(Self { vote_keys: committee.decode_key_set()?.into(), ..committee })
+    }
+
+    fn decode_key_set(&self) -> Result<KeySet, CommitteeError> {
+        decode_vote_keys((0..).zip(&self.members)).map(KeySet::new)
     }
 
     /// Rebuilds a committee that this validator has validated and stored. Its vote keys are decoded on first
@@ -161,8 +191,7 @@ impl Committee {
     }
 
     pub(crate) fn get_vote_keys(&self) -> &KeySet {
-        self.vote_keys
-            .get_or_init(|| decode_vote_keys(&self.members).expect("a stored committee was validated"))
+        self.vote_keys.get_or_init(|| self.decode_key_set().expect("a stored committee was validated"))
     }
 
     /// Returns the authentication keys in index order.
@@ -199,14 +228,16 @@ pub fn is_valid_address(address: &str) -> bool {
         })
 }
 
-fn decode_vote_keys(members: &[PublicIdentity]) -> Result<KeySet, CommitteeError> {
-    let encodings: Vec<_> = members.iter().map(|member| member.vote_key.0).collect();
-    let vote_keys = decode_public_keys(&encodings).map_err(|_| {
-        let index =
-            encodings.iter().take_while(|encoding| PublicKey::from_bytes(encoding).is_ok()).count() as u16;
+fn decode_vote_keys<'a>(
+    indexed_members: impl Iterator<Item = (u16, &'a PublicIdentity)>,
+) -> Result<Vec<PublicKey>, CommitteeError> {
+    let (indices, encodings): (Vec<_>, Vec<_>) =
+        indexed_members.map(|(index, member)| (index, member.vote_key.0)).unzip();
+    decode_public_keys(&encodings).map_err(|_| {
+        let invalid = encodings.iter().position(|encoding| PublicKey::from_bytes(encoding).is_err());
+        let index = indices[invalid.expect("a failed batch contains an invalid key")];
         CommitteeError::InvalidKey { field: "vote_key", index }
-    })?;
-    Ok(KeySet::new(vote_keys))
+    })
 }
 
 fn index_members<K: Ord>(
@@ -221,4 +252,28 @@ fn index_members<K: Ord>(
         }
     }
     Ok(indices)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::identity::IdentityKeys;
+
+    #[test]
+    fn incremental_validation_matches_full_validation() {
+        let mut rng = RandomGenerator::from_seed([1; 32]);
+        let identities =
+            [(); 6].map(|()| IdentityKeys::generate(&mut rng).derive_public_identity("host:1".into()));
+        let validated = Committee::restore_unchecked(identities[..4].to_vec()).unwrap();
+        for indices in [[3, 2, 1, 0], [2, 5, 0, 4]] {
+            let mut members = indices.map(|index| identities[index].clone()).to_vec();
+            let committee = Committee::new_incremental(members.clone(), &validated).unwrap();
+            assert_eq!(committee.get_vote_keys(), Committee::new(members.clone()).unwrap().get_vote_keys());
+            for index in [3, 2] {
+                members[usize::from(index)].proof_of_possession = identities[3].proof_of_possession;
+                let error = Committee::new_incremental(members.clone(), &validated).err();
+                assert_eq!(error, Some(CommitteeError::InvalidProofOfPossession { index }));
+            }
+        }
+    }
 }
