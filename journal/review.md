@@ -1,6 +1,8 @@
 # Review of the protocol and the cryptography
 
-This is a model review, not a security audit. The model that did it had written none of the code, and read it at 5f0ddc6 (the node at 12beb14). Every finding came from reading, and no attack was reproduced. After the fixes, simulator seeds 0 to 399 passed. Only the registration and entropy fixes have tests of their own.
+These are two model reviews, not a security audit. Neither model had written the code that it read. Every finding came from reading, and no attack was reproduced.
+
+The first review, in the next two sections, read 5f0ddc6 (the node at 12beb14). After its fixes, simulator seeds 0 to 399 passed. Only the registration and entropy fixes have tests of their own.
 
 ## Protocol
 
@@ -34,7 +36,7 @@ Most of these have one cause: an unverified message occupied a resource that the
 
 ## Cryptography
 
-The primitives' logic, the threshold and batch code, `pelagic-dkg`, certificate decoding and verification, the Noise resolver and the contracts were read. The field arithmetic, the pairing, SHA-256, the X25519 ladder and the SIMD kernels were not: they rest on the tests against published vectors, blst and RustCrypto. Passages of EIP-2537, Noise and the hash-to-curve specification were opened. RFC 8439, 7748 and 5869 and the BLS draft were compared from memory, with the draft's tags checked against other implementations.
+The primitives' logic, the threshold and batch code, `pelagic-dkg`, certificate decoding and verification, the Noise resolver and the contracts were read. The field arithmetic, the pairing, SHA-256, the X25519 ladder and the SIMD kernels were left to the second review. Passages of EIP-2537, Noise and the hash-to-curve specification were opened. RFC 8439, 7748 and 5869 and the BLS draft were compared from memory, with the draft's tags checked against other implementations.
 
 | specification | checked | result |
 | --- | --- | --- |
@@ -51,3 +53,52 @@ For dealings: the signature and context, the exact counts, the ephemeral key's p
 **`sum_subgroup_products` is sound.** Windows do not overlap, and a digit's magnitude fits its window, so a point enters each of the 129 bit sums with a coefficient of -1, 0 or 1, and those coefficients sum to its weight. A script confirmed both for every window count on 36,176 cases. Two weights therefore differ by 1 or 2 in some bit sum. The cofactor is odd, so that multiple of a small-order component is not zero, and at most one weight hides it. The window boundaries depend on the weights only through events of probability about 2^-127 per point, which the comment's bound omits.
 
 **`Scalar::generate_weight` is sound.** `low + high * z^2` with 64-bit halves is injective, because `z^2` exceeds 2^64 and the sum is below the group order. Its callers check subgroup membership separately. Bisection reuses the weights across ranges, which multiplies the error bound by the number of checks.
+
+## Second review: the arithmetic kernels
+
+It read, at 3920e5f, what the first had left out: the 64-bit, MULX, residue and lane backends, the inversion, the curve formulas, the pairing, SHA-256, ChaCha20, Poly1305 and X25519. The generated constant tables were not checked digit by digit. **No wrong result, overflow or secret-dependent branch was found.**
+
+### Bounds
+
+Each bound was derived again, without a proof tool. These are the tightest:
+
+| kernel | worst case | limit |
+| --- | --- | --- |
+| residue `fold_sum`: the high half times 2^52 mod m | 15.75 * 2^60, for a 10-bit offset | 2^64 |
+| lane limbs after eight additions | 1,856 * 2^52 | 2^63 |
+| residue reduction at magnitude 2^13 | 9.4 p | 10 p |
+| inversion coefficient after 15 batches | 7.5 p | 8 p |
+| 64-bit reduction of 14 products and an element | 3.42 p | 4 p |
+| X25519's top carry times 19 | 2^63.6 | 2^64 |
+| X25519 IFMA product limbs | 2^60.1 | the bias, 2^61 |
+
+Three statements were wrong, none with an effect (fixed in 4a684b7). `fold_sum` claimed a high half of at most 15 * 2^48, and gets 15.75 * 2^48. A lane reduction was said to be non-negative, and is not after `accumulate_element`. Point encoding was listed as constant-time, but G2's branches on a coordinate; only public keys are encoded in G2.
+
+### Specifications and vectors
+
+| specification | text opened | new vectors, on all three backends | result |
+| --- | --- | --- | --- |
+| RFC 8439 | sections 2.5 to 2.7, the start of 2.8, and appendices A.3 (from vector 5) to A.5 | 316 of Wycheproof; A.3 vectors 10 and 11 | matches |
+| RFC 7748 | section 5's decoding and ladder, from a draft and from quotations | 518 of Wycheproof | matches |
+| RFC 5869 | section 2, from quotations | 83 of Wycheproof, and 174 for HMAC | matches |
+| BLS draft | proofs of possession, the ciphersuites and the security considerations | | matches |
+
+Two kinds of input had no test. The RFC's Poly1305 carry vectors have at most 4 blocks, and the SIMD code starts at 16. A field element has the largest residue in all 16 lanes only if it is a negated zero. `tests/carries.rs` and `field/rns/tests.rs` now cover both, and passed at once.
+
+## Second review: the speed work after 3920e5f
+
+| finding | effect | fix |
+| --- | --- | --- |
+| A node with an empty history became ready when its recovery ended, even if that was after four failed history requests. This predates the speed work. | It answered 404 instead of 503 for final heights. | ae9c1c9 |
+| After a restart of all, ceremonies waited until no block instance was left. A vote reservation, added at the same time, always leaves one. | They always waited the whole timeout, 3.2 s at 400. | 29c9d09 |
+| No test depended on the comparison that is a verification hint's curve and subgroup check. | None yet. | 67adcfe adds one |
+
+**Verification hints are sound.** r divides p - z, so a Miller value f with f c^(p - z) in Fp6* has a final exponentiation of one. The signature equals a multiple of a curve point by the cofactor, so it is in G1. That equality relies on complete addition formulas: incomplete ones could yield (0 : 0 : 0), which compares equal to every point.
+
+**Vote reservations keep A1.** The reservation is durable before the vote leaves, every snapshot repeats it, and it is pruned only with its instance. A restarted validator casts no new vote in that view.
+
+Two simulator changes were checked for strictness. `O1` now accepts a vote under a durable reservation, and still checks it against `A1`. Fault-free runs no longer withhold a roster; the seeded runs draw the same numbers as before.
+
+## Duplicates and dead code
+
+Of 47 pairs of similar passages, one group was the same logic: three copies of the code that forwards `Validator`'s methods (merged in b54af6a). The testbed's certificate parser is separate on purpose, and the rest match in shape only. A search by name found no unused dependency, and no function without a caller; `get_compact_dealing_size`, `is_dealer_fault` and `multiply_generator_vartime` are called only by tests.
