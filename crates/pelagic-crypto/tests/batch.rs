@@ -116,7 +116,7 @@ fn multi_scalar_multiplication_handles_equal_opposite_and_identity_points() {
 #[test]
 fn column_operations_commute_with_projection() {
     let mut rng = RandomGenerator::from_seed([4; 32]);
-    for (row_count, column_count) in [(1, 1), (3, 3), (21, 11), (1026, 2)] {
+    for (row_count, column_count) in [(1, 1), (3, 3), (21, 11), (1, 16), (5, 16), (67, 17), (1026, 2)] {
         let mut rows: Vec<_> = (0..row_count).map(|_| generate_points(column_count, &mut rng)).collect();
         rows[0][0] = ORDER_THREE_POINT;
         rows[row_count / 2][column_count / 2] = generate_curve_point(&mut rng);
@@ -274,5 +274,53 @@ fn empty_inputs_give_empty_outputs() {
         assert_eq!(evaluate_polynomials_vartime(&[], 0), []);
         assert_eq!(evaluate_public_shares_vartime(&[], 1), [G1Affine::IDENTITY]);
         assert_eq!(project_to_subgroup(&[]), []);
+    });
+}
+
+/// The coefficients of consecutive members are binomial, so pairs of rows share every window.
+#[test]
+fn columns_of_shares_combine_to_their_secrets() {
+    let mut rng = RandomGenerator::from_seed([14; 32]);
+    let polynomials: Vec<_> = (0..16)
+        .map(|_| SecretPolynomial::generate(SecretScalar::generate(&mut rng), 267, &mut rng))
+        .collect();
+    let commit_all = |get_scalar: &dyn Fn(&SecretPolynomial) -> SecretScalar| {
+        multiply_generator_secrets(&polynomials.iter().map(get_scalar).collect::<Vec<_>>())
+    };
+    let expected = commit_all(&|polynomial| polynomial.get_coefficients()[0].clone());
+    for indices in [
+        (0..267).collect::<Vec<u16>>(),
+        (0..269).filter(|index| index % 150 != 0).collect(),
+        (0..400).filter(|index| index % 3 != 1).collect(),
+    ] {
+        let rows: Vec<_> =
+            indices.iter().map(|&index| commit_all(&|polynomial| polynomial.evaluate_share(index))).collect();
+        run_with_each_backend(|| {
+            assert_eq!(interpolate_columns_vartime(&borrow_rows(&rows), &indices).unwrap(), expected);
+        });
+    }
+}
+
+#[test]
+fn generator_multiples_match_blst() {
+    let mut rng = RandomGenerator::from_seed([15; 32]);
+    let edge_cases = [0, 1, 16, 17, u128::MAX].map(Scalar::from_u128);
+    let scalars: Vec<_> = edge_cases
+        .into_iter()
+        .flat_map(|scalar| [scalar, -scalar])
+        .chain((0..50).map(|_| Scalar::generate(&mut rng)))
+        .collect();
+    let multiply_with_blst = |scalar: &Scalar| {
+        blst::min_pk::SecretKey::from_bytes(&scalar.to_bytes())
+            .map_or(G1Affine::IDENTITY.to_compressed(), |key| key.sk_to_pk().compress())
+    };
+    let secrets: Vec<_> = scalars.iter().copied().map(SecretScalar::from_public).collect();
+    run_with_each_backend(|| {
+        assert!(
+            multiply_generator_secrets(&secrets)
+                .iter()
+                .map(G1Affine::to_compressed)
+                .eq(scalars.iter().map(multiply_with_blst))
+        );
     });
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pelagic_crypto::batch::{combine_columns_vartime, project_to_subgroup, sum_columns_vartime};
+use pelagic_crypto::batch::{interpolate_columns_vartime, project_to_subgroup, sum_columns_vartime};
 use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::g1::G1Projective;
 use pelagic_crypto::g2::G2Projective;
@@ -12,14 +12,19 @@ use pelagic_crypto::scalar::{Scalar, SecretScalar};
 use crate::ceremony::compute_threshold;
 use crate::{Ceremony, CeremonyError, Dealing, DecryptionKey, PublicSharing};
 
+const DEALER_INVARIANT: &str = "`dealers` is not empty and has no duplicates";
+
 impl Ceremony {
     /// Combines `dealings`, in any order: at least a quorum of them at genesis, exactly a quorum in a reshare.
     pub fn derive_public_sharing(&self, dealings: &[&Dealing]) -> Result<PublicSharing, CeremonyError> {
-        let weights = self.compute_weights(dealings)?;
+        let dealers = self.check_dealers(dealings)?;
         let rows: Vec<_> = dealings.iter().map(|dealing| dealing.content.commitments.as_slice()).collect();
         let (commitments, group_key) = match &self.source {
             None => (sum_columns_vartime(&rows), sum_genesis_keys(dealings)),
-            Some(source) => (combine_columns_vartime(&rows, &weights), Some(source.get_group_key())),
+            Some(source) => (
+                interpolate_columns_vartime(&rows, &dealers).expect(DEALER_INVARIANT),
+                Some(source.get_group_key()),
+            ),
         };
         let commitments = project_to_subgroup(&commitments);
         if self.source.as_ref().is_some_and(|source| source.get_commitments()[0] != commitments[0]) {
@@ -41,7 +46,11 @@ impl Ceremony {
         dealings: &[&Dealing],
         sharing: &PublicSharing,
     ) -> Result<SecretScalar, CeremonyError> {
-        let weights = self.compute_weights(dealings)?;
+        let dealers = self.check_dealers(dealings)?;
+        let weights = match self.source {
+            None => vec![Scalar::ONE; dealers.len()],
+            Some(_) => compute_lagrange_coefficients(&dealers).expect(DEALER_INVARIANT),
+        };
         let sub_shares = self.decrypt_sub_shares(receiver, decryption_key, dealings)?;
         let terms =
             sub_shares.iter().zip(&weights).map(|(sub_share, weight)| Some(sub_share.as_ref()? * weight));
@@ -55,8 +64,8 @@ impl Ceremony {
             .ok_or(CeremonyError::InvalidShare(receiver))
     }
 
-    /// Checks the set of `dealings` and returns the factor of each in the combination.
-    fn compute_weights(&self, dealings: &[&Dealing]) -> Result<Vec<Scalar>, CeremonyError> {
+    /// Checks the set of `dealings` and returns their dealers.
+    fn check_dealers(&self, dealings: &[&Dealing]) -> Result<Vec<u16>, CeremonyError> {
         let quorum = compute_threshold(self.dealer_keys.len());
         if dealings.len() < quorum || (self.source.is_some() && dealings.len() > quorum) {
             return Err(CeremonyError::WrongDealingCount { actual: dealings.len(), quorum });
@@ -70,11 +79,7 @@ impl Ceremony {
                 return Err(CeremonyError::DuplicateDealer(dealing.get_dealer()));
             }
         }
-        if self.source.is_none() {
-            return Ok(vec![Scalar::ONE; dealings.len()]);
-        }
-        let dealers: Vec<_> = dealings.iter().map(|dealing| dealing.get_dealer()).collect();
-        Ok(compute_lagrange_coefficients(&dealers).expect("`dealers` is not empty and has no duplicates"))
+        Ok(dealings.iter().map(|dealing| dealing.get_dealer()).collect())
     }
 }
 

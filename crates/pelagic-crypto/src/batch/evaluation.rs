@@ -3,6 +3,7 @@
 use alloc::vec;
 use alloc::vec::Vec;
 use core::iter::successors;
+use core::mem::take;
 
 use super::{count_columns, sum_products};
 use crate::curve::Projective;
@@ -122,19 +123,26 @@ fn multiply_by_small_factors<L: Lanes>(point: &Projective<L>, factors: &[u32; MA
             let top_bit = digits.iter().map(|masks| masks[0].ilog2()).max().expect("there are lanes");
             let mut product =
                 Projective::select(L::decode_mask(select_lanes(top_bit, 0)), point, &Projective::IDENTITY);
+            let (all_lanes, mut doubling_count) = (u8::MAX, 0);
             for bit in (0..top_bit).rev() {
-                product = product.double();
+                doubling_count += 1;
                 let (added, subtracted) = (select_lanes(bit, 0), select_lanes(bit, 1));
-                if added | subtracted != 0 {
-                    let term = Projective::select(L::decode_mask(added), point, &point.negate());
-                    product = Projective::select(
-                        L::decode_mask(added | subtracted),
-                        &product.add_point(&term),
-                        &product,
-                    );
+                if added | subtracted == 0 {
+                    continue;
                 }
+                let doubled = product.double_repeatedly(take(&mut doubling_count));
+                product = if added == all_lanes {
+                    doubled.add_point(point)
+                } else {
+                    let term = Projective::select(
+                        L::decode_mask(subtracted),
+                        &point.negate(),
+                        &Projective::IDENTITY,
+                    );
+                    doubled.add_point(&Projective::select(L::decode_mask(added), point, &term))
+                };
             }
-            product
+            product.double_repeatedly(doubling_count)
         },
     )
 }

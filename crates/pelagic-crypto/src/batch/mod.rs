@@ -23,15 +23,26 @@ use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
 pub(crate) use multi_scalar::{sum_products, sum_subgroup_products};
 use zeroize::Zeroizing;
 
+use crate::constants::G1_CUBE_ROOT;
 use crate::curve::Projective;
-use crate::field::{Field, Fp};
+use crate::curve::multiplication::FixedBaseTable;
+use crate::field::{BaseField, Field, Fp, dispatch_backend};
 use crate::g1::{G1Affine, G1Projective};
 use crate::hash_to_curve::map_to_curve;
 use crate::lanes::{
     Lanes, add_affine_vartime, append_mask, dispatch_lanes, fill_lanes, load_affine, map_lanes,
     normalize_vectors,
 };
+use crate::polynomial::{InterpolationError, compute_evaluation_point, compute_lagrange_coefficients};
 use crate::scalar::{Scalar, SecretScalar};
+
+/// The column count from which a search for shared pairs can save more than it costs.
+const MIN_PAIR_SHARING_COLUMN_COUNT: usize = 16;
+/// The most absent indices for which Lagrange coefficients are usefully shorter as integers than as scalars.
+const MAX_SCALED_GAP_COUNT: usize = 8;
+
+/// The scalar count from which a [`FixedBaseTable`] saves more than it costs.
+const MIN_FIXED_BASE_COUNT: usize = 8;
 
 /// Converts `points` to affine coordinates with one inversion, in constant time.
 pub fn normalize_points(points: &[G1Projective]) -> Vec<G1Affine> {
@@ -54,13 +65,40 @@ pub fn combine_columns_vartime(rows: &[&[G1Affine]], scalars: &[Scalar]) -> Vec<
     assert_eq!(rows.len(), scalars.len(), "rows and scalars must have equal lengths");
     let mut sums = vec![G1Projective::IDENTITY; count_columns(rows)];
     for (rows, scalars) in rows.chunks(MAX_SCHEDULED_POINTS).zip(scalars.chunks(MAX_SCHEDULED_POINTS)) {
-        let schedule = build_schedule(scalars);
-        for (column, sum) in sums.iter_mut().enumerate() {
-            let points: Vec<G1Affine> = rows.iter().map(|row| row[column]).collect();
-            *sum += run_schedule(&schedule, &points);
+        let schedule = build_schedule(scalars, sums.len() >= MIN_PAIR_SHARING_COLUMN_COUNT);
+        let mut columns = (0..sums.len()).map(|column| rows.iter().map(|row| row[column]).collect());
+        for (sum, term) in sums.iter_mut().zip(run_schedule(&schedule, &mut columns)) {
+            *sum += term;
         }
     }
     normalize_points(&sums)
+}
+
+/// Interpolates each column at zero, where `rows[row]` holds the shares of member `indices[row]`.
+///
+/// It is fastest for the lowest indices with few gaps, whose coefficients are close to binomial coefficients.
+///
+/// # Panics
+/// If the rows differ in length, or `rows` and `indices` do.
+pub fn interpolate_columns_vartime(
+    rows: &[&[G1Affine]],
+    indices: &[u16],
+) -> Result<Vec<G1Affine>, InterpolationError> {
+    let coefficients = compute_lagrange_coefficients(indices)?;
+    let candidates = 0..indices.iter().copied().max().unwrap_or(0);
+    let gaps: Vec<u16> =
+        candidates.filter(|index| !indices.contains(index)).take(MAX_SCALED_GAP_COUNT + 1).collect();
+    if !(1..=MAX_SCALED_GAP_COUNT).contains(&gaps.len()) {
+        return Ok(combine_columns_vartime(rows, &coefficients));
+    }
+    let denominator: Scalar = gaps.into_iter().map(compute_evaluation_point).product();
+    let numerators: Vec<Scalar> =
+        coefficients.into_iter().map(|coefficient| coefficient * denominator).collect();
+    let inverse = denominator.invert().expect("evaluation points are nonzero");
+    let multiples = combine_columns_vartime(rows, &numerators);
+    Ok(normalize_points(
+        &multiples.iter().map(|point| point.multiply_public_vartime(&inverse)).collect::<Vec<_>>(),
+    ))
 }
 
 /// Returns the sum of each column of `rows`.
@@ -114,9 +152,19 @@ pub fn multiply_points_secret(points: &[G1Affine], scalar: &SecretScalar) -> Vec
 
 /// Multiplies the generator by each of `scalars` in constant time.
 pub fn multiply_generator_secrets(scalars: &[SecretScalar]) -> Vec<G1Affine> {
-    normalize_points(&Zeroizing::new(
-        scalars.iter().map(G1Projective::multiply_generator_secret).collect::<Vec<_>>(),
-    ))
+    let mut products = Zeroizing::new(Vec::with_capacity(scalars.len()));
+    if scalars.len() < MIN_FIXED_BASE_COUNT {
+        products.extend(scalars.iter().map(G1Projective::multiply_generator_secret));
+    } else {
+        dispatch_backend!(F => {
+            let table = FixedBaseTable::new(&G1Projective::GENERATOR.lift_to_backend::<F>());
+            for scalar in scalars {
+                let product = table.multiply_secret(&scalar.to_canonical_limbs(), &F::from_constant(&G1_CUBE_ROOT));
+                products.push(G1Projective::from_backend(&product));
+            }
+        });
+    }
+    normalize_points(&products)
 }
 
 /// Maps each output of `hash_to_field` to the curve. The cofactor is not cleared.

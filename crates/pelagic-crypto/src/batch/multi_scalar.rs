@@ -2,26 +2,28 @@
 
 use alloc::vec;
 use alloc::vec::Vec;
+use core::iter::once;
 
 use subtle::Choice;
 
 use super::check_subgroup_membership;
-use super::schedule::{Addition, Schedule};
+use super::schedule::{Addition, Operand, Schedule};
 use crate::constants::{G1_CUBE_ROOT, G2_CUBE_ROOT};
 use crate::curve::multiplication::split_scalar;
 use crate::curve::{Affine, Projective};
 use crate::field::{Field, Fp, Fp2, dispatch_backend};
 use crate::g1::{G1Affine, G1Projective};
 use crate::lanes::{
-    BaseLanes, Lanes, dispatch_lanes, fill_lanes, load_affine, map_lanes, pack_projective, store_projective,
-    unpack_projective,
+    BaseLanes, Lanes, MAX_WIDTH, compute_mask_bits, dispatch_lanes, fill_lanes, load_affine, map_lanes,
+    pack_projective, store_projective, unpack_projective,
 };
-use crate::scalar::Scalar;
+use crate::limbs::subtract_limbs;
+use crate::scalar::{GROUP_ORDER, Scalar};
 
 /// The most points per schedule. It bounds the memory of a multiplication to about 3 MB in G1.
 pub(super) const MAX_SCHEDULED_POINTS: usize = 1024;
-/// Slots per input point: the point, its image under the endomorphism, and their negations.
-const SLOTS_PER_POINT: usize = 4;
+/// Slots per input point: the point and its image under the endomorphism.
+const SLOTS_PER_POINT: usize = 2;
 
 /// The coordinate field of G1 or G2.
 pub(crate) trait GroupField: Field<Mask = Choice> {
@@ -67,20 +69,48 @@ pub(crate) fn sum_products<F: GroupField>(points: &[Affine<F>], scalars: &[Scala
     assert_eq!(points.len(), scalars.len(), "points and scalars must have equal lengths");
     let chunks = points.chunks(MAX_SCHEDULED_POINTS).zip(scalars.chunks(MAX_SCHEDULED_POINTS));
     chunks.fold(Projective::IDENTITY, |sum, (points, scalars)| {
-        sum.add_point(&run_schedule(&build_schedule(scalars), points))
+        sum.add_point(&run_schedule(&build_schedule(scalars, false), &mut once(points.to_vec()))[0])
     })
 }
 
 /// Schedules the products with `scalars`, each split into halves for a point and its endomorphism image.
-pub(super) fn build_schedule(scalars: &[Scalar]) -> Schedule {
-    let halves: Vec<u128> =
-        scalars.iter().flat_map(|scalar| split_scalar(&scalar.to_canonical_limbs())).collect();
-    Schedule::new(&halves)
+pub(super) fn build_schedule(scalars: &[Scalar], shares_pairs: bool) -> Schedule {
+    let mut halves = Vec::with_capacity(SLOTS_PER_POINT * scalars.len());
+    for scalar in scalars {
+        let limbs = scalar.to_canonical_limbs();
+        let negated_limbs = subtract_limbs(&GROUP_ORDER, &limbs).0;
+        let is_negative = negated_limbs[3] < limbs[3];
+        halves.extend(
+            split_scalar(if is_negative { &negated_limbs } else { &limbs }).map(|half| (half, is_negative)),
+        );
+    }
+    Schedule::new(&halves, shares_pairs)
 }
 
-/// Multiplies `points` by the scalars of `schedule` and returns the sum.
-pub(super) fn run_schedule<F: GroupField>(schedule: &Schedule, points: &[Affine<F>]) -> Projective<F> {
-    dispatch_lanes!(L => join_bit_sums::<F, F::Vector<L>>(&compute_bit_sums::<F, F::Vector<L>>(schedule, points)))
+/// Returns, for each of `columns`, the sum of its points times the scalars of `schedule`.
+pub(super) fn run_schedule<F: GroupField>(
+    schedule: &Schedule,
+    columns: &mut dyn Iterator<Item = Vec<Affine<F>>>,
+) -> Vec<Projective<F>> {
+    dispatch_lanes!(L => {
+        let (mut sums, mut workspace) = (Vec::new(), Workspace::<F::Vector<L>>::new());
+        for points in columns {
+            sums.push(join_bit_sums::<F, F::Vector<L>>(&compute_bit_sums(schedule, &points, &mut workspace)));
+        }
+        sums
+    })
+}
+
+/// Buffers that consecutive executions of a schedule reuse without clearing.
+struct Workspace<L: Lanes> {
+    slots: Vec<Affine<L::Packed>>,
+    prefixes: Vec<L>,
+}
+
+impl<L: Lanes> Workspace<L> {
+    fn new() -> Self {
+        Self { slots: Vec::new(), prefixes: Vec::new() }
+    }
 }
 
 /// Returns the sum of `weights[i] * points[i]`, or `None` if any of the curve points is outside G1.
@@ -93,16 +123,19 @@ pub(crate) fn sum_subgroup_products(points: &[G1Affine], weights: &[u128]) -> Op
     assert_eq!(points.len(), weights.len(), "points and weights must have equal lengths");
     let mut sum = G1Projective::IDENTITY;
     for (points, weights) in points.chunks(MAX_SCHEDULED_POINTS).zip(weights.chunks(MAX_SCHEDULED_POINTS)) {
-        let schedule = Schedule::new(&weights.iter().flat_map(|&weight| [weight, 0]).collect::<Vec<_>>());
+        let schedule = Schedule::new(
+            &weights.iter().flat_map(|&weight| [(weight, false), (0, false)]).collect::<Vec<_>>(),
+            false,
+        );
         if points.len() <= schedule.bit_sums.len() {
             if check_subgroup_membership(points).contains(&false) {
                 return None;
             }
-            sum += run_schedule(&schedule, points);
+            sum += run_schedule(&schedule, &mut once(points.to_vec()))[0];
             continue;
         }
         sum += dispatch_lanes!(L => {
-            let bit_sums = compute_bit_sums::<Fp, L>(&schedule, points);
+            let bit_sums = compute_bit_sums::<Fp, L>(&schedule, points, &mut Workspace::new());
             for chunk in bit_sums.chunks(L::WIDTH) {
                 if L::encode_mask(!unpack_projective::<L>(fill_lanes(chunk)).check_subgroup()) != 0 {
                     return None;
@@ -119,10 +152,11 @@ pub(crate) fn sum_subgroup_products(points: &[G1Affine], weights: &[u128]) -> Op
 fn compute_bit_sums<F: GroupField, L: Lanes<Element = F>>(
     schedule: &Schedule,
     points: &[Affine<F>],
+    workspace: &mut Workspace<L>,
 ) -> Vec<Projective<L::Packed>> {
     L::run_outlined(
         #[inline(always)]
-        || match run_affine_rounds::<F, L>(schedule, points) {
+        || match run_affine_rounds::<F, L>(schedule, points, workspace) {
             Some(bit_sums) => bit_sums,
             None => run_projective_rounds::<F, L>(schedule, points),
         },
@@ -145,13 +179,31 @@ fn join_bit_sums<F: GroupField, L: Lanes<Element = F>>(bit_sums: &[Projective<L:
 /// Returns the contents of the input slots for each lane of `point`.
 #[inline(always)]
 fn expand_input<L: Lanes>(point: &Affine<L>, cube_root: &L) -> [Affine<L>; SLOTS_PER_POINT] {
-    let (x, y, image_x, negated_y) = (point.x, point.y, point.x.multiply(cube_root), point.y.negate());
-    [
-        Affine { x, y },
-        Affine { x, y: negated_y },
-        Affine { x: image_x, y: negated_y },
-        Affine { x: image_x, y },
-    ]
+    [*point, Affine { x: point.x.multiply(cube_root), y: point.y.negate() }]
+}
+
+/// Negates `y` in the lanes whose operand is negated.
+#[inline(always)]
+fn apply_signs<L: Lanes>(y: &L, operands: [Operand; MAX_WIDTH]) -> L {
+    let bits = compute_mask_bits(&operands[..L::WIDTH], |operand| operand.is_negated());
+    if bits == 0 { *y } else { L::select(L::decode_mask(bits), &y.negate(), y) }
+}
+
+/// Returns the bit sums of `schedule`, given the point in each slot.
+#[inline(always)]
+fn collect_bit_sums<L: Lanes>(
+    schedule: &Schedule,
+    get_point: impl Fn(usize) -> Projective<L::Packed>,
+) -> Vec<Projective<L::Packed>> {
+    let mut bit_sums = vec![pack_projective(&Projective::<L>::IDENTITY)[0]; schedule.bit_sums.len()];
+    for (sum, operand) in bit_sums.iter_mut().zip(&schedule.bit_sums) {
+        let Some(operand) = operand else { continue };
+        *sum = get_point(operand.get_slot());
+        if operand.is_negated() {
+            sum.y = L::from_packed([&sum.y; _]).negate().to_packed()[0];
+        }
+    }
+    bit_sums
 }
 
 /// Runs `schedule` in affine coordinates, at six products per addition, and returns its bit sums.
@@ -161,37 +213,27 @@ fn expand_input<L: Lanes>(point: &Affine<L>, cube_root: &L) -> [Affine<L>; SLOTS
 fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
     schedule: &Schedule,
     points: &[Affine<F>],
+    Workspace { slots, prefixes }: &mut Workspace<L>,
 ) -> Option<Vec<Projective<L::Packed>>> {
     let cube_root = L::from_elements([&F::get_cube_root(); _]);
-    let mut slots = Vec::with_capacity(schedule.slot_count);
-    for chunk in points.chunks(L::WIDTH) {
+    slots.resize(schedule.slot_count, Affine { x: Default::default(), y: Default::default() });
+    for (chunk, inputs) in points.chunks(L::WIDTH).zip(slots.chunks_mut(SLOTS_PER_POINT * L::WIDTH)) {
         let point = load_affine::<L>(fill_lanes(chunk));
         if L::encode_mask(point.y.is_zero()) != 0 {
             return None;
         }
-        let start = slots.len();
-        slots.resize(
-            start + SLOTS_PER_POINT * chunk.len(),
-            Affine { x: Default::default(), y: Default::default() },
-        );
         for (offset, input) in expand_input(&point, &cube_root).iter().enumerate() {
             let (x, y) = (input.x.to_packed(), input.y.to_packed());
             for lane in 0..chunk.len() {
-                slots[start + SLOTS_PER_POINT * lane + offset] = Affine { x: x[lane], y: y[lane] };
+                inputs[SLOTS_PER_POINT * lane + offset] = Affine { x: x[lane], y: y[lane] };
             }
         }
     }
-    slots.resize(schedule.slot_count, Affine { x: Default::default(), y: Default::default() });
-    let mut prefixes = Vec::new();
     for round in &schedule.rounds {
-        add_affine_pairs::<L>(&mut slots, round, &mut prefixes)?;
+        add_affine_pairs::<L>(slots, round, prefixes)?;
     }
-    let identity = pack_projective(&Projective::<L>::IDENTITY)[0];
-    let to_projective = |slot: u32| {
-        let Affine { x, y } = slots[slot as usize];
-        Projective { x, y, z: identity.y }
-    };
-    Some(schedule.bit_sums.iter().map(|slot| slot.map_or(identity, to_projective)).collect())
+    let z = L::ONE.to_packed()[0];
+    Some(collect_bit_sums::<L>(schedule, |slot| Projective { x: slots[slot].x, y: slots[slot].y, z }))
 }
 
 /// Executes independent `additions` with one inversion (Montgomery's trick). `prefixes` is scratch space.
@@ -209,8 +251,8 @@ fn add_affine_pairs<L: Lanes>(
             let mut product = L::ONE;
             for chunk in additions.chunks(L::WIDTH) {
                 let lanes = fill_lanes(chunk);
-                let left_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].left as usize].x));
-                let right_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].right as usize].x));
+                let left_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].left.get_slot()].x));
+                let right_x = L::from_packed(map_lanes(|lane| &slots[lanes[lane].right.get_slot()].x));
                 prefixes.push(product);
                 product = product.multiply(&right_x.subtract(&left_x));
             }
@@ -220,12 +262,18 @@ fn add_affine_pairs<L: Lanes>(
             let mut inverse = product.invert();
             for (chunk, prefix) in additions.chunks(L::WIDTH).zip(prefixes.iter()).rev() {
                 let lanes = fill_lanes(chunk);
-                let left = map_lanes(|lane| &slots[lanes[lane].left as usize]);
-                let right = map_lanes(|lane| &slots[lanes[lane].right as usize]);
+                let left = map_lanes(|lane| &slots[lanes[lane].left.get_slot()]);
+                let right = map_lanes(|lane| &slots[lanes[lane].right.get_slot()]);
                 let left_x = L::from_packed(map_lanes(|lane| &left[lane].x));
                 let right_x = L::from_packed(map_lanes(|lane| &right[lane].x));
-                let left_y = L::from_packed(map_lanes(|lane| &left[lane].y));
-                let right_y = L::from_packed(map_lanes(|lane| &right[lane].y));
+                let left_y = apply_signs(
+                    &L::from_packed(map_lanes(|lane| &left[lane].y)),
+                    map_lanes(|lane| lanes[lane].left),
+                );
+                let right_y = apply_signs(
+                    &L::from_packed(map_lanes(|lane| &right[lane].y)),
+                    map_lanes(|lane| lanes[lane].right),
+                );
 
                 let scaled_rise = prefix.multiply(&right_y.subtract(&left_y));
                 let slope = scaled_rise.multiply(&inverse);
@@ -271,11 +319,13 @@ fn run_projective_rounds<F: GroupField, L: Lanes<Element = F>>(
     }
     for chunk in schedule.rounds.iter().flat_map(|round| round.chunks(L::WIDTH)) {
         let lanes = fill_lanes(chunk);
-        let left = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].left as usize]));
-        let right = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].right as usize]));
+        let mut left = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].left.get_slot()]));
+        let mut right = unpack_projective::<L>(map_lanes(|lane| &slots[lanes[lane].right.get_slot()]));
+        left.y = apply_signs(&left.y, map_lanes(|lane| lanes[lane].left));
+        right.y = apply_signs(&right.y, map_lanes(|lane| lanes[lane].right));
         for (addition, sum) in chunk.iter().zip(&pack_projective(&left.add_point(&right))) {
             slots[addition.output as usize] = *sum;
         }
     }
-    schedule.bit_sums.iter().map(|slot| slot.map_or(identity, |slot| slots[slot as usize])).collect()
+    collect_bit_sums::<L>(schedule, |slot| slots[slot])
 }

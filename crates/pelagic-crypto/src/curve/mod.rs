@@ -11,7 +11,7 @@ pub use encoding::PointError;
 use zeroize::DefaultIsZeroes;
 
 use crate::constants::{G1_CUBE_ROOT, PSI};
-use crate::field::{BaseField, Field, Fp2};
+use crate::field::{BaseField, Field, Fp2, evaluate_products};
 
 /// |z|, where z is the negative parameter that generates BLS12-381.
 pub const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
@@ -110,9 +110,8 @@ impl<F: Field> Projective<F> {
                 let mut point = *self;
                 for _ in 0..count {
                     let Self { x, y, z } = &point;
-                    let [zz, yy, yz, xy] =
-                        F::reduce([z.square_wide(), y.square_wide(), y.multiply_wide(z), x.multiply_wide(y)]);
-                    point = Self::finish_doubling(&xy, &yy, &yz, &multiply_by_3b(&zz));
+                    let [zz, yy, yz, xy] = &evaluate_products![F; [z], [y], [y, z], [x, y]];
+                    point = Self::finish_doubling(xy, yy, yz, &multiply_by_3b(zz));
                 }
                 point
             },
@@ -124,11 +123,11 @@ impl<F: Field> Projective<F> {
     pub(crate) fn finish_doubling(xy: &F, yy: &F, yz: &F, bzz: &F) -> Self {
         // y' = (yy + bzz) (yy - 3 bzz) + 8 yy bzz, regrouped for smaller weights.
         let (three_bzz, difference) = (bzz.double_lazy().add_lazy(bzz), yy.subtract(bzz));
-        let [z, y, x] = F::reduce([
-            yy.double_lazy().double_lazy().multiply_wide(&yz.double_lazy()),
-            F::sum_products([(yy, &yy.add_lazy(&three_bzz)), (&three_bzz, &difference)]),
-            xy.double_lazy().multiply_wide(&difference.add_lazy(&bzz.negate().double_lazy())),
-        ]);
+        let [z, y, x] = evaluate_products![F;
+            [&yy.double_lazy().double_lazy(), &yz.double_lazy()],
+            [yy, &yy.add_lazy(&three_bzz), &three_bzz, &difference],
+            [&xy.double_lazy(), &difference.add_lazy(&bzz.negate().double_lazy())],
+        ];
         Self { x, y, z }
     }
 
@@ -138,14 +137,15 @@ impl<F: Field> Projective<F> {
         F::run_outlined(
             #[inline(always)]
             || {
-                Self::finish_addition(F::reduce([
-                    self.x.multiply_wide(&other.x),
-                    self.y.multiply_wide(&other.y),
-                    self.z.multiply_wide(&other.z),
-                    F::sum_products([(&self.x, &other.y), (&self.y, &other.x)]),
-                    F::sum_products([(&self.y, &other.z), (&self.z, &other.y)]),
-                    F::sum_products([(&self.x, &other.z), (&self.z, &other.x)]),
-                ]))
+                let [xx, yy, zz, xy, yz, xz] = &evaluate_products![F;
+                    [&self.x, &other.x],
+                    [&self.y, &other.y],
+                    [&self.z, &other.z],
+                    [&self.x, &other.y, &self.y, &other.x],
+                    [&self.y, &other.z, &self.z, &other.y],
+                    [&self.x, &other.z, &self.z, &other.x],
+                ];
+                Self::finish_addition([xx, yy, zz, xy, yz, xz])
             },
         )
     }
@@ -156,28 +156,28 @@ impl<F: Field> Projective<F> {
         F::run_outlined(
             #[inline(always)]
             || {
-                let [xx, yy, xy, yz, xz] = F::reduce([
-                    self.x.multiply_wide(&other.x),
-                    self.y.multiply_wide(&other.y),
-                    F::sum_products([(&self.x, &other.y), (&self.y, &other.x)]),
-                    self.z.multiply_wide(&other.y),
-                    self.z.multiply_wide(&other.x),
-                ]);
-                Self::finish_addition([xx, yy, self.z, xy, yz.add(&self.y), xz.add(&self.x)])
+                let [xx, yy, xy, yz, xz] = &evaluate_products![F;
+                    [&self.x, &other.x],
+                    [&self.y, &other.y],
+                    [&self.x, &other.y, &self.y, &other.x],
+                    [&self.z, &other.y],
+                    [&self.z, &other.x],
+                ];
+                Self::finish_addition([xx, yy, &self.z, xy, &yz.add(&self.y), &xz.add(&self.x)])
             },
         )
     }
 
     /// Adds, given the symmetric products of the operands' coordinates: `xy` is x1 y2 + x2 y1.
     #[inline(always)]
-    fn finish_addition([xx, yy, zz, xy, yz, xz]: [F; 6]) -> Self {
-        let (bzz, bxz, three_xx) = (multiply_by_3b(&zz), multiply_by_3b(&xz), xx.double_lazy().add_lazy(&xx));
+    fn finish_addition([xx, yy, zz, xy, yz, xz]: [&F; 6]) -> Self {
+        let (bzz, bxz, three_xx) = (multiply_by_3b(zz), multiply_by_3b(xz), xx.double_lazy().add_lazy(xx));
         let (sum, difference) = (yy.add_lazy(&bzz), yy.subtract(&bzz));
-        let [x, y, z] = F::reduce([
-            F::sum_products([(&xy, &difference), (&yz.negate(), &bxz)]),
-            F::sum_products([(&sum, &difference), (&three_xx, &bxz)]),
-            F::sum_products([(&three_xx, &xy), (&sum, &yz)]),
-        ]);
+        let [x, y, z] = evaluate_products![F;
+            [xy, &difference, &yz.negate(), &bxz],
+            [&sum, &difference, &three_xx, &bxz],
+            [&three_xx, xy, &sum, yz],
+        ];
         Self { x, y, z }
     }
 

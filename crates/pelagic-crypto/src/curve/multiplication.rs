@@ -1,5 +1,7 @@
 //! Scalar multiplication in the prime-order subgroups, with the GLV endomorphism and signed windows.
 
+use alloc::vec::Vec;
+
 use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
@@ -51,14 +53,7 @@ pub(crate) fn multiply_point<F: Field<Mask = Choice>, const IS_SECRET: bool>(
     cube_root: &F,
 ) -> Projective<F> {
     let digits = recode_scalar(scalar);
-    let mut multiples = [*point; TABLE_SIZE];
-    for index in 1..TABLE_SIZE {
-        multiples[index] = if index % 2 == 1 {
-            multiples[index / 2].double()
-        } else {
-            multiples[index - 1].add_point(point)
-        };
-    }
+    let multiples = compute_multiples(point);
     let digit_count = if IS_SECRET {
         DIGIT_COUNT
     } else {
@@ -85,6 +80,46 @@ pub(crate) fn multiply_point<F: Field<Mask = Choice>, const IS_SECRET: bool>(
         }
     }
     product
+}
+
+/// The multiples of one subgroup point for every window, which leave no doubling in a multiplication.
+pub(crate) struct FixedBaseTable<F>(Vec<[Projective<F>; TABLE_SIZE]>);
+
+impl<F: Field<Mask = Choice>> FixedBaseTable<F> {
+    #[inline(always)]
+    pub fn new(point: &Projective<F>) -> Self {
+        let (mut windows, mut base) = (Vec::with_capacity(DIGIT_COUNT), *point);
+        for _ in 0..DIGIT_COUNT {
+            base = windows.push_mut(compute_multiples(&base))[TABLE_SIZE - 1].double();
+        }
+        Self(windows)
+    }
+
+    /// Multiplies the point by `scalar`. No branch or address depends on `scalar`.
+    #[inline(always)]
+    pub fn multiply_secret(&self, scalar: &[u64; 4], cube_root: &F) -> Projective<F> {
+        let mut halves = [Projective::IDENTITY; 2];
+        for (multiples, digits) in self.0.iter().zip(recode_scalar(scalar).iter()) {
+            for (half, &digit) in halves.iter_mut().zip(digits) {
+                *half = half.add_point(&select_multiple(multiples, digit));
+            }
+        }
+        halves[0].add_point(&halves[1].apply_endomorphism(cube_root))
+    }
+}
+
+/// Returns `point` times `1..=TABLE_SIZE`.
+#[inline(always)]
+fn compute_multiples<F: Field>(point: &Projective<F>) -> [Projective<F>; TABLE_SIZE] {
+    let mut multiples = [*point; TABLE_SIZE];
+    for index in 1..TABLE_SIZE {
+        multiples[index] = if index % 2 == 1 {
+            multiples[index / 2].double()
+        } else {
+            multiples[index - 1].add_point(point)
+        };
+    }
+    multiples
 }
 
 /// Returns `digit * multiples[0]`, reading every entry.

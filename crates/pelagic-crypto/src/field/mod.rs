@@ -53,6 +53,8 @@ pub trait Field: Copy {
     const ZERO: Self;
     /// The multiplicative identity.
     const ONE: Self;
+    /// Whether separate reduced products are faster than one [`Self::reduce`] of several sums.
+    const PREFERS_FUSED_PRODUCTS: bool = false;
 
     /// Calls `body`, an `#[inline(always)]` closure, in a function of its own that enables the backend's
     /// target features.
@@ -154,6 +156,12 @@ pub trait Field: Copy {
     #[inline(always)]
     fn square(&self) -> Self {
         self.multiply(self)
+    }
+
+    /// Returns the sum of the products of both `terms`.
+    #[inline(always)]
+    fn add_two_products(terms: [(&Self, &Self); 2]) -> Self {
+        Self::reduce([Self::sum_products(terms)])[0]
     }
 
     /// Returns `self * other + term`, with magnitude 1.
@@ -276,6 +284,25 @@ macro_rules! dispatch_backend {
     }};
 }
 pub(crate) use dispatch_backend;
+
+/// Evaluates independent squares `[a]`, products `[a, b]` and sums of two products `[a, b, c, d]` in the way
+/// that `$field` prefers.
+macro_rules! evaluate_products {
+    ($field:ty; $($operands:tt),+ $(,)?) => {
+        if <$field>::PREFERS_FUSED_PRODUCTS {
+            [$(evaluate_products!(@fused $field, $operands)),+]
+        } else {
+            <$field>::reduce([$(evaluate_products!(@wide $field, $operands)),+])
+        }
+    };
+    (@fused $field:ty, [$a:expr]) => { <$field>::square($a) };
+    (@fused $field:ty, [$a:expr, $b:expr]) => { <$field>::multiply($a, $b) };
+    (@fused $field:ty, [$a:expr, $b:expr, $c:expr, $d:expr]) => { <$field>::add_two_products([($a, $b), ($c, $d)]) };
+    (@wide $field:ty, [$a:expr]) => { <$field>::square_wide($a) };
+    (@wide $field:ty, [$a:expr, $b:expr]) => { <$field>::multiply_wide($a, $b) };
+    (@wide $field:ty, [$a:expr, $b:expr, $c:expr, $d:expr]) => { <$field>::sum_products([($a, $b), ($c, $d)]) };
+}
+pub(crate) use evaluate_products;
 
 /// Raises each of `bases` to (p - 3) / 4. For a square x, the result is a square root of 1 / x.
 #[inline(always)]

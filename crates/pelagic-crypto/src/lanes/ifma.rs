@@ -271,8 +271,8 @@ fn compute_square(limbs: Limbs) -> WideLimbs {
 }
 
 #[inline(always)]
-fn compute_reduced_product(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
-    let (left, right, mut sum) = (prepare_operand(left), prepare_operand(right), WIDE_ZERO);
+fn add_product_and_reduce(mut sum: WideLimbs, left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
+    let (left, right) = (prepare_operand(left), prepare_operand(right));
     accumulate_row(&mut sum, 0, &left, right[0]);
     // Each product row fills the latency of the preceding row's elimination.
     unroll!(row => {
@@ -331,11 +331,15 @@ define_kernels! {
     }
 
     fn multiply_reduced(left: &IfmaLanes, right: &IfmaLanes) -> IfmaLanes {
-        compute_reduced_product(left, right)
+        add_product_and_reduce(WIDE_ZERO, left, right)
+    }
+
+    fn add_two_products(a: &IfmaLanes, b: &IfmaLanes, c: &IfmaLanes, d: &IfmaLanes) -> IfmaLanes {
+        add_product_and_reduce(add_product(WIDE_ZERO, a, b), c, d)
     }
 
     fn multiply_and_add(left: &IfmaLanes, right: &IfmaLanes, term: &IfmaLanes) -> IfmaLanes {
-        compute_reduced_product(left, right).add(&IfmaLanes(reduce_magnitude(term)))
+        add_product_and_reduce(WIDE_ZERO, left, right).add(&IfmaLanes(reduce_magnitude(term)))
     }
 
     fn square_and_add(value: &IfmaLanes, term: &IfmaLanes) -> IfmaLanes {
@@ -405,6 +409,7 @@ impl Field for IfmaLanes {
 
     const ZERO: Self = Self([ZERO; LIMB_COUNT]);
     const ONE: Self = broadcast_power_of_two(416);
+    const PREFERS_FUSED_PRODUCTS: bool = true;
 
     // The compiler ignores `inline(never)` on a function with target features, so it goes on this wrapper.
     #[inline(never)]
@@ -475,6 +480,11 @@ impl Field for IfmaLanes {
     #[inline(always)]
     fn square(&self) -> Self {
         square_reduced(self)
+    }
+
+    #[inline(always)]
+    fn add_two_products([(a, b), (c, d)]: [(&Self, &Self); 2]) -> Self {
+        add_two_products(a, b, c, d)
     }
 
     #[inline(always)]
