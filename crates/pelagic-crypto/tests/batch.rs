@@ -324,3 +324,22 @@ fn generator_multiples_match_blst() {
         );
     });
 }
+
+#[test]
+fn evaluates_polynomials_whose_horner_steps_add_equal_or_opposite_points() {
+    let commit = |factor: u64| G1Projective::GENERATOR.multiply_u64_vartime(factor).to_affine();
+    let cases = [
+        ([commit(7), commit(5), commit(1)], commit(57)),
+        ([commit(7), -commit(5), commit(1)], commit(7)),
+        ([-commit(30), commit(1), commit(1)], G1Affine::IDENTITY),
+        ([commit(7), G1Affine::IDENTITY, commit(1)], commit(32)),
+        ([commit(7), commit(1), ORDER_THREE_POINT], commit(12)),
+    ];
+    let ordinary = [commit(1); 3];
+    run_with_each_backend(|| {
+        for (polynomial, expected) in cases {
+            let values = evaluate_polynomials_vartime(&[&ordinary, &polynomial, &ordinary], 4);
+            assert_eq!(project_to_subgroup(&values), [commit(31), expected, commit(31)]);
+        }
+    });
+}

@@ -2,8 +2,10 @@
 
 use alloc::vec::Vec;
 
+use crate::constants::G1_CUBE_ROOT;
 use crate::curve::encoding::{Coordinate, parse_compressed};
-use crate::curve::{Affine, PointError};
+use crate::curve::jacobian::Jacobian;
+use crate::curve::{Affine, CURVE_PARAMETER, PointError};
 use crate::field::{Field, Fp, Fp2, compute_inverse_square_roots};
 use crate::g1::G1Affine;
 use crate::g2::G2Affine;
@@ -65,10 +67,24 @@ pub fn check_subgroup_membership(points: &[G1Affine]) -> Vec<bool> {
             results.extend(chunk.iter().map(|point| point.is_in_subgroup()));
             continue;
         }
-        let mask = load_affine::<L>(fill_lanes(chunk)).to_projective().check_subgroup();
+        let mask = check_g1_lanes::<L>(&load_affine(fill_lanes(chunk)));
         append_mask::<L>(&mut results, mask, chunk.len());
     });
     results
+}
+
+/// Like `Projective::check_subgroup`, which it calls only if a lane reaches an exceptional case.
+#[inline(always)]
+fn check_g1_lanes<L: BaseLanes>(points: &Affine<L>) -> L::Mask {
+    let mut product = Jacobian::from_affine(points);
+    for _ in 0..2 {
+        product.multiply_vartime(CURVE_PARAMETER, 0);
+    }
+    let (product, points) = (product.to_projective(), points.to_projective());
+    if L::encode_mask(product.z.is_zero()) != 0 {
+        return points.check_subgroup();
+    }
+    product.is_equal(&points.apply_endomorphism(&L::from_constant(&G1_CUBE_ROOT)))
 }
 
 /// Like [`check_subgroup_membership`], in G2.

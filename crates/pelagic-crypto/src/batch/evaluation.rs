@@ -5,8 +5,9 @@ use alloc::vec::Vec;
 use core::iter::successors;
 use core::mem::take;
 
-use super::{count_columns, sum_products};
+use super::{count_columns, normalize_points, sum_products};
 use crate::curve::Projective;
+use crate::curve::jacobian::Jacobian;
 use crate::g1::G1Affine;
 use crate::lanes::{
     BaseLanes, Lanes, MAX_WIDTH, add_affine_vartime, compute_mask_bits, dispatch_lanes, fill_lanes,
@@ -17,6 +18,8 @@ use crate::scalar::Scalar;
 
 /// The coefficient count from which splitting a lone polynomial saves more than joining its segments costs.
 const MIN_SEGMENTED_LENGTH: usize = 64;
+/// The coefficient count from which two halves are cheaper, because forward differences take quadratic time.
+const MIN_HALVED_LENGTH: usize = 224;
 
 /// Evaluates each of `polynomials` (lowest degree first) at the evaluation point of member `index`.
 ///
@@ -47,6 +50,10 @@ fn apply_horner_rule(polynomials: &[&[G1Affine]], index: u16) -> Vec<G1Affine> {
         let mut values = Vec::with_capacity(polynomials.len().div_ceil(L::WIDTH));
         for chunk in polynomials.chunks(L::WIDTH) {
             let lanes = fill_lanes(chunk);
+            if let Some(value) = apply_horner_rule_incompletely::<L>(lanes, coefficient_count, index) {
+                values.push(value);
+                continue;
+            }
             let mut value = Projective::<L>::IDENTITY;
             for degree in (0..coefficient_count).rev() {
                 value = multiply_by_small_factors(&value, &[u32::from(index) + 1; _]);
@@ -58,8 +65,43 @@ fn apply_horner_rule(polynomials: &[&[G1Affine]], index: u16) -> Vec<G1Affine> {
     })
 }
 
+/// Evaluates in [`Jacobian`] coordinates. Returns `None` if any lane reaches an exceptional case.
+#[inline(always)]
+fn apply_horner_rule_incompletely<L: BaseLanes>(
+    polynomials: [&&[G1Affine]; MAX_WIDTH],
+    coefficient_count: usize,
+    index: u16,
+) -> Option<Projective<L>> {
+    let get_coefficients = |degree: usize| {
+        let points = map_lanes(|lane| polynomials[lane].get(degree).unwrap_or(&G1Affine::IDENTITY));
+        points.iter().all(|point| point.y != G1Affine::IDENTITY.y).then_some(points)
+    };
+    let [positive, negative] = recode_factor(u32::from(index) + 1);
+    let top_degree = coefficient_count.checked_sub(1)?;
+    let mut value = Jacobian::from_affine(&load_affine::<L>(get_coefficients(top_degree)?));
+    for degree in (0..top_degree).rev() {
+        value.multiply_vartime(positive.into(), negative.into());
+        let coefficient = load_affine::<L>(get_coefficients(degree)?);
+        value.add_affine_unchecked(&coefficient.x, &coefficient.y);
+    }
+    let value = value.to_projective();
+    (L::encode_mask(value.z.is_zero()) == 0).then_some(value)
+}
+
 /// Evaluates `polynomial` (lowest degree first) for each of the members `0..member_count`.
+///
+/// For coefficients outside G1, only the projections of the results are specified.
 pub fn evaluate_public_shares_vartime(polynomial: &[G1Affine], member_count: u16) -> Vec<G1Affine> {
+    if polynomial.len() >= MIN_HALVED_LENGTH {
+        let (low, high) = polynomial.split_at(polynomial.len() / 2);
+        let [low_shares, high_shares] =
+            [low, high].map(|half| evaluate_public_shares_vartime(half, member_count));
+        let join_halves = |index: u16| {
+            let power = compute_evaluation_point(index).raise_to_power_vartime(&[low.len() as u64]);
+            high_shares[usize::from(index)].multiply_public_vartime(&power) + low_shares[usize::from(index)]
+        };
+        return normalize_points(&(0..member_count).map(join_halves).collect::<Vec<_>>());
+    }
     let member_count = usize::from(member_count);
     if polynomial.is_empty() {
         return vec![G1Affine::IDENTITY; member_count];

@@ -5,6 +5,7 @@
 
 pub(crate) mod encoding;
 pub(crate) mod group;
+pub(crate) mod jacobian;
 pub(crate) mod multiplication;
 
 pub use encoding::PointError;

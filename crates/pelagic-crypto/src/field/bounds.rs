@@ -6,6 +6,7 @@ use subtle::Choice;
 
 use super::{Backend, BaseField, Field, Fp, Fp2};
 use crate::batch::add_along_chord;
+use crate::curve::jacobian::Jacobian;
 use crate::curve::multiplication::multiply_point;
 use crate::curve::{Affine, Projective};
 use crate::g1::G1Projective;
@@ -162,6 +163,20 @@ fn batch_formulas_keep_the_bounds() {
     let sum = add_along_chord(&x, &y, &x, &slope);
     assert_eq!(G2Projective::from_backend(&sum.to_projective()), G2Projective::GENERATOR.double());
     assert_eq!([sum.x.c0, sum.x.c1, sum.y.c0, sum.y.c1].map(|part| part.magnitude), [1; 4]);
+}
+
+#[test]
+fn jacobian_formulas_keep_the_bounds() {
+    let Projective { x, y, .. } = G1Projective::GENERATOR.lift_to_backend::<Bounded>();
+    let mut point = Jacobian::from_affine(&Affine { x, y });
+    for _ in 0..2 {
+        point.multiply_vartime(20, 1);
+        point.add_affine_unchecked(&x, &y);
+    }
+    assert_eq!(
+        G1Projective::from_backend(&point.to_projective()),
+        G1Projective::GENERATOR.multiply_u64_vartime(381)
+    );
 }
 
 #[test]

@@ -5,7 +5,10 @@ use alloc::vec::Vec;
 use crate::batch::{check_g2_membership, decompress_g2_points_unchecked};
 use crate::bls::{PointError, PublicKey};
 use crate::cpu::prefetch_value;
+use crate::curve::Projective;
+use crate::field::Fp2;
 use crate::g2::{G2Affine, G2Projective};
+use crate::lanes::{Lanes, add_affine_vartime, dispatch_lanes, map_lanes, normalize_vectors};
 
 /// Members per window of [`KeySet::subset_sums`]. It must divide 8.
 const WINDOW_BITS: usize = 4;
@@ -32,18 +35,9 @@ pub struct KeySet {
 impl KeySet {
     /// Assigns `keys[index]` to member `index`.
     pub fn new(keys: Vec<PublicKey>) -> Self {
-        let mut total = G2Projective::IDENTITY;
-        let mut subset_sums = Vec::with_capacity(keys.len().div_ceil(WINDOW_BITS) << WINDOW_BITS);
-        for window in keys.chunks(WINDOW_BITS) {
-            let mut sums = [G2Projective::IDENTITY; 1 << WINDOW_BITS];
-            for subset in 1..sums.len() {
-                let key =
-                    window.get(subset.trailing_zeros() as usize).map_or(G2Affine::IDENTITY, |key| key.0);
-                sums[subset] = sums[subset & (subset - 1)] + key;
-            }
-            total += sums[sums.len() - 1];
-            subset_sums.extend(G2Projective::normalize_batch(&sums));
-        }
+        let subset_sums = compute_subset_sums(&keys);
+        let window_sums: Vec<_> = subset_sums.chunks(1 << WINDOW_BITS).filter_map(<[_]>::last).collect();
+        let total = G2Projective::sum_affine_vartime(&window_sums);
         Self { keys, total, subset_sums }
     }
 
@@ -78,4 +72,22 @@ impl KeySet {
             .ok()
             .map(PublicKey)
     }
+}
+
+/// Returns [`KeySet::subset_sums`], computed with one window per lane.
+fn compute_subset_sums(keys: &[PublicKey]) -> Vec<G2Affine> {
+    let mut subset_sums = Vec::with_capacity(keys.len().div_ceil(WINDOW_BITS) << WINDOW_BITS);
+    dispatch_lanes!(L => for windows in keys.chunks(WINDOW_BITS * L::WIDTH) {
+        let mut sums = alloc::vec![Projective::<Fp2<L>>::IDENTITY; 1 << WINDOW_BITS];
+        for subset in 1..sums.len() {
+            let offset = subset.trailing_zeros() as usize;
+            let terms = map_lanes(|lane| windows.get(WINDOW_BITS * lane + offset).map_or(&G2Affine::IDENTITY, PublicKey::get_point));
+            sums[subset] = add_affine_vartime(&sums[subset & (subset - 1)], terms);
+        }
+        let points = normalize_vectors(&sums, L::WIDTH * sums.len());
+        for lane in 0..windows.len().div_ceil(WINDOW_BITS) {
+            subset_sums.extend(points[lane..].iter().step_by(L::WIDTH));
+        }
+    });
+    subset_sums
 }
