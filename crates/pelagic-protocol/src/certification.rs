@@ -187,7 +187,9 @@ impl Validator {
             !is_journaled || height == self.genesis.schedule.compute_handoff_height(certificate.body.epoch);
         self.terms.record_progress();
         if let Some(measurement) = self.heights.push_final(certificate, self.now) {
-            self.outbox.report_event(measurement.event);
+            if let Some(event) = measurement.event {
+                self.outbox.report_event(event);
+            }
             self.terms.is_suspicious &= measurement.has_timed_out;
             if self.terms.pace.record_height(measurement.latency, measurement.has_timed_out) {
                 self.demote_primary(log);

@@ -229,9 +229,13 @@ impl Validator {
         };
         let votes = self.collector.statements.get(&Topic::from_statement(&quorum.statement));
         let hint = votes.and_then(|votes| votes.get_hint(&quorum.statement));
-        self.outbox.send_message(
-            epoch.committee.iterate_peers(),
-            Message::SignRequest { quorum: quorum.clone(), sharing: newest_sharing, hint },
+        let (quorum, recipients) = (quorum.clone(), self.list_shuffled_members(log));
+        self.choose_standbys(&quorum);
+        let height = request.certificate.as_ref().map(|(body, _)| body.height);
+        self.broadcast_step(
+            height,
+            recipients,
+            Message::SignRequest { quorum, sharing: newest_sharing, hint },
         );
         self.collector.requests.insert(slot, request);
     }
@@ -410,7 +414,7 @@ impl Validator {
                 }
             };
             if let Some(message) = message {
-                return self.outbox.send_message(self.list_audience(), message);
+                return self.broadcast_step(Some(height), self.list_audience(), message);
             }
         }
     }

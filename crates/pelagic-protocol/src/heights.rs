@@ -49,7 +49,8 @@ pub(crate) struct Heights {
 
 /// How one height that this validator voted for went.
 pub(crate) struct Measurement {
-    pub event: Event,
+    /// `None` if it skipped the sign step, as a standby does.
+    pub event: Option<Event>,
     /// The time for which it was the lowest unfinalized height.
     pub latency: Duration,
     pub has_timed_out: bool,
@@ -171,13 +172,13 @@ impl Heights {
             (std::mem::replace(&mut self.finalized_at, now), std::mem::take(&mut self.has_timed_out));
         let Timing { voted_at: Some(voted_at), quorum_at, certified_at } = timing? else { return None };
         let certified_at = certified_at.unwrap_or(now).max(voted_at);
-        let quorum_at = quorum_at.unwrap_or(certified_at).clamp(voted_at, certified_at);
-        let event = Event::HeightFinal {
+        let quorum_at = quorum_at.map(|quorum_at| quorum_at.clamp(voted_at, certified_at));
+        let event = quorum_at.map(|quorum_at| Event::HeightFinal {
             height,
             vote_step: quorum_at - voted_at,
             sign_step: certified_at - quorum_at,
             store_step: now - certified_at,
-        };
+        });
         Some(Measurement { event, latency: now - voted_at.max(previous_at), has_timed_out })
     }
 

@@ -160,7 +160,7 @@ pub struct JournalWrite {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the field names are self-describing")]
 pub enum Event {
-    /// A height that this validator voted for became final. The three durations are consecutive.
+    /// A height became final after this validator saw all its steps. The three durations are consecutive.
     HeightFinal { height: u64, vote_step: Duration, sign_step: Duration, store_step: Duration },
     /// Recovery finished, and the validator votes. `has_certificates` is whether it knows of any certified height.
     Recovered { has_certificates: bool },

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod blocks;
+mod broadcast;
 mod bytes;
 mod ceremony;
 mod certification;

@@ -44,6 +44,10 @@ impl Default for Pace {
 }
 
 impl Pace {
+    pub fn get_median_round_trip(&self) -> Duration {
+        self.median_round_trip
+    }
+
     pub fn get_step_budget(&self) -> Duration {
         self.median_round_trip
             + self.slack

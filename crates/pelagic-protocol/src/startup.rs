@@ -70,6 +70,7 @@ impl Validator {
             history: Default::default(),
             objects: Default::default(),
             registry: Default::default(),
+            standbys: Default::default(),
             stages: Default::default(),
             genesis,
             keys,

@@ -88,7 +88,7 @@ impl Terms {
         Record::Term { term: self.term, proof: self.proof.clone().map(Box::new) }
     }
 
-    fn iterate_order(&self, term: u64, count: usize) -> impl Iterator<Item = u16> + '_ {
+    pub fn iterate_order(&self, term: u64, count: usize) -> impl Iterator<Item = u16> + '_ {
         let start = (term % self.order.len() as u64) as usize;
         self.order[start..].iter().chain(&self.order[..start]).copied().take(count)
     }
@@ -116,6 +116,11 @@ impl Validator {
     /// Returns the recipients of a timeout or demotion. The set grows with `attempt`, to everyone as a last resort.
     pub(crate) fn list_aggregators(&self, log: u64, term: u64, attempt: u32) -> Vec<PeerId> {
         self.list_successive_members(log, term, COLLECTOR_COUNT << (attempt.min(2) + (attempt / 32).min(6)))
+    }
+
+    /// Returns all members in pseudorandom order, which spreads a broadcast evenly over their machines.
+    pub(crate) fn list_shuffled_members(&self, log: u64) -> Vec<PeerId> {
+        self.list_successive_members(log, self.terms.term, usize::MAX)
     }
 
     fn list_successive_members(&self, log: u64, term: u64, count: usize) -> Vec<PeerId> {

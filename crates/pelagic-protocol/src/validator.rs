@@ -11,6 +11,7 @@ use pelagic_crypto::schnorr::AuthenticationKey;
 
 use crate::agreement::{Agreement, Instance};
 use crate::blocks::Blocks;
+use crate::broadcast::Standbys;
 use crate::bytes::{Hash, PeerId};
 use crate::ceremony::Ceremonies;
 use crate::collector::Collector;
@@ -66,6 +67,7 @@ pub struct Validator {
     pub(crate) blocks: Blocks,
     pub(crate) agreement: Agreement,
     pub(crate) collector: Collector,
+    pub(crate) standbys: Standbys,
     pub(crate) heights: Heights,
     pub(crate) terms: Terms,
     pub(crate) hashed_digests: VecDeque<(Hash, HashedMessage)>,
@@ -143,6 +145,8 @@ impl Validator {
                 }
             } else if self.collector.has_changes(now) {
                 self.advance_collections();
+            } else if self.standbys.get_deadline().is_some_and(|deadline| deadline <= now) {
+                self.handle_standby_timeout();
             } else if self.agreement.has_changes
                 || self.agreement.timers.get_deadline().is_some_and(|deadline| deadline <= now)
             {
@@ -169,6 +173,7 @@ impl Validator {
         [
             self.control_at,
             self.outbox.get_deadline(),
+            self.standbys.get_deadline(),
             self.collector.get_deadline(),
             self.agreement.timers.get_deadline(),
         ]

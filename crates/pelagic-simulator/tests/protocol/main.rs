@@ -9,4 +9,5 @@ mod refusals;
 mod reservations;
 mod restarts;
 mod seeds;
+mod standbys;
 mod support;
