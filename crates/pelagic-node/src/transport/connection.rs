@@ -7,9 +7,10 @@ use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelagic_protocol::Input;
+use pelagic_protocol::{Input, Lane};
 use snow::StatelessTransportState;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -29,6 +30,8 @@ use crate::metrics::LaneMetrics;
 
 /// Records are added to one write until it has this size.
 const WRITE_SIZE: usize = 16 << 10;
+/// Linux's least delay of a TCP acknowledgement. Once that has expired, it acknowledges segments at once.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 
 /// Which side opened a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +56,8 @@ struct Writer {
     message: Option<(Arc<[u8]>, usize)>,
     /// Ciphertext that the socket has not accepted.
     ciphertext: Vec<u8>,
+    /// When a message was last written; `None` on the Background lane.
+    written_at: Option<Instant>,
     error: Option<io::Error>,
     closure: Option<Closure>,
 }
@@ -78,11 +83,13 @@ impl Connection {
         cipher: StatelessTransportState,
         ciphertext: Vec<u8>,
         direction: Direction,
+        lane: Lane,
     ) -> (Self, Reader) {
         let (read_half, socket) = stream.into_split();
         let cipher = Arc::new(cipher);
         let encoder = Encoder::new(cipher.clone());
-        let writer = Writer { encoder, message: None, ciphertext, error: None, closure: None };
+        let written_at = (lane == Lane::Certification).then(Instant::now);
+        let writer = Writer { encoder, message: None, ciphertext, written_at, error: None, closure: None };
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
         let connection = Self { direction, established: Instant::now(), socket, writer, writer_changed };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })
@@ -102,9 +109,22 @@ impl Connection {
                 writer.ciphertext = Vec::new();
                 return Ok(());
             }
+            if let Some(written_at) = &mut writer.written_at {
+                self.delay_acknowledgements(written_at);
+            }
             let written_size = self.socket.try_write(&writer.ciphertext)?;
             metrics.sent_bytes.inc_by(written_size as u64);
             writer.ciphertext.drain(..written_size);
+        }
+    }
+
+    /// After an idle period, lets the next message carry the TCP acknowledgement of the peer's answer again.
+    /// That saves the collector one packet per member and height.
+    fn delay_acknowledgements(&self, written_at: &mut Instant) {
+        let now = Instant::now();
+        if now - std::mem::replace(written_at, now) >= ACKNOWLEDGEMENT_DELAY {
+            #[cfg(target_os = "linux")]
+            let _ = SockRef::from(self.socket.as_ref()).set_tcp_quickack(false);
         }
     }
 

@@ -152,7 +152,7 @@ impl Router {
         };
         let peers = if is_admitted { &mut table.admitted } else { &mut table.guests };
         let peer = peers.entry(peer_id).or_insert_with(|| Arc::new(Peer::new(peer_id))).clone();
-        let (connection, reader) = Connection::new(stream, cipher, unsent_bytes, direction);
+        let (connection, reader) = Connection::new(stream, cipher, unsent_bytes, direction, self.lane);
         let connection = Arc::new(connection);
         {
             let mut state = peer.state.lock();
