@@ -12,12 +12,10 @@ use crate::message::Message;
 use crate::statement::{Multisignature, Slot, contains_index};
 use crate::validator::Validator;
 
-/// How long a step runs without the standbys.
-const STANDBY_DELAY: Duration = Duration::from_millis(40);
-/// Above this median round trip, distance and not load determines the duration of a step.
-const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// How long a step runs without the standbys. Two such delays are shorter than any step timeout.
+const STANDBY_DELAY: Duration = Duration::from_millis(60);
 /// One in this many of the members beyond the quorum takes part from the start.
-const MARGIN_DIVISOR: usize = 4;
+const MARGIN_DIVISOR: usize = 8;
 /// The heights without standbys after a step that outlasted [`STANDBY_DELAY`].
 const BACKOFF_HEIGHT_COUNT: u64 = 4;
 
@@ -39,7 +37,7 @@ impl Standbys {
 }
 
 impl Validator {
-    /// Chooses the standbys for the block of the vote `quorum`, if it is the only height in flight and the term is
+    /// Chooses the standbys for the block of the vote `quorum`, if it is the lowest height in flight and the term is
     /// steady. Members that have not voted, or have sent invalid signatures, are the first to stand by.
     pub(crate) fn choose_standbys(&mut self, quorum: &Multisignature) {
         self.release_standbys();
@@ -47,7 +45,6 @@ impl Validator {
         if height != self.heights.final_height + 1
             || height < self.standbys.next_height
             || !self.terms.is_steady()
-            || self.terms.pace.get_median_round_trip() > MAX_LOCAL_ROUND_TRIP
         {
             return;
         }

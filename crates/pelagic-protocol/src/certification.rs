@@ -195,7 +195,7 @@ impl Validator {
                 self.demote_primary(log);
             }
         }
-        if self.terms.is_steady() {
+        if self.terms.is_steady() && self.terms.pace.is_round_trip_current() {
             self.postpone_heartbeat();
         }
     }

@@ -25,8 +25,6 @@ pub(crate) struct Pace {
     slack: Duration,
     slow_score: u32,
     has_grown_in_term: bool,
-    /// Round trips measured in this term. A term may have ended because the network changed.
-    term_sample_count: usize,
 }
 
 impl Default for Pace {
@@ -38,16 +36,11 @@ impl Default for Pace {
             slack: MIN_SLACK,
             slow_score: 0,
             has_grown_in_term: false,
-            term_sample_count: 0,
         }
     }
 }
 
 impl Pace {
-    pub fn get_median_round_trip(&self) -> Duration {
-        self.median_round_trip
-    }
-
     pub fn get_step_budget(&self) -> Duration {
         self.median_round_trip
             + self.slack
@@ -68,15 +61,18 @@ impl Pace {
         self.round_trips.len() < ROUND_TRIP_SAMPLE_COUNT / 2
     }
 
-    /// Returns whether recent heights were timely, outside a ceremony, by a budget measured in this term.
+    /// Returns whether recent heights were timely, and no ceremony is running.
     pub fn is_steady(&self) -> bool {
-        self.slow_score == 0
-            && !self.is_ceremony_running
-            && self.term_sample_count > ROUND_TRIP_SAMPLE_COUNT / 2
+        self.slow_score == 0 && !self.is_ceremony_running
+    }
+
+    /// Returns whether the median round trip has enough samples, and the newest one agrees with it.
+    pub fn is_round_trip_current(&self) -> bool {
+        let is_near_median = |sample: &Duration| sample.abs_diff(self.median_round_trip) <= MIN_SLACK / 2;
+        !self.needs_round_trips() && self.round_trips.back().is_some_and(is_near_median)
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {
-        self.term_sample_count += 1;
         if self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT {
             self.round_trips.pop_front();
         }
@@ -107,7 +103,6 @@ impl Pace {
     pub fn start_term(&mut self) {
         self.slow_score = 0;
         self.has_grown_in_term = false;
-        self.term_sample_count = 0;
     }
 }
 

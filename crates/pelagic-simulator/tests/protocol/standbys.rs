@@ -46,5 +46,5 @@ fn standby_replaces_a_silent_signer_before_any_step_timeout() {
     });
     wait_for_height(&mut simulation, HEIGHT);
     let latency_ms = (simulation.now - started_at).as_millis();
-    assert!((40..80).contains(&latency_ms), "latency_ms {latency_ms}");
+    assert!((60..100).contains(&latency_ms), "latency_ms {latency_ms}");
 }
