@@ -7,7 +7,7 @@
 //! - A4: a validator signs a block only if its parent is certified, or if it has itself signed the parent in
 //!   view 0 of the same epoch.
 //!
-//! The state is durable before any signature that depends on it is sent.
+//! The state is durable before any signature that depends on it is sent, except for a vote under a reservation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -5,7 +5,7 @@ mod run;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, compute_receipt_digest};
+use pelagic_certificate::compute_receipt_digest;
 use pelagic_crypto::bls::{HashedMessage, PublicKey, Signature, sign_message};
 use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_dkg::DealingContent;
@@ -304,11 +304,16 @@ fn censoring_leader_proposes_an_incomplete_open() {
 }
 
 #[test]
-fn replays_repeat_certificates_of_the_collector() {
+fn replays_repeat_broadcasts_of_the_collector() {
     assert_symptom(Behavior::Replays, Voter, |run| {
-        run.iterate_messages().any(
-            |message| matches!(message, Message::Certificate { encoded, is_retry: false, .. } if Certificate::decode(encoded).is_ok()),
-        )
+        run.iterate_messages().any(|message| {
+            matches!(
+                message,
+                Message::SignRequest { hint: Some(_), .. }
+                    | Message::Certificate { hint: Some(_), .. }
+                    | Message::Final { hint: Some(_), .. }
+            )
+        })
     });
 }
 

@@ -31,7 +31,7 @@ fn standby_skips_the_sign_step_and_still_stores_the_certificate() {
     simulation.advance_time(Duration::from_millis(20));
     let messages = traffic.take().into_iter();
     assert_eq!(messages.filter(|(_, message)| matches!(message, Message::SignRequest { .. })).count(), 5);
-    assert!(simulation.nodes.iter().all(|node| node.has_durable_certificate(HEIGHT)));
+    assert!(simulation.nodes.iter().all(|node| node.read_certificate(HEIGHT).is_some()));
 }
 
 #[test]
