@@ -343,3 +343,15 @@ fn evaluates_polynomials_whose_horner_steps_add_equal_or_opposite_points() {
         }
     });
 }
+
+/// An identity or a point of small order would send its whole vector to the complete formulas.
+#[test]
+fn subgroup_check_rejects_points_of_large_order_in_every_lane() {
+    let mut rng = RandomGenerator::from_seed([16; 32]);
+    let mut points = generate_points(48, &mut rng);
+    for chunk in points.chunks_mut(6) {
+        (chunk[0], chunk[3]) = (add_points(&chunk[0], &ORDER_THREE_POINT), generate_curve_point(&mut rng));
+    }
+    let expected: Vec<bool> = (0..48).map(|index| index % 3 != 0).collect();
+    run_with_each_backend(|| assert_eq!(check_subgroup_membership(&points), expected));
+}

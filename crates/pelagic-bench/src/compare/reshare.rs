@@ -134,12 +134,17 @@ pub fn compare_reshare(runner: &Runner) {
     let reshare = Messages::generate(None, rng).generate_successor(rng);
     let peer_reshare = CommonwareReshare::generate();
     let run_expanded = |iteration| reshare.run_validator(&reshare.expanded_dealings[..QUORUM], iteration);
+    let sparse_dealings: Vec<_> =
+        (0..QUORUM).map(|row| reshare.expanded_dealings[row * 3 / 2].clone()).collect();
     runner.compare_contenders(
         "one validator's whole reshare, 267 dealings",
         [
             Contender::new("pelagic", run_expanded),
             Contender::new("pelagic, from compressed points like commonware", |iteration| {
                 reshare.run_validator(&reshare.compact_dealings[..QUORUM], iteration);
+            }),
+            Contender::new("pelagic, with every third dealer absent", |iteration| {
+                reshare.run_validator(&sparse_dealings, iteration);
             }),
             Contender::new("pelagic, checking all 400 dealings", |iteration| {
                 reshare.run_validator(&reshare.expanded_dealings, iteration)
