@@ -61,7 +61,7 @@ path without IFMA is the same code at width one. That path is 5 to 11 times slow
 
 Jacobian doubling would take 1,490 IFMAs against the complete formula's 1,900. By operation count it saves
 14% of a subgroup check and 12% of a polynomial evaluation, but needs a second set of formulas with
-exceptional cases that untrusted points can reach. It was not built.
+exceptional cases that untrusted points can reach. It was built later: see `reshare-arithmetic.md`.
 
 ## Where the lanes lose
 

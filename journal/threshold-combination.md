@@ -64,3 +64,21 @@ partials avoid them for 48 more bytes per message: 1.2 ms against 2.2 ms to a ve
 - **One polynomial at all 400 indices:** conversion to the binomial basis (35,000 small multiples), then
   forward differences (additions only): 31 to 37 ms. Horner's rule would take 107,000 small multiples.
 - Decoding uncompressed commitments in lanes: 60 to 21 µs per 267 points.
+
+## A margin for the eightfold target
+
+Three machines measured 7.4, 7.96 and 10.3 times commonware's speed from compressed partials. These are medians
+(minima) in microseconds from interleaved runs on a loaded machine:
+
+| Change | Operation | Before | After |
+| --- | --- | --- | --- |
+| Index distances in IFMA lanes, and division steps for the scalar inversion | Lagrange coefficients | 238 (143) | 61 (42) |
+| Runs of squarings stay in registers | 267 square roots | 1,407 (1,236) | 1,111 (985) |
+| Two vectors in lockstep | 267 square roots | 1,111 (985) | 950 (814) |
+| Rounds from each member's rank instead of a loop per bucket | multiplication | 1,494 (934) | 1,393 (918) |
+| A branch-free partition per round | multiplication | 946 (903) | 935 (887) |
+| That partition and fused chord kernels | multiplication | 1,326 (1,185) | 1,275 (1,174) |
+
+The guess that mispredicted branches dominate the schedule was wrong: after two rewrites it still takes 14% of the
+multiplication, and the last three rows are within noise. The field kernels take 52% and the transposes 12%.
+`reshare-arithmetic.md` has the later work on commitment polynomials.

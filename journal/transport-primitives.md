@@ -36,3 +36,18 @@ Counting instruction latencies predicted 12 µs for X25519; it takes 19 µs. The
 ## Zeroization
 
 Keys, hash states and keystream buffers are zeroized on drop. Copies that the compiler leaves in registers or spills to the stack are not.
+
+## The eight-lane ladder and the base point
+
+A profile of a whole-cluster restart put X25519 at 16% of the busy CPU time, so the eight-lane ladder was built after
+all. Medians (minima) of interleaved runs on a loaded machine:
+
+| change | before | after |
+| --- | --- | --- |
+| two multiplications per step, and division steps for the inversion (measured together) | 32 (24) µs | 21 (16) µs |
+| public keys by an Edwards comb, four scalar bytes per lane, 20 KB table | 21 (18) µs | 14 (11) µs |
+| the same comb with selection in registers and fewer carries, against the ladder | 18 (16) µs | 12 (6) µs |
+
+Carrying a24·(x2, z2) in the last two lanes does not work, because after a swap the other point is doubled. The factor
+is applied during carry propagation instead. Two ladders in one call would gain an estimated 30% on two of a
+handshake's three shared secrets, and were not built.
