@@ -38,6 +38,7 @@ pub fn run_relay(arguments: RelayArguments) -> Result<()> {
     let anchor = read_anchor_file(&arguments.anchor).mark_usage_error()?;
     run_future(async {
         let shutdown = listen_for_shutdown()?;
+        exit_with_supervisor()?;
         tokio::select! {
             Err(error) = pelagic_relay::run_relay(anchor, arguments.options) => Err(error.into()),
             () = shutdown => Ok(()),
