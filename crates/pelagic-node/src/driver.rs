@@ -48,6 +48,7 @@ pub(crate) struct Resources {
     pub(crate) server: Arc<Server>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) anchor_file: PathBuf,
+    pub(crate) round_interval: Duration,
 }
 
 pub(crate) struct Driver<M> {
@@ -60,6 +61,9 @@ pub(crate) struct Driver<M> {
     running_commit: JoinSet<Result<u64, NodeError>>,
     /// Submitted blocks, by the journal write that makes each durable.
     pending_replies: Vec<(u64, oneshot::Sender<Result<(), BlockError>>)>,
+    highest_submitted_height: Option<u64>,
+    /// Since when a submitted block has awaited finality.
+    certifying_since: Option<Instant>,
     published_height: Option<u64>,
     corrupt_record_count: u64,
 }
@@ -73,6 +77,8 @@ impl<M: StateMachine> Driver<M> {
             persisted_sequence: 0,
             running_commit: JoinSet::new(),
             pending_replies: Vec::new(),
+            highest_submitted_height: None,
+            certifying_since: None,
             published_height: None,
             corrupt_record_count: 0,
         }
@@ -104,6 +110,7 @@ impl<M: StateMachine> Driver<M> {
             }
             self.check_history()?;
             self.execute_effects()?;
+            self.prioritize_certification();
             let deadline = self.origin + self.machine.get_deadline().min(self.origin.elapsed() + MAX_SLEEP);
             if deadline != timer.deadline() {
                 // After `reset` to a later deadline, the runtime would still wake up at the earlier one.
@@ -139,6 +146,19 @@ impl<M: StateMachine> Driver<M> {
         }
     }
 
+    /// Makes the ceremonies' network and disk traffic yield while a submitted block awaits finality.
+    fn prioritize_certification(&mut self) {
+        let Resources { directory, transport, round_interval, .. } = &self.resources;
+        let is_certifying = self.highest_submitted_height > self.published_height;
+        if is_certifying != self.certifying_since.is_some() {
+            let next_round =
+                self.certifying_since.map(|since| round_interval.saturating_sub(since.elapsed()));
+            directory.gate.schedule_height(next_round.unwrap_or_default(), *round_interval);
+            transport.set_certifying(is_certifying);
+            self.certifying_since = is_certifying.then(Instant::now);
+        }
+    }
+
     fn handle_inputs(&mut self, inputs: impl IntoIterator<Item = Input>) {
         let now = self.origin.elapsed();
         for input in inputs {
@@ -153,6 +173,7 @@ impl<M: StateMachine> Driver<M> {
             Command::Deliver(input) => self.machine.handle_input(now, input),
             Command::SubmitBlock { block, reply } => match self.machine.submit_block(now, block) {
                 Ok(sequence) if sequence > self.persisted_sequence => {
+                    self.highest_submitted_height = self.highest_submitted_height.max(Some(block.height));
                     self.pending_replies.push((sequence, reply))
                 }
                 result => drop(reply.send(result.map(drop))),

@@ -14,6 +14,8 @@ const HOLD_FACTOR: u64 = 2;
 const WAIT_FACTOR: u64 = 10;
 const MAX_WAIT: Duration = Duration::from_millis(100);
 const POLL_COUNT: u32 = 20;
+/// A height closes the gate for at most this many wait limits.
+const HEIGHT_FACTOR: u32 = 4;
 
 /// Times are in microseconds since `origin`. No lock is shared with the low-priority threads.
 pub(crate) struct DiskGate {
@@ -21,11 +23,20 @@ pub(crate) struct DiskGate {
     closed_until: AtomicU64,
     /// A moving average.
     commit_duration: AtomicU64,
+    /// The span of the unfinished height, or else of the next expected one.
+    height_start: AtomicU64,
+    height_end: AtomicU64,
 }
 
 impl DiskGate {
     pub(super) fn new() -> Self {
-        Self { origin: Instant::now(), closed_until: AtomicU64::new(0), commit_duration: AtomicU64::new(0) }
+        Self {
+            origin: Instant::now(),
+            closed_until: AtomicU64::new(0),
+            commit_duration: AtomicU64::new(0),
+            height_start: AtomicU64::new(0),
+            height_end: AtomicU64::new(0),
+        }
     }
 
     /// Runs `commit` with the gate closed.
@@ -40,14 +51,33 @@ impl DiskGate {
         result
     }
 
+    /// Closes the gate for the height that starts after `delay`, in place of the preceding one. It closes early, because
+    /// a sync that has passed the gate is several requests to the disk.
+    pub(crate) fn schedule_height(&self, delay: Duration, round_interval: Duration) {
+        let start = self.origin.elapsed() + delay;
+        let limit = self.get_wait_limit().min(round_interval / (HEIGHT_FACTOR + 1));
+        self.height_start.store(start.saturating_sub(limit).as_micros() as u64, Ordering::Relaxed);
+        self.height_end.store((start + limit * HEIGHT_FACTOR).as_micros() as u64, Ordering::Relaxed);
+    }
+
     /// Blocks until the gate opens or the wait limit passes.
     pub(super) fn wait_until_open(&self) {
-        let limit =
-            MAX_WAIT.min(Duration::from_micros(WAIT_FACTOR * self.commit_duration.load(Ordering::Relaxed)));
-        let deadline = Instant::now() + limit;
-        while self.read_clock() < self.closed_until.load(Ordering::Relaxed) && Instant::now() < deadline {
+        let (start, limit) = (Instant::now(), self.get_wait_limit());
+        // A writer yields to one height at most.
+        let height_end = self.height_end.load(Ordering::Relaxed);
+        loop {
+            let now = self.read_clock();
+            let awaits_height = (self.height_start.load(Ordering::Relaxed)..height_end).contains(&now);
+            let awaits_commit = now < self.closed_until.load(Ordering::Relaxed) && start.elapsed() < limit;
+            if !awaits_height && !awaits_commit {
+                return;
+            }
             std::thread::sleep(limit / POLL_COUNT);
         }
+    }
+
+    fn get_wait_limit(&self) -> Duration {
+        MAX_WAIT.min(Duration::from_micros(WAIT_FACTOR * self.commit_duration.load(Ordering::Relaxed)))
     }
 
     fn read_clock(&self) -> u64 {
@@ -66,5 +96,15 @@ mod tests {
         let start = Instant::now();
         gate.run_commit(|| gate.wait_until_open());
         assert!(start.elapsed() >= Duration::from_millis(WAIT_FACTOR));
+    }
+
+    #[test]
+    fn delays_a_writer_during_a_height_but_not_forever() {
+        let gate = DiskGate::new();
+        gate.run_commit(|| std::thread::sleep(Duration::from_millis(4)));
+        let start = Instant::now();
+        gate.schedule_height(Duration::ZERO, Duration::from_secs(1));
+        gate.wait_until_open();
+        assert!(start.elapsed() > Duration::from_millis(WAIT_FACTOR) * (HEIGHT_FACTOR - 1));
     }
 }

@@ -28,8 +28,8 @@ use super::peer::{MessageQueue, Peer};
 use super::router::Router;
 use crate::metrics::LaneMetrics;
 
-/// Records are added to one write until it has this size.
-const WRITE_SIZE: usize = 16 << 10;
+/// Records are added to one write until it has this size, which fits a dealing for 400 members.
+const WRITE_SIZE: usize = 40 << 10;
 /// Linux's least delay of a TCP acknowledgement. Once that has expired, it acknowledges segments at once.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 

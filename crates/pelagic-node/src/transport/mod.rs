@@ -24,7 +24,7 @@ mod router;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use pelagic_protocol::{Input, Lane, PeerId};
 use tokio::runtime::Handle;
@@ -110,6 +110,7 @@ pub(crate) struct Transport {
     /// The commands that [`Self::flush_messages`] has yet to pass to the Background thread.
     unflushed_commands: Vec<BackgroundCommand>,
     command_bytes: Arc<AtomicUsize>,
+    is_certifying: Arc<AtomicBool>,
     metrics: Arc<Metrics>,
     /// Certification peers with messages that [`Self::flush_messages`] has yet to write.
     unflushed_peers: Vec<Arc<peer::Peer>>,
@@ -137,7 +138,13 @@ impl Transport {
 
         let (background_commands, commands) = mpsc::unbounded_channel();
         let command_bytes = Arc::new(AtomicUsize::new(0));
-        runtimes.background.spawn(execute_commands(background.clone(), commands, command_bytes.clone()));
+        let is_certifying = Arc::new(AtomicBool::new(false));
+        runtimes.background.spawn(execute_commands(
+            background.clone(),
+            commands,
+            command_bytes.clone(),
+            is_certifying.clone(),
+        ));
 
         let metrics = metrics.clone();
         let transport = Self {
@@ -146,6 +153,7 @@ impl Transport {
             background_commands,
             unflushed_commands: Vec::new(),
             command_bytes,
+            is_certifying,
             metrics,
             unflushed_peers: Vec::new(),
             fan_out: fan_out::FanOut::default(),
@@ -179,6 +187,11 @@ impl Transport {
     pub(crate) fn set_peers(&mut self, peers: Vec<(PeerId, String)>) {
         self.certification.set_peers(&peers);
         self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
+    }
+
+    /// Records whether a submitted block awaits finality, which slows large Background broadcasts.
+    pub(crate) fn set_certifying(&self, is_certifying: bool) {
+        self.is_certifying.store(is_certifying, Ordering::Relaxed);
     }
 
     /// Queues `payload` until [`Self::flush_messages`].
@@ -219,6 +232,7 @@ async fn execute_commands(
     router: Arc<Router>,
     mut commands: mpsc::UnboundedReceiver<Vec<BackgroundCommand>>,
     command_bytes: Arc<AtomicUsize>,
+    is_certifying: Arc<AtomicBool>,
 ) {
     let mut unflushed_peers = Vec::new();
     while let Some(batch) = commands.recv().await {
@@ -226,9 +240,10 @@ async fn execute_commands(
             match command {
                 BackgroundCommand::SetPeers(peers) => router.set_peers(&peers),
                 BackgroundCommand::Send { recipients, payload } if pacing::is_bulk(&recipients, &payload) => {
-                    let (router, command_bytes) = (router.clone(), command_bytes.clone());
+                    let (router, command_bytes, is_certifying) =
+                        (router.clone(), command_bytes.clone(), is_certifying.clone());
                     tokio::spawn(async move {
-                        pacing::send_paced(&router, recipients, &payload).await;
+                        pacing::send_paced(&router, recipients, &payload, &is_certifying).await;
                         command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
                     });
                 }

@@ -5,6 +5,7 @@
 //! (`journal/node-runtime.md`).
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
@@ -17,6 +18,8 @@ const BULK_SIZE: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 8e6;
 /// A broadcast that would take longer at [`BYTES_PER_SECOND`] goes faster, to fit a ceremony's windows.
 const MAX_DURATION: Duration = Duration::from_secs(4);
+/// The rate is divided by this while a height is unfinished. Congestion lengthens heights, and so lowers the rate.
+const MAX_SLOWDOWN: u32 = 6;
 /// How many recipients share one wake-up of the sender.
 const BATCH_SIZE: usize = 8;
 
@@ -25,16 +28,46 @@ pub(super) fn is_bulk(recipients: &[PeerId], payload: &[u8]) -> bool {
     recipients.len() * payload.len() > BULK_SIZE
 }
 
-/// Sends `payload` to a few recipients at a time. Each sender starts after its own identifier, so that
-/// simultaneous broadcasts reach every receiver at an even rate.
-pub(super) async fn send_paced(router: &Arc<Router>, mut recipients: Vec<PeerId>, payload: &Arc<[u8]>) {
+/// Sends `payload` to a few recipients at a time, and more slowly while `is_certifying` is set. Each sender starts
+/// after its own identifier, so that simultaneous broadcasts reach every receiver at an even rate.
+pub(super) async fn send_paced(
+    router: &Arc<Router>,
+    mut recipients: Vec<PeerId>,
+    payload: &Arc<[u8]>,
+    is_certifying: &AtomicBool,
+) {
     let own_id = router.credentials.get_peer_id();
     recipients.sort_unstable_by_key(|id| (*id < own_id, *id));
     let duration = Duration::from_secs_f64((recipients.len() * payload.len()) as f64 / BYTES_PER_SECOND);
     let interval = duration.min(MAX_DURATION) / recipients.len().div_ceil(BATCH_SIZE) as u32;
-    let start = Instant::now();
-    for (index, batch) in (0..).zip(recipients.chunks(BATCH_SIZE)) {
-        sleep_until(start + interval * index).await;
+    for batch in recipients.chunks(BATCH_SIZE) {
+        let started_at = Instant::now();
         router.send_message(batch, payload);
+        wait_for_next_batch(started_at, interval, is_certifying).await;
+    }
+}
+
+/// A late batch delays all later ones: catching up would be a burst on a machine that is already busy.
+async fn wait_for_next_batch(started_at: Instant, interval: Duration, is_certifying: &AtomicBool) {
+    for interval_count in 1..=MAX_SLOWDOWN {
+        sleep_until(started_at + interval * interval_count).await;
+        if !is_certifying.load(Ordering::Relaxed) {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slows_down_by_a_bounded_factor_while_certifying() {
+        let interval = Duration::from_millis(40);
+        for (is_certifying, expected) in [(false, interval), (true, interval * MAX_SLOWDOWN)] {
+            let started_at = Instant::now();
+            wait_for_next_batch(started_at, interval, &AtomicBool::new(is_certifying)).await;
+            assert_eq!(started_at.elapsed(), expected);
+        }
     }
 }
