@@ -27,6 +27,8 @@ const RETAINED_CEREMONY_COUNT: usize = 4;
 const ARCHIVIST_COUNT: u16 = 24;
 /// Keeps each job short, and the encoded and decoded copies of few dealings in memory at once.
 const VERIFICATION_BATCH_SIZE: usize = 64;
+/// This many dealings per fetch timeout show that the dealers are still sending, so a fetch would duplicate them.
+const BROADCAST_ARRIVAL_COUNT: usize = 8;
 const REPLY_SIZE_LIMIT: usize = Lane::Background.get_message_limit() - 1024;
 
 /// Compact dealings with their dealers.
@@ -57,6 +59,8 @@ pub(crate) struct Dealings {
     source: Option<PeerId>,
     fetch_at: Option<Duration>,
     fetch_count: u32,
+    /// The size of `submitted` at the last `fetch_at`.
+    previous_submitted_count: usize,
     /// When a peer was last asked for each dealer's dealing for the first time, and every such dealer and peer.
     solicited_at: BTreeMap<u16, Duration>,
     solicited_peers: BTreeSet<(u16, PeerId)>,
@@ -183,8 +187,13 @@ impl Validator {
             return self.schedule_control(fetch_at - self.now);
         }
         workspace.dealings.fetch_at = Some(self.now + timeout);
+        let submitted_count = workspace.dealings.submitted.len();
+        let arrival_count = submitted_count
+            - std::mem::replace(&mut workspace.dealings.previous_submitted_count, submitted_count);
         self.schedule_control(timeout);
-        self.fetch_missing_dealings(key, missing);
+        if arrival_count < BROADCAST_ARRIVAL_COUNT {
+            self.fetch_missing_dealings(key, missing);
+        }
     }
 
     /// Keeps to a source that has answered, and otherwise rotates: a likely holder, the dealers, the leader.
@@ -343,7 +352,8 @@ impl Validator {
             let workspace = validator.get_workspace(key);
             workspace.dealings.own = OwnDealing::Dealt(dealing.clone());
             workspace.insert_dealing(dealing, now);
-            if workspace.transcript.phase == Phase::Deal {
+            // Dealings are held in memory, so a restart of the committee loses most copies.
+            if workspace.transcript.phase == Phase::Deal || validator.recovery.has_committee_restarted {
                 validator.outbox.send_payload(validator.list_audience(), Lane::Background, payload);
             }
         });

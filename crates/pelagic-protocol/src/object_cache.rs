@@ -58,8 +58,11 @@ impl ObjectCache {
     }
 
     pub fn evict_idle(&mut self, now: Duration) {
-        self.entries.retain(|_, entry| {
-            now < entry.used_at + IDLE_LIFETIME || matches!(entry.content, Content::Pending)
+        self.entries.retain(|_, entry| match &entry.content {
+            Content::Pending => true,
+            // Evicting a committee that is held elsewhere frees nothing, and its keys would be decoded again.
+            Content::Loaded(Object::Committee(committee), _) if Arc::strong_count(committee) > 1 => true,
+            _ => now < entry.used_at + IDLE_LIFETIME,
         });
     }
 
@@ -186,6 +189,14 @@ impl Validator {
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Object>> + Send + 'static,
     ) {
         self.objects.set_content(id, Content::Pending, self.now);
+        let task = move |store: &dyn Store| {
+            let object = task(store)?;
+            // The first use of the keys would otherwise decode them on the protocol thread.
+            if let Some(Object::Committee(committee)) = &object {
+                committee.get_vote_keys();
+            }
+            Ok(object)
+        };
         self.spawn_job(JobQueue::Storage, task, move |validator, object| {
             validator.objects.set_content(
                 id,

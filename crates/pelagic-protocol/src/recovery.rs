@@ -40,6 +40,8 @@ const MAX_OUTSTANDING_HEARTBEATS: usize = 4;
 
 pub(crate) struct Recovery {
     pub is_recovered: bool,
+    /// Whether more than `f` peers restarted along with this validator.
+    pub has_committee_restarted: bool,
     nonce: Bytes<16>,
     /// The log position and term that each peer has reported.
     replies: BTreeMap<PeerId, ((u64, u32), u64)>,
@@ -79,6 +81,7 @@ impl Recovery {
     pub fn new(nonce: Bytes<16>, now: Duration) -> Self {
         Self {
             is_recovered: false,
+            has_committee_restarted: false,
             nonce,
             replies: BTreeMap::new(),
             poll_at: now,
@@ -328,6 +331,7 @@ impl Validator {
         self.recovery.required_height =
             self.recovery.required_height.max(own_height).max(self.heights.get_highest_final_height());
         let has_stalled = self.recovery.recovering_peers.len() >= self.genesis.committee.get_weak_quorum();
+        self.recovery.has_committee_restarted |= has_stalled;
         let deadline = self.now + BACKLOG_TIMEOUT_PER_PEER * self.admitted.len() as u32;
         self.recovery.backlog = has_stalled.then_some((self.heights.final_height, deadline));
         self.recovery.clear_poll();

@@ -36,6 +36,8 @@ use crate::terms::Terms;
 
 /// Background messages arrive in bursts of `n`, and are processed together after this delay.
 const BACKGROUND_DELAY: Duration = Duration::from_millis(20);
+/// Counting contributions takes time linear in `n`, and they arrive over seconds, so they are counted less often.
+const CONTRIBUTION_DELAY_PER_MEMBER: Duration = Duration::from_micros(250);
 /// How long a peer is ignored after an invalid message, which bounds the verifications that it can cause.
 const MUTE_DURATION: Duration = Duration::from_secs(10);
 const MAX_MUTED_COUNT: usize = 4096;
@@ -275,7 +277,13 @@ impl Validator {
         if message.get_lane() == Lane::Background
             && !matches!(message, Message::Poll { is_recovering: false, .. })
         {
-            self.schedule_control(BACKGROUND_DELAY);
+            let delay = match message {
+                Message::Contribution(_) => {
+                    CONTRIBUTION_DELAY_PER_MEMBER * self.genesis.committee.get_size().into()
+                }
+                _ => Duration::ZERO,
+            };
+            self.schedule_control(delay.max(BACKGROUND_DELAY));
         }
         match message {
             Message::Poll { nonce, is_recovering } => self.handle_poll(peer, nonce, is_recovering),
