@@ -7,9 +7,11 @@ use std::time::Duration;
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::committee::Committee;
 use crate::io::{Effect, RosterError};
+use crate::job::JobQueue;
 use crate::object::Object;
 use crate::record::Record;
 use crate::report::CeremonyKind;
+use crate::store::Store;
 use crate::validator::Validator;
 
 /// The committee of one control log.
@@ -20,6 +22,7 @@ pub(crate) struct Epoch {
     pub sharings: Vec<Hash>,
     /// Members that have sent this collector an invalid signature.
     pub quarantined: BTreeSet<u16>,
+    are_keys_prepared: bool,
 }
 
 impl Validator {
@@ -112,7 +115,24 @@ impl Validator {
             .flat_map(|epoch| epoch.quarantined.iter().map(|index| epoch.committee.get_peer(*index)));
         let quarantined = offenders.filter_map(|peer| committee.find_index(&peer)).collect();
         let sharings = if sharing == Hash::ZERO { Vec::new() } else { vec![sharing] };
-        self.epochs.insert(log, Epoch { committee, own_index, sharings, quarantined });
+        self.epochs
+            .insert(log, Epoch { committee, own_index, sharings, quarantined, are_keys_prepared: false });
+    }
+
+    /// Decodes the vote keys of restored committees off the protocol thread, ahead of their first vote quorum.
+    fn prepare_vote_keys(&mut self) {
+        let sitting_log = self.get_sitting_log();
+        while let Some((_, epoch)) =
+            self.epochs.range_mut(sitting_log..).find(|(_, epoch)| !epoch.are_keys_prepared)
+        {
+            epoch.are_keys_prepared = true;
+            let committee = epoch.committee.clone();
+            let task = move |_: &dyn Store| {
+                committee.get_vote_keys();
+                Ok(())
+            };
+            self.spawn_job(JobQueue::Arithmetic, task, |_, ()| {});
+        }
     }
 
     /// Retires the sharings and committees that the final heights have superseded, and updates the admitted peers.
@@ -132,6 +152,7 @@ impl Validator {
         let oldest_log = self.genesis.schedule.compute_log(self.heights.final_height).min(self.control.log);
         // The preceding committee stays, to verify its term proofs.
         self.epochs.retain(|log, _| log + 1 >= oldest_log);
+        self.prepare_vote_keys();
         let receivers = self.control.receivers.iter().filter(|_| {
             self.control.get_handoff().is_some_and(|handoff| handoff.kind == CeremonyKind::Handoff)
         });

@@ -16,7 +16,6 @@ use crate::entry::Entry;
 use crate::genesis::Genesis;
 use crate::heights::StoredCertificate;
 use crate::io::{StartError, Startup};
-use crate::job::JobQueue;
 use crate::object::{Object, ObjectKind, Origin};
 use crate::outbox::Outbox;
 use crate::record::Record;
@@ -89,18 +88,7 @@ impl Validator {
         validator.blocks.remove_through(validator.heights.final_height);
         validator.prune_instances();
         validator.advance_epochs();
-        validator.prepare_vote_keys();
         Ok(validator)
-    }
-
-    /// Decodes the sitting committee's vote keys during the recovery poll, ahead of the first vote quorum.
-    fn prepare_vote_keys(&mut self) {
-        let committee = self.epochs[&self.get_sitting_log()].committee.clone();
-        let task = move |_: &dyn Store| {
-            committee.get_vote_keys();
-            Ok(())
-        };
-        self.spawn_job(JobQueue::Arithmetic, task, |_, ()| {});
     }
 
     /// Sets the final height to the end of the unbroken run that starts the newest stored epoch.
