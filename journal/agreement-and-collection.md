@@ -61,10 +61,10 @@ and a term after short ones lasts longer. The three changes were measured only t
 Terms first doubled in length after every failed one. Thirteen silent collectors in a row then cost 48 to 86 s in
 the simulator. They now double after every eight (22ed18c); that run was not repeated.
 
-## Not built: voting without an fsync
+## Voting without an fsync
 
 A commit costs about 17 ms when 400 validators share one disk (`signing-journal.md`), so the one-machine target needs fewer
 than three. A validator could reserve the next height in the previous commit, vote at once, and abstain from view 0 of
 a reserved height after a restart. The block's own durability would then have to wait for the lock's commit, and every
 whole-cluster restart would cost a view change. With a disk per machine a commit takes 2 ms, so real deployments
-would gain little. It is the next design to try for the one-machine figure.
+would gain little. It was built later, and gained 23 ms on one machine (`certification-path.md`).

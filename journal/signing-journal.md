@@ -48,8 +48,8 @@ in one pair of runs, 72 against 71 and 80 ms in another) and cost 6 to 24% more 
 commit. Inline also gives group commit for free, since whatever arrives during one commit is the next batch.
 
 A disk thread on the collector alone, so that it reads signatures during its own commit, gave 59 against 61 ms
-and 52 against 71 ms. Identical runs differed by 20 ms, so that gain is unproven. It is the next thing to try
-on a quiet machine.
+and 52 against 71 ms. Identical runs differed by 20 ms, so that gain was unproven. In the real node it is 1 to
+3 ms (`certification-path.md`).
 
 ## Torn or corrupt
 
