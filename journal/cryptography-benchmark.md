@@ -124,3 +124,28 @@ instruction set Ifma                               samples   max |t|
   ChaCha20-Poly1305, 1,024 bytes                   4000000       0.9  no leak found
   rejection of a wrong tag                         4000000       2.0  no leak found
 ```
+
+## After the hints and the lane kernels
+
+Commit 3920e5f against fc9a953. Three runs of each ran at the same time, beside three reshare comparisons and the
+timing-leak test: ten processes on 32 cores. The host was about twice as slow as above and varied between cores,
+so the ratios are noisy. The serial runs used one core of the otherwise idle machine, and hit their 80 s timeout
+after three of six runs.
+
+| Speedup | Before, concurrent | After, concurrent | Before, serial | After, serial |
+| --- | --- | --- | --- | --- |
+| 267 compressed partials, over commonware | 13.8, 10.3, 9.5 | 11.6, 11.3, 13.7 | 8.9, 8.4 | 11.8 |
+| Find 133 invalid partials | 12.3, 10.1, 10.4 | 9.4, 9.2, 10.2 | 9.4, 9.3 | 9.6 |
+| Verify 1,000 signatures | 9.4, 7.1, 7.0 | 8.6, 8.4, 9.4 | 6.4, 6.3 | 8.9 |
+| Sign | 2.7, 3.4, 3.5 | 3.0, 2.7, 3.5 | 3.4, 3.3 | 3.5 |
+| Verify, over blst | 6.4, 7.3, 7.3 | 6.5, 6.4, 7.2 | 7.1, 6.9 | 7.1 |
+| X25519, over x25519-dalek | 2.2, 3.1, 3.0 | 5.1, 5.2, 5.2 | | |
+
+In the serial runs, compressed partials went from 5.49 and 5.54 ms to 4.15 ms, and uncompressed ones from 3.12 and
+3.14 ms to 2.71 ms.
+
+A reshare took 354 and 441 ms against commonware's 16.1 and 22.9 s, and 586 and 592 ms with every third dealer
+absent. The third run hit its 100 s timeout.
+
+The timing-leak test, at 2 s per operation and now with X25519 key generation, found no leak: the largest |t| was
+3.0, and at least 719 for the control.
