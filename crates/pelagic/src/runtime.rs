@@ -1,6 +1,6 @@
 //! Process setup: logging, the asynchronous runtime, limits and signals.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
@@ -30,8 +30,8 @@ enum LogFormat {
 
 impl LogArguments {
     pub fn install_logger(self) {
-        let layer =
-            tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+        // A workspace build enables the `ansi` feature through another crate; `cargo install` does not.
+        let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(false);
         let layer = match self.log_format {
             LogFormat::Text => layer.boxed(),
             LogFormat::Json => layer.json().boxed(),

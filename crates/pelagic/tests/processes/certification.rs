@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use crate::support::devnet::{Devnet, format_audit_line};
 use crate::support::node::fetch_chain;
-use crate::support::process::{Workspace, is_process_alive, send_signal};
+use crate::support::process::{Process, Workspace, is_process_alive, send_signal};
 use crate::support::{PortBlock, TIMEOUT, wait_until};
 
 const OPTIONS: &str =
@@ -70,6 +70,29 @@ fn client_commands_and_a_relay_follow_a_live_devnet() {
         workspace.spawn_command(&format!("relay --anchor devnet/anchor.json {relay_options}"), "relay.log");
     assert_eq!(fetch_chain(&format!("http://{relay_address}"), &devnet.oracle, 1..=5), expected);
     assert!(relay.stop(Signal::TERM).success());
+}
+
+#[test]
+fn supervised_relay_exits_when_its_standard_input_ends() {
+    let devnet = Devnet::start(OPTIONS);
+    let mut command = devnet.workspace.build_command(&format!(
+        "relay --anchor devnet/anchor.json --upstream {} --listen 127.0.0.1:0 --data-directory relay",
+        devnet.list_nodes()[0].client_url
+    ));
+    command.env("PELAGIC_SUPERVISED", "1");
+    let status = Process::spawn(command, &devnet.workspace.join("relay.log")).wait_for_exit();
+    assert!(status.success(), "{status}");
+}
+
+#[test]
+fn log_files_contain_no_ansi_escape_sequences() {
+    let devnet = Devnet::start(OPTIONS);
+    let node = &devnet.list_nodes()[0];
+    devnet.kill_node(node);
+    let mut process = node.restart();
+    process.wait_for_output("INFO");
+    let log = process.read_log();
+    assert!(!log.contains('\x1b'), "{log:?}");
 }
 
 #[test]

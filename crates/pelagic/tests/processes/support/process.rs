@@ -98,6 +98,11 @@ impl Process {
         });
     }
 
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_until("the process exits", TIMEOUT, || self.child.try_wait().unwrap())
+    }
+
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         if self.child.try_wait().unwrap().is_none() {
             send_signal(self.child.id(), signal);
