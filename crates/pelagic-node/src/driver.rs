@@ -149,7 +149,8 @@ impl<M: StateMachine> Driver<M> {
     /// Makes the ceremonies' network and disk traffic yield while a submitted block awaits finality.
     fn prioritize_certification(&mut self) {
         let Resources { directory, transport, round_interval, .. } = &self.resources;
-        let is_certifying = self.highest_submitted_height > self.published_height;
+        let is_certifying =
+            self.published_height.is_some() && self.highest_submitted_height > self.published_height;
         if is_certifying != self.certifying_since.is_some() {
             let next_round =
                 self.certifying_since.map(|since| round_interval.saturating_sub(since.elapsed()));

@@ -16,10 +16,11 @@ use super::router::Router;
 /// A broadcast of more bytes than this, over all recipients, is paced.
 const BULK_SIZE: usize = 2 << 20;
 const BYTES_PER_SECOND: f64 = 8e6;
-/// A broadcast that would take longer at [`BYTES_PER_SECOND`] goes faster, to fit a ceremony's windows.
+/// A broadcast that would take longer at [`BYTES_PER_SECOND`] has a higher base rate.
 const MAX_DURATION: Duration = Duration::from_secs(4);
 /// The rate is divided by this while a height is unfinished. Congestion lengthens heights, and so lowers the rate.
-const MAX_SLOWDOWN: u32 = 6;
+/// It is small because a height is always unfinished where latency exceeds the round interval.
+const MAX_SLOWDOWN: u32 = 3;
 /// How many recipients share one wake-up of the sender.
 const BATCH_SIZE: usize = 8;
 
