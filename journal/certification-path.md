@@ -34,6 +34,14 @@ The guess that work left over from genesis explained the CPU miss was wrong: it 
 | The TCP acknowledgement of a sign request rides on the partial | 180da0f | one packet less per validator in a two-socket model; **no drop was visible** in the devnet's counters |
 | Sign requests go out in pseudorandom order | bb1d171 | not measured; it can matter only with several machines |
 
+All together, with the faster primitives and allocator settings, in alternating runs. The machine was slower than in the
+runs under "Problem":
+
+| commit | p50 | p99 | core-seconds per height |
+| --- | --- | --- | --- |
+| 176d80b | 66.7, **71.2, 70.6** ms | 80, 89, 82 ms | 1.03, 1.11, 1.09 |
+| 3920e5f | 105, 110 ms | 127, 149 ms | 1.99, 2.07 |
+
 ### Reservations
 
 The certificate's commit reserves the child's view 0, so the vote needs no commit of its own. The block stays durable
@@ -81,6 +89,6 @@ P1 needs the lock's commit and P4 the certificate's, so the disk takes at least 
 core-seconds take 25 ms on 32 cores. The profile shows little overlap: the cores are full for about 7 ms after a
 broadcast, and then mostly idle until the disk finishes. With about 6 ms of combining on the collector, that is 62 ms.
 
-Not built: splitting a combination over threads, which could save at most 3 ms; signing during the commit, which gains
+Not built: sending the standbys' receipts last; splitting a combination over threads, which could save at most 3 ms; signing during the commit, which gains
 nothing while the cores are full; verifying receipts only on demand, which no node with a subscriber could use; and faster
 settling of the collector after round trips change.
