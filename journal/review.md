@@ -85,6 +85,22 @@ Three statements were wrong, none with an effect (fixed in 4a684b7). `fold_sum` 
 
 Two kinds of input had no test. The RFC's Poly1305 carry vectors have at most 4 blocks, and the SIMD code starts at 16. A field element has the largest residue in all 16 lanes only if it is a negated zero. `tests/carries.rs` and `field/rns/tests.rs` now cover both, and passed at once.
 
+### Constant time
+
+A throwaway tracer single-stepped an x86-64 release build of 9a858af, and compared every instruction address and data address across four secrets: the two extremes and two random ones. It flagged a variable-time control, and **found no difference** in these:
+
+| operation | backends | instructions with IFMA |
+| --- | --- | --- |
+| BLS signing and encoding | IFMA | 223,378 |
+| BLS key derivation | IFMA | 523,682 |
+| X25519 shared secret | all three | 116,033 |
+| X25519 public key | IFMA, AVX2 | 65,642 |
+| ChaCha20-Poly1305, 1,100 bytes | all three | 7,536 |
+| HKDF | all three | 4,069 |
+| secret scalar arithmetic | all three | 671 |
+
+Not traced: BLS without IFMA, and the batch multiplications by secrets, where two runs timed out on a busy machine.
+
 ## Second review: the speed work after 3920e5f
 
 | finding | effect | fix |
@@ -92,10 +108,14 @@ Two kinds of input had no test. The RFC's Poly1305 carry vectors have at most 4 
 | A node with an empty history became ready when its recovery ended, even if that was after four failed history requests. This predates the speed work. | It answered 404 instead of 503 for final heights. | ae9c1c9 |
 | After a restart of all, ceremonies waited until no block instance was left. A vote reservation, added at the same time, always leaves one. | They always waited the whole timeout, 3.2 s at 400. | 29c9d09 |
 | No test depended on the comparison that is a verification hint's curve and subgroup check. | None yet. | 67adcfe adds one |
+| Log colors were requested on a terminal, but only workspace builds have the feature. | A debug build of `pelagic` alone panicked at start-up (reproduced). | 257d93d |
+| Ceremony broadcasts yield to an unfinished height even when that height awaits the ceremony, as at genesis. | Dealings take up to six times as long, which matters only for phase windows of a few seconds. | reported |
 
 **Verification hints are sound.** r divides p - z, so a Miller value f with f c^(p - z) in Fp6* has a final exponentiation of one. The signature equals a multiple of a curve point by the cofactor, so it is in G1. That equality relies on complete addition formulas: incomplete ones could yield (0 : 0 : 0), which compares equal to every point.
 
 **Vote reservations keep A1.** The reservation is durable before the vote leaves, every snapshot repeats it, and it is pruned only with its instance. A restarted validator casts no new vote in that view.
+
+**Standbys affect only liveness.** A certificate still needs `q` locks, and a receipt `q` durable copies. **The Jacobian fallback is complete:** every exceptional case makes `z` zero, and each later `z` is a multiple of it.
 
 Two simulator changes were checked for strictness. `O1` now accepts a vote under a durable reservation, and still checks it against `A1`. Fault-free runs no longer withhold a roster; the seeded runs draw the same numbers as before.
 
