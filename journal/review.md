@@ -101,7 +101,7 @@ A throwaway tracer single-stepped an x86-64 release build of 9a858af, and compar
 
 Not traced: BLS without IFMA, and the batch multiplications by secrets, where two runs timed out on a busy machine.
 
-## Second review: the speed work after 3920e5f
+## Second review: the speed work from 3920e5f to 9b5dbb4
 
 | finding | effect | fix |
 | --- | --- | --- |
@@ -109,7 +109,7 @@ Not traced: BLS without IFMA, and the batch multiplications by secrets, where tw
 | After a restart of all, ceremonies waited until no block instance was left. A vote reservation, added at the same time, always leaves one. | They always waited the whole timeout, 3.2 s at 400. | 29c9d09 |
 | No test depended on the comparison that is a verification hint's curve and subgroup check. | None yet. | 67adcfe adds one |
 | Log colors were requested on a terminal, but only workspace builds have the feature. | A debug build of `pelagic` alone panicked at start-up (reproduced). | 257d93d |
-| Ceremony broadcasts yield to an unfinished height even when that height awaits the ceremony, as at genesis. | Dealings take up to six times as long, which matters only for phase windows of a few seconds. | reported |
+| Ceremony broadcasts yield to an unfinished height even when that height awaits the ceremony, as at genesis. | Dealings take up to six times as long, which matters only for phase windows of a few seconds. | 9b5dbb4: not at genesis, and at most three times otherwise |
 
 **Verification hints are sound.** r divides p - z, so a Miller value f with f c^(p - z) in Fp6* has a final exponentiation of one. The signature equals a multiple of a curve point by the cofactor, so it is in G1. That equality relies on complete addition formulas: incomplete ones could yield (0 : 0 : 0), which compares equal to every point.
 
