@@ -5,7 +5,7 @@ mod run;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pelagic_certificate::compute_receipt_digest;
+use pelagic_certificate::{Certificate, compute_receipt_digest};
 use pelagic_crypto::bls::{HashedMessage, PublicKey, Signature, sign_message};
 use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_dkg::DealingContent;
@@ -315,6 +315,20 @@ fn replays_repeat_broadcasts_of_the_collector() {
             )
         })
     });
+}
+
+/// Certificates are a small fraction of the replayed messages, so two epochs may contain none.
+#[test]
+fn replays_repeat_certificates_of_the_collector() {
+    let count_certificates = |behavior| {
+        let is_certificate = |message: &&Message| match message {
+            Message::Certificate { encoded, is_retry: false, .. } => Certificate::decode(encoded).is_ok(),
+            _ => false,
+        };
+        Run::execute_until(12, behavior, Voter).iterate_messages().filter(is_certificate).count()
+    };
+    assert_eq!(count_certificates(None), 0);
+    assert_ne!(count_certificates(Some(Behavior::Replays)), 0);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Runs a simulated committee through two handoffs, and records its messages.
+//! Runs a simulated committee through handoffs, and records its messages.
 
 use std::sync::mpsc;
 use std::time::Duration;
@@ -38,6 +38,11 @@ pub struct Run {
 impl Run {
     /// Panics unless every other validator reaches the third epoch. `None` leaves the subject honest.
     pub fn execute(behavior: Option<Behavior>, position: Position) -> Self {
+        Self::execute_until(2, behavior, position)
+    }
+
+    /// Like [`Self::execute`], but runs until the first height of `epoch`.
+    pub fn execute_until(epoch: u64, behavior: Option<Behavior>, position: Position) -> Self {
         let parameters = Parameters { committee_size: COMMITTEE_SIZE, ..Parameters::new_fault_free(1) };
         let mut simulation = Simulation::new(parameters);
         let order = compute_collector_order(&simulation.genesis);
@@ -49,7 +54,7 @@ impl Run {
         let (sender, receiver) = mpsc::channel();
         simulation.set_message_filter(move |envelope| sender.send(envelope.clone()).is_ok());
         let (mut transmissions, target_height) =
-            (Vec::new(), simulation.genesis.schedule.compute_first_height(2));
+            (Vec::new(), simulation.genesis.schedule.compute_first_height(epoch));
         let has_finished = simulation.run_until(TIMEOUT, |simulation| {
             transmissions.extend(receiver.try_iter().map(|envelope| Transmission {
                 sent_at: simulation.now,
