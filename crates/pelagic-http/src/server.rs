@@ -119,6 +119,9 @@ fn configure_listener(listener: &TcpListener, config: &ServerConfig) -> io::Resu
     // The kernel closes a connection whose peer stops reading or acknowledging.
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(config.write_timeout))?;
+    // A stream sends too few segments for fast retransmission, and exponential backoff would cost it seconds.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_thin_linear_timeouts(true)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_nonblocking(true)
 }

@@ -15,14 +15,15 @@ use super::router::Router;
 
 /// A broadcast of more bytes than this, over all recipients, is paced.
 const BULK_SIZE: usize = 2 << 20;
-const BYTES_PER_SECOND: f64 = 8e6;
+/// Also each receiver's rate. A dealing fits TCP's initial windows, so congestion control does not limit it.
+const BYTES_PER_SECOND: f64 = 3.5e6;
 /// A broadcast that would take longer at [`BYTES_PER_SECOND`] has a higher base rate.
-const MAX_DURATION: Duration = Duration::from_secs(4);
+const MAX_DURATION: Duration = Duration::from_secs(12);
 /// The rate is divided by this while a height is unfinished. Congestion lengthens heights, and so lowers the rate.
 /// It is small because a height is always unfinished where latency exceeds the round interval.
-const MAX_SLOWDOWN: u32 = 3;
+const MAX_SLOWDOWN: u32 = 2;
 /// How many recipients share one wake-up of the sender.
-const BATCH_SIZE: usize = 8;
+const BATCH_SIZE: usize = 4;
 
 /// Returns whether sending `payload` to `recipients` needs [`send_paced`].
 pub(super) fn is_bulk(recipients: &[PeerId], payload: &[u8]) -> bool {
