@@ -441,8 +441,11 @@ impl Validator {
         }
         let proposal = instance.proposal.as_ref().filter(|proposal| proposal.view == view);
         // View 1 replaces the view 0 that V2 ruled out, so a restarted cluster does not wait for a leader.
-        let repeats_view_zero =
-            view == 1 && instance.may_have_lost_vote() && proposal.is_none() && instance.highest.is_none();
+        let repeats_view_zero = view == 1
+            && self.recovery.has_committee_restarted
+            && instance.may_have_lost_vote()
+            && proposal.is_none()
+            && instance.highest.is_none();
         let value = match slot {
             Slot::Block { .. } if view == 0 || repeats_view_zero => {
                 self.list_candidates(slot).first().copied()

@@ -109,6 +109,13 @@ impl<S: Ord + Copy, X> Collection<S, X> {
         counts.filter(|(_, count)| *count >= minimum_count).collect()
     }
 
+    /// Returns the subject and sender of each signature.
+    pub fn iterate_senders(&self) -> impl Iterator<Item = (&S, u16)> {
+        self.groups.iter().flat_map(|(subject, group)| {
+            group.submissions.iter().map(move |submission| (subject, submission.index))
+        })
+    }
+
     pub fn get_group(&mut self, subject: &S) -> Option<&mut Group<X>> {
         self.groups.get_mut(subject)
     }

@@ -23,7 +23,7 @@ const JOIN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Names a collection of vote key signatures. Slots at one height share theirs, whatever the parent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Topic {
+pub(crate) enum Topic {
     Vote(Slot),
     Commit(Slot),
     Timeout(Slot),
@@ -40,6 +40,8 @@ struct Request {
     certificate: Option<(CertificateBody, Hash)>,
 }
 
+/// The distinct votes of each slot and view, with their counts.
+type VotesByView = BTreeMap<(Slot, u32), Vec<(Statement, usize)>>;
 /// The certificate digest and the sharing.
 type PartialSubject = (Hash, Hash);
 
@@ -49,16 +51,22 @@ pub(crate) struct Collector {
     partials: BTreeMap<(u64, ShareStep), Collection<PartialSubject, Bytes<96>>>,
     changed_statements: BTreeSet<Topic>,
     changed_partials: BTreeSet<(u64, ShareStep)>,
-    /// When a backup may form its own vote quorum.
-    deferred: BTreeSet<(Duration, Topic)>,
+    /// When a backup may form its own vote quorum, or the primary announce a deadlock.
+    pub deferred: BTreeSet<(Duration, Topic)>,
+    /// By slot, view and term: when to announce the deadlock, or `None` once that is done.
+    pub deadlocks: BTreeMap<(Slot, u32, u64), Option<Duration>>,
     requests: BTreeMap<Slot, Request>,
     share_keys: BTreeMap<Hash, BTreeMap<u16, PublicKey>>,
 }
 
 impl Topic {
+    pub fn from_votes(slot: Slot) -> Self {
+        Self::Vote(erase_parent(slot))
+    }
+
     fn from_statement(statement: &Statement) -> Self {
         match *statement {
-            Statement::Vote { slot, .. } => Self::Vote(erase_parent(slot)),
+            Statement::Vote { slot, .. } => Self::from_votes(slot),
             Statement::Commit { slot, .. } => Self::Commit(slot),
             Statement::Timeout { slot, .. } => Self::Timeout(erase_parent(slot)),
             Statement::Demotion { log, .. } => Self::Demotion { log },
@@ -82,6 +90,22 @@ impl Collector {
         !self.changed_statements.is_empty()
             || !self.changed_partials.is_empty()
             || self.get_deadline().is_some_and(|deadline| deadline <= now)
+    }
+
+    /// Returns the sender of each vote and timeout in `view` of `slot`.
+    pub fn iterate_view_senders(&self, slot: Slot, view: u32) -> impl Iterator<Item = u16> {
+        let topics = [Topic::from_votes(slot), Topic::Timeout(erase_parent(slot))];
+        let senders = topics
+            .into_iter()
+            .filter_map(|topic| self.statements.get(&topic))
+            .flat_map(Collection::iterate_senders);
+        senders.filter_map(move |(statement, index)| match *statement {
+            Statement::Vote { slot: signed_slot, view: signed_view, .. }
+            | Statement::Timeout { slot: signed_slot, view: signed_view } => {
+                ((signed_slot, signed_view) == (slot, view)).then_some(index)
+            }
+            _ => None,
+        })
     }
 
     /// Schedules another attempt at the receipt of `height`, whose certificate has just arrived.
@@ -135,6 +159,10 @@ impl Validator {
         if is_retry && let Statement::Vote { slot, .. } = statement {
             self.request_signatures(slot, Some(peer));
         }
+        // The primary's own timer and its abstention send retries, which are no announcement.
+        if !is_retry && let Statement::Timeout { slot: slot @ Slot::Block { .. }, view } = statement {
+            self.join_primary_timeout(peer, slot, view);
+        }
         Ok(())
     }
 
@@ -183,6 +211,7 @@ impl Validator {
         });
         collector.partials.retain(|(height, _), _| self.heights.is_in_window(*height));
         collector.requests.retain(|slot, _| self.is_undecided(*slot, true));
+        collector.deadlocks.retain(|(slot, ..), _| self.is_undecided(*slot, true));
         collector.share_keys.retain(|root, _| self.is_sharing_live(root));
         self.collector = collector;
     }
@@ -304,12 +333,23 @@ impl Validator {
                 (None, _) => {}
             }
         }
-        if matches!(topic, Topic::Vote(_))
-            && subjects.len() > 1
-            && self.find_collector_rank(log, &self.own_peer) == Some(0)
-        {
-            self.announce_split(subjects, log);
+        let (Topic::Vote(slot) | Topic::Timeout(slot)) = topic else { return };
+        let is_unanimous =
+            subjects.len() == 1 && !self.collector.statements.contains_key(&Topic::Timeout(slot));
+        if is_unanimous || self.find_collector_rank(log, &self.own_peer) != Some(0) {
+            return;
         }
+        let votes = self.collector.statements.get(&Topic::Vote(slot));
+        let mut views = VotesByView::new();
+        for (statement, count) in votes.map(|votes| votes.list_subjects(1)).unwrap_or_default() {
+            if let Statement::Vote { slot, view, .. } = statement {
+                views.entry((slot, view)).or_default().push((statement, count));
+            }
+        }
+        for &(slot, view) in views.keys().filter(|(slot, _)| matches!(slot, Slot::Block { .. })) {
+            self.announce_deadlock(slot, view);
+        }
+        self.announce_split(views, log);
     }
 
     /// Staggers the backups, so that the later ones adopt an earlier one's quorum instead of making a variant.
@@ -337,14 +377,8 @@ impl Validator {
     }
 
     /// Ends a view at once if its votes leave no value able to reach a quorum.
-    fn announce_split(&mut self, subjects: Vec<(Statement, usize)>, log: u64) {
+    fn announce_split(&mut self, views: VotesByView, log: u64) {
         let committee = self.epochs[&log].committee.clone();
-        let mut views: BTreeMap<(Slot, u32), Vec<(Statement, usize)>> = BTreeMap::new();
-        for (statement, count) in subjects {
-            if let Statement::Vote { slot, view, .. } = statement {
-                views.entry((slot, view)).or_default().push((statement, count));
-            }
-        }
         for ((slot, view), mut groups) in views {
             groups.sort_by_key(|(_, count)| Reverse(*count));
             groups.truncate(MAX_SPLIT_GROUPS);

@@ -15,6 +15,7 @@ mod combiner;
 mod committee;
 mod complaints;
 mod control_log;
+mod deadlock;
 mod dealings;
 pub mod entry;
 mod entry_validation;

@@ -47,6 +47,11 @@ impl Pace {
             + if self.is_ceremony_running { CEREMONY_SLACK } else { Duration::ZERO }
     }
 
+    /// Returns the step budget before any growth of the slack.
+    pub fn get_base_budget(&self) -> Duration {
+        self.median_round_trip + MIN_SLACK
+    }
+
     /// Returns how long to wait for one step before turning to the backups.
     pub fn get_step_timeout(&self) -> Duration {
         self.get_step_budget() * 2 + MIN_SLACK

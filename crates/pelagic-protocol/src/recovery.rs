@@ -25,8 +25,9 @@ use crate::validator::Validator;
 const POLL_INTERVAL: Duration = Duration::from_millis(700);
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(3);
-/// Extends the first poll interval, in which all pairs may have to connect.
-const CONNECTION_TIME_PER_PEER: Duration = Duration::from_millis(6);
+/// The first poll interval is this plus [`CONNECTION_TIME_PER_PEER`] per peer, since all pairs may have to connect.
+const MIN_FIRST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CONNECTION_TIME_PER_PEER: Duration = Duration::from_micros(7500);
 /// One in this many peers is a significant share of the replies.
 const SIGNIFICANT_SHARE_DIVISOR: usize = 16;
 /// Bounds how long ceremonies wait for the backlog of a stall.
@@ -275,10 +276,11 @@ impl Validator {
     fn advance_poll(&mut self) {
         let (recovery, peer_count) = (&mut self.recovery, self.admitted.len());
         let significant_count = peer_count.div_ceil(SIGNIFICANT_SHARE_DIVISOR);
+        let first_interval = MIN_FIRST_POLL_INTERVAL + CONNECTION_TIME_PER_PEER * peer_count as u32;
         let mut peers = Vec::new();
         if recovery.poll_count == 0 {
             recovery.poll_count = 1;
-            recovery.poll_at = self.now + POLL_INTERVAL + CONNECTION_TIME_PER_PEER * peer_count as u32;
+            recovery.poll_at = self.now + first_interval;
             let following = self.admitted.range(self.own_peer..).chain(&self.admitted).map(|(peer, _)| *peer);
             peers.extend(following.filter(|peer| *peer != self.own_peer).take(peer_count / 2));
             peers.extend(&recovery.contacts);
@@ -293,7 +295,8 @@ impl Validator {
                 recovery.poll_count += 1;
                 peers = self.admitted.keys().chain(&recovery.contacts).copied().collect();
             }
-            recovery.poll_at = self.now + (POLL_INTERVAL * recovery.poll_count).min(MAX_POLL_INTERVAL);
+            let limit = if recovery.poll_count == 1 { first_interval } else { MAX_POLL_INTERVAL };
+            recovery.poll_at = self.now + (POLL_INTERVAL * recovery.poll_count).min(limit);
         }
         self.schedule_control(self.recovery.poll_at - self.now);
         self.poll_peers(peers);

@@ -78,7 +78,7 @@ impl Simulation {
             return;
         }
         if !self.chain.rosters.contains_key(&epoch) {
-            let is_withheld = self.rng.u8(..8) == 0 && !self.parameters.fault_duration.is_zero();
+            let is_withheld = self.rng.u8(..8) == 0;
             let roster = (!is_withheld).then(|| self.create_roster(epoch));
             self.chain.rosters.insert(epoch, roster);
         }

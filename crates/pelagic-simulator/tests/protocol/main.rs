@@ -1,6 +1,7 @@
 //! Tests of the protocol under the simulator.
 
 mod ceremonies;
+mod deadlocks;
 mod epochs;
 mod fuzz;
 mod heartbeats;

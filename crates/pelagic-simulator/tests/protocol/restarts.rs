@@ -154,7 +154,7 @@ fn one_side_of_each_pair_polls_first() {
     let traffic = record_traffic(&mut simulation, |_| false);
     (0..7).for_each(|index| simulation.crash_node(index));
     (0..7).for_each(|index| simulation.start_node(index));
-    simulation.advance_time(Duration::from_millis(500));
+    simulation.advance_time(Duration::from_millis(150));
     let mut poll_counts = BTreeMap::new();
     for (envelope, message) in traffic.take() {
         let pair = (envelope.sender.min(envelope.recipient), envelope.sender.max(envelope.recipient));
@@ -169,7 +169,7 @@ fn lone_restart_reaches_a_quorum_before_the_poll_timeout() {
     let mut simulation = create_stopped_chain();
     (0..2).for_each(|index| simulation.crash_node(index));
     for index in 2..7 {
-        assert!(restart_nodes(&mut simulation, &[index]) < Duration::from_millis(200));
+        assert!(restart_nodes(&mut simulation, &[index]) < Duration::from_millis(150));
     }
 }
 
