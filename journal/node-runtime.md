@@ -60,8 +60,8 @@ Nice 15 with `SCHED_BATCH` was committed (7760d2c) and removed (97bc111). With o
 in two minutes. A second restart gave its first certificate in 10 s and then stalled for 8 s. Recovery repeats
 its poll of every unanswered peer each 700 ms, so a slow Background thread probably raises its own load. A
 restart at nice 10, under lighter load, took 15 s. Robustness comes first, so nice 10 stays, and the 250 ms
-target for a handoff on one machine is missed. What to try next: backoff for the recovery poll, and nice 15 for
-the arithmetic thread alone, which recovery does not use.
+target for a handoff on one machine is missed. The spike later proved to be the disk's
+(`ceremony-interference.md`).
 
 ## Memory
 
