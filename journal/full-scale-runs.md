@@ -8,7 +8,7 @@
 Zen 5 cores: 600 consecutive heights, p50 115 ms, p99 172 ms, maximum 211 ms, 1.61 core-seconds, 805 KiB and 1,208 fsyncs
 per height, 43 MiB per validator with a peak of 52 MiB. A 40-validator test and idle-priority builds shared the machine.
 
-Later commits cut the median and the steady memory, but **not the CPU**: a tuning run gave 1.12 core-seconds per height, and
+Commits up to d31bd95 cut the median and the steady memory, but **not the CPU**: a tuning run gave 1.12 core-seconds per height, and
 three alternating runs on the idle machine gave 1.39 to 1.64 against the baseline's 1.39 to 1.52. Those runs start
 within seconds of the genesis ceremony, so they may include the release of its memory. That was not separated.
 
@@ -16,7 +16,8 @@ within seconds of the genesis ceremony, so they may include the release of its m
 
 On 24 machines at 5c36164: 8.5 s, about 1.3 core-seconds and 17 MiB sent per validator, and a peak of 62 MiB. CPU and
 bytes are one host's totals over 240 heights with two handoffs, less the steady rate, divided by its 17 members;
-they include the start of the joiners.
+they include the start of the joiners. At bc3c42a, over 120 heights with one handoff: 0.75 core-seconds, 17 MiB sent and a peak
+of 48 MiB. Dealings now go out more slowly, and a handoff takes 13 to 15 s in three regions.
 
 In three regions at 5b4980f, each Open raised the latency from 325 ms to between 1.1 and 2.0 s. With paced dealings, the
 pull fix and the disk gate together (ca6ef83), it rose to about 750 ms. When the delays were first switched on, the
@@ -31,18 +32,33 @@ One machine without IFMA failed most scenarios on time (`testbed.md`), so they r
 | 51ef9bb | `exact-quorum` | No handoff | Every voter needed every joiner's registration, and asked a sample of 48 of 134 unheard members, 133 of them dead. It now asks all (28bd490). |
 | 51ef9bb | `cheating-dealers` | Seven members without a share | They started after the genesis window, so only 260 honest dealers had shares. Genesis now waits four windows (837aa17). |
 | 51ef9bb, 837aa17 | `false-accusers` | Validators stopped, and so kept a superseded share | Two job queues wrote one blob through one temporary file (d31bd95). The simulator's store has no temporary files, so 100,000 seeds could not find it. |
-| d31bd95 | `false-accusers` | A window with p99 2,312 ms; it was 1,899 and 1,887 ms before | **Open.** Not diagnosed. |
-| 51ef9bb, 837aa17 | `handoff-kills` | Restarts of 14 to 18 s and no handoff; then 9.5 to 12.4 s and one of two | **Open.** The poll backoff (0fd925d) is the likely gain. A restart rebuilds 80,000 connections, and dealings are sent again because few members store them. |
+| d31bd95 | `false-accusers` | A window with p99 2,312 ms; it was 1,899 and 1,887 ms before | Probably a saturated downlink (`ceremony-interference.md`). |
+| 51ef9bb, 837aa17 | `handoff-kills` | Restarts of 14 to 18 s and no handoff; then 9.5 to 12.4 s and one of two | Every pair connected twice (`mass-restart.md`). |
+| 9b5dbb4 | `turnover` | Two windows with p99 2.4 s | Dealings saturated the downlink of the clients' host (`ceremony-interference.md`). |
 
-The other 17 pass at 837aa17. Only `false-accusers`, and two scenarios on one machine, were repeated after d31bd95.
+At 837aa17, 17 passed, and at 9b5dbb4, 18. At bc3c42a all 19 passed in their first run: the 12 with ceremonies or disk faults on 16 machines, and the
+other 7 on one machine. Each cluster had other machines, so `turnover`'s pass does not prove that the same slow host would have passed.
+`forks` had a window of 1,721 ms on 16 machines at 9b5dbb4, and was not repeated there after `deadlocked-views.md`.
+
+`rolled-back-disks` had the highest memory peak both times: 75 and 66 MiB. In the second run the median validator peaked at
+41 MiB, and the highest twelve were all archivists, which encode the 10 MB archive beside the 16 MB of dealings. Shortening the allocator's decay
+was tried (`ceremony-interference.md`). Writing the archive piece by piece should remove the rest, but needs a streaming `Store`, and was not built.
+
+## One site
+
+The medians on 24 machines were 43.5 ms at 8e44452, and 47.7, 51.8 and 49.2 ms at bc3c42a on other machines, where the baseline had 58 to 60 ms.
+There, 100 validators needed 31 ms, although their work is 9 core-ms per 4-core host. So about 30 ms is the fixed cost of seven
+tunnel crossings, two commits and the collector's work. The 400 validators' 33 core-ms per host take at least 8 ms more.
 
 ## Thirty minutes in three regions
 
 A 15-minute rehearsal at ca6ef83 cut off 133 validators but left the cheating dealer connected. That is 134 faults, and the
-epoch carried over, as it must. The recorded run cut off the dealer's host among the 133.
+epoch carried over, as it must. Later runs cut off the dealer's host among the 133.
 
-That run used 51ef9bb, so it lacks 0fd925d, 28bd490, 837aa17 and d31bd95. The first two partitions of region C missed their
+The first full run, at 51ef9bb, passed P1 to P6 with p99 758 ms, a worst window of 1,485 ms, and 1,056 ms with 133 cut off. The first two partitions of region C missed their
 handoffs by seconds, and the third began during Derive. Region A's client machine was lost halfway, with its record.
+
+In the run at bc3c42a, with one host's disk capped, or one host missing from A or B, the median rose from 260 to between 400 and 680 ms, because the quorum then needs region C.
 
 ## Two million subscribers
 
@@ -50,7 +66,8 @@ handoffs by seconds, and the third began during Derive. Region A's client machin
 | --- | --- |
 | 50,000 on one 8-core machine, their relays on another | 186,681 heights missed. The tunnel's one thread was at 98%, and each relay at 10%. |
 | 62,500 and their relays on one 8-core machine | None missed, but 8.4 s added at p99, with 88% of the cores busy. |
-| 25,000 and their relays on each of 80 such machines | The recorded run. |
+| 25,000 and their relays on each of 80 such machines, at 5b4980f | None missed; 147 ms added at p99, 63 relay cores. |
+| 31,250 on each of 64, at bc3c42a | The recorded run. |
 
 Subscribers across the network would have needed about 320 machines, for the tunnel's sake.
 
