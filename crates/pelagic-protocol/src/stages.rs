@@ -21,6 +21,9 @@ const STALL_WINDOW_COUNT: u32 = 16;
 const GENESIS_WINDOW_COUNT: u32 = 4;
 /// The minimum number of windows between refreshes.
 const REFRESH_WINDOW_COUNT: u32 = 4;
+/// A refresh waits this long per member after the first request. Members that lost their disks together recover
+/// seconds apart, and one that an Open lists with its lost key needs another refresh.
+const REFRESH_DELAY_PER_MEMBER: Duration = Duration::from_millis(15);
 /// How many unheard participants are asked again at a time.
 const PULL_COUNT: usize = 48;
 /// The same for dealings, which are hundreds of times larger than other contributions.
@@ -54,6 +57,7 @@ pub(crate) struct Window {
 pub(crate) struct Stages {
     slot: Option<Slot>,
     entered_at: Duration,
+    refresh_requested_at: Option<Duration>,
     pub windows: BTreeMap<Stage, Window>,
     /// The stages for which this validator expects an entry.
     due: Vec<Stage>,
@@ -180,10 +184,7 @@ impl Validator {
             && self.control.get_running().is_none()
             && next_height >= schedule.compute_first_height(epoch)
         {
-            let is_requested = is_refresh_proposed
-                || self.registry.has_refresh_request(self.control.get_next_ceremony(), |peer| {
-                    committee.find_index(peer).is_some()
-                });
+            let is_requested = is_refresh_proposed || self.has_due_refresh_request(&committee);
             let allowed_at = self
                 .control
                 .refreshed_at
@@ -193,6 +194,15 @@ impl Validator {
             }
         }
         stages
+    }
+
+    fn has_due_refresh_request(&mut self, committee: &Committee) -> bool {
+        let is_member = |peer: &PeerId| committee.find_index(peer).is_some();
+        if !self.registry.has_refresh_request(self.control.get_next_ceremony(), is_member) {
+            return false;
+        }
+        let requested_at = *self.stages.refresh_requested_at.get_or_insert(self.now);
+        self.is_reached(requested_at + REFRESH_DELAY_PER_MEMBER * committee.get_size().into())
     }
 
     /// Returns whether `deadline` has passed, and otherwise arranges to look again then.
