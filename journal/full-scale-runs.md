@@ -35,6 +35,7 @@ One machine without IFMA failed most scenarios on time (`testbed.md`), so they r
 | d31bd95 | `false-accusers` | A window with p99 2,312 ms; it was 1,899 and 1,887 ms before | Probably a saturated downlink (`ceremony-interference.md`). |
 | 51ef9bb, 837aa17 | `handoff-kills` | Restarts of 14 to 18 s and no handoff; then 9.5 to 12.4 s and one of two | Every pair connected twice (`mass-restart.md`). |
 | 9b5dbb4 | `turnover` | Two windows with p99 2.4 s | Dealings saturated the downlink of the clients' host (`ceremony-interference.md`). |
+| bc3c42a | `wiped-disks`, on one machine; it had passed on 16 | A window with p99 9.7 s | The refresh opened 2.3 s after the restart, and a second one was still running when the quorum needed the wiped members. On 16 machines, a failed log view had delayed the Open by chance. A refresh now waits 6 s for more requests (77e4bda), and one sufficed: it was activated 22 s after the restart. |
 
 At 837aa17, 17 passed, and at 9b5dbb4, 18. At bc3c42a all 19 passed in their first run: the 12 with ceremonies or disk faults on 16 machines, and the
 other 7 on one machine. Each cluster had other machines, so `turnover`'s pass does not prove that the same slow host would have passed.

@@ -65,6 +65,7 @@ that this alone is safe (19,289,360 states).
 | 28bd490 | 0 to 99,999 | no failure |
 | 837aa17 | 0 to 99,999 | no failure; 315 excused stalls |
 | 9b5dbb4 | 0 to 99,999 | no failure; 379 excused stalls |
+| bc3c42a | 0 to 99,999 | no failure; 225 excused stalls |
 
 The failures at 51ef9bb were fixed in 0fd925d. Each seed was rerun with the fix and its schedule unchanged, and is now a regression seed.
 
