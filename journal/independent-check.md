@@ -4,6 +4,8 @@ A model that wrote none of the product code made this check. It is not an extern
 
 **Result.** P1 to P5 held in every run. P6 failed in two ways with exactly `q` members running, and both are fixed. A third way, at the boundary of a very short epoch, is open.
 
+The authors ran the same harness again on `77e4bda`. Only the open miss recurred, with a p99 of 2.14 s.
+
 ## Method
 
 A harness in Python, outside the repository, shares no code with the testbed. It runs 7 to 25 real `pelagic` validators and a relay on one machine, for about 50 s per scenario, mostly with 200 ms rounds. Each run has a new seed.
