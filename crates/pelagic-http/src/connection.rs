@@ -31,6 +31,15 @@ const MAX_LINGERING_REFUSALS: usize = 64;
 const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Returns a builder of HTTP/1.1 connections that answer 431 and close when the request line and headers
+/// exceed `max_header_size` bytes. Panics if `max_header_size` is below 8 KiB.
+pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    // `max_buf_size` bounds the read and write buffers, but one read can exceed it.
+    builder.max_header_size(max_header_size).max_buf_size(max_header_size);
+    builder
+}
+
 /// Accepts connections and spreads them over the request threads' `runtimes`.
 pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>, runtimes: Vec<Handle>) {
     let linger_permits = Arc::new(Semaphore::new(MAX_LINGERING_REFUSALS));
@@ -82,10 +91,9 @@ async fn serve_requests(state: &State, socket: &mut TcpStream, permit: &Connecti
             Err(error) => error.into_response().map(Either::Left),
         })
     });
-    let connection = http1::Builder::new()
+    let connection = create_connection_builder(MAX_HEADER_SIZE)
         .timer(TokioTimer::new())
         .header_read_timeout(state.config.header_timeout)
-        .max_buf_size(MAX_HEADER_SIZE)
         .serve_connection(TokioIo::new(socket), service);
     tokio::select! {
         biased;

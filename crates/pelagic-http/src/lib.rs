@@ -31,6 +31,7 @@ mod stream;
 
 pub use async_trait::async_trait;
 pub use config::{LOOPBACK_NETWORKS, ServerConfig};
+pub use connection::create_connection_builder;
 pub use error::ApiError;
 pub use host::Host;
 pub use hyper::StatusCode;

@@ -87,6 +87,14 @@ fn refuses_malformed_and_oversized_requests() {
 }
 
 #[test]
+fn limits_complete_headers_of_requests_and_streams() {
+    let origin = start_origin(|_| {});
+    for head in ["GET /healthz HTTP/1.1\r\n", "GET /v1/certificates/stream HTTP/1.1\r\n"] {
+        assert_header_limits(origin.server.get_local_address(), head, 32 << 10, 200);
+    }
+}
+
+#[test]
 fn closes_idle_and_unfinished_requests() {
     let origin = start_origin(|config| config.header_timeout = Duration::from_millis(500));
     assert_eq!(exchange_bytes(&origin, b""), "");

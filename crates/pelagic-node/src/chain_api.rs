@@ -11,12 +11,11 @@ use std::time::{Duration, SystemTime};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::header::{ALLOW, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use pelagic_crypto::sha256::compute_sha256;
-use pelagic_http::ApiError;
+use pelagic_http::{ApiError, create_connection_builder};
 use pelagic_protocol::{Block, BlockError, RosterError};
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
@@ -158,9 +157,8 @@ impl ChainApi {
                 std::future::pending::<()>().await;
             }
         };
-        let connection = http1::Builder::new()
-            .max_buf_size(MAX_HEADER_SIZE)
-            .serve_connection(TokioIo::new(stream), service);
+        let connection =
+            create_connection_builder(MAX_HEADER_SIZE).serve_connection(TokioIo::new(stream), service);
         tokio::select! {
             biased;
             _ = connection => {}

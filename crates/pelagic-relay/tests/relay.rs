@@ -61,6 +61,14 @@ fn start_origin(last_height: u64) -> Origin {
 }
 
 #[test]
+fn limits_request_headers() {
+    let (origin, directory) = (start_origin(1), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    let address = relay.url.trim_start_matches("http://").parse().unwrap();
+    assert_header_limits(address, "GET /v1/info HTTP/1.1\r\n", 32 << 10, 200);
+}
+
+#[test]
 fn streams_through_two_tiers_from_an_empty_chain() {
     let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
     let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);

@@ -1,6 +1,7 @@
 //! A blocking HTTP client that shares no code with the product's.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpStream};
 
 use serde_json::Value;
 use ureq::http::{HeaderMap, Request, Response};
@@ -104,4 +105,30 @@ fn send_request(method: &str, url: &str, headers: &[(&str, &str)]) -> Response<B
     let request = Request::builder().method(method).uri(url);
     let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
     config.build().new_agent().run(request.body(()).unwrap()).unwrap()
+}
+
+/// Asserts that the server at `address` answers `accepted_status` to a request whose request line and headers
+/// have `max_header_size` bytes or 100 fields, and 431 to larger ones. `head` is the request line and any
+/// headers, each ending in CRLF.
+#[track_caller]
+pub fn assert_header_limits(address: SocketAddr, head: &str, max_header_size: usize, accepted_status: u16) {
+    let fetch_status = |request: String| -> u16 {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        // The server may respond and close before it has read all of `request`.
+        let _ = socket.write_all(request.as_bytes());
+        let mut status_line = [0; "HTTP/1.1 200".len()];
+        socket.read_exact(&mut status_line).unwrap();
+        String::from_utf8_lossy(&status_line["HTTP/1.1 ".len()..]).parse().unwrap()
+    };
+    for (size, expected) in
+        [(max_header_size, accepted_status), (max_header_size + 1, 431), (40_000, 431), (1 << 20, 431)]
+    {
+        let padding = "a".repeat(size - head.len() - "padding: \r\n\r\n".len());
+        assert_eq!(fetch_status(format!("{head}padding: {padding}\r\n\r\n")), expected, "size {size}");
+    }
+    for (field_count, expected) in [(100, accepted_status), (101, 431)] {
+        let padding = "padding: a\r\n".repeat(field_count + 1 - head.lines().count());
+        assert_eq!(fetch_status(format!("{head}{padding}\r\n")), expected, "field_count {field_count}");
+    }
 }

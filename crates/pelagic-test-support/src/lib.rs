@@ -8,7 +8,7 @@ mod origin;
 use std::time::{Duration, Instant};
 
 pub use chain::TestChain;
-pub use http::{EventReader, HttpResponse, fetch_metric, fetch_response, fetch_url};
+pub use http::{EventReader, HttpResponse, assert_header_limits, fetch_metric, fetch_response, fetch_url};
 pub use mock::{MockResponse, MockServer};
 pub use origin::{Origin, StaticHost};
 

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use pelagic_protocol::{Block, BlockError, Bytes, RosterError};
-use pelagic_test_support::{fetch_url, wait_until};
+use pelagic_test_support::{assert_header_limits, fetch_url, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::{Network, ScriptedNode, TOKEN, assert_closed, send_request};
@@ -144,6 +144,16 @@ fn refuses_oversized_requests_without_reading_them() {
     }
     let mut streams: Vec<_> = (0..257).map(|_| TcpStream::connect(config.chain_listen).unwrap()).collect();
     assert_closed(streams.last_mut().unwrap());
+}
+
+#[test]
+fn limits_request_headers_on_the_chain_and_client_ports() {
+    let network = Network::create();
+    let config = &network.members[0].config;
+    let _node = ScriptedNode::start(config);
+    let head = format!("GET /v1/blocks HTTP/1.1\r\nauthorization: Bearer {TOKEN}\r\n");
+    assert_header_limits(config.chain_listen, &head, 16 << 10, 405);
+    assert_header_limits(config.client_listen, "GET /healthz HTTP/1.1\r\n", 32 << 10, 200);
 }
 
 #[test]
