@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::collectors::{CensoringLeader, EquivocatingCollector};
 use crate::complaints::FalseComplaints;
+use crate::deadlocks::{DeadlockTarget, FalseDeadlocks};
 use crate::dealings::{DealingFault, DishonestDealer};
 use crate::delivery::{DeliveryFault, MessageClass};
 use crate::noise::{Flood, MalformedFrames, Replays};
@@ -58,6 +59,8 @@ pub enum Behavior {
     EquivocatingLeader,
     /// Omits registrations, dealings and complaints from the log entries that it proposes.
     CensoringLeader,
+    /// Announces a deadlock of views 0 to `max_view` of each `target` slot, and otherwise follows the protocol.
+    FalseDeadlocks { target: DeadlockTarget, max_view: u32 },
     /// Resends old messages of any sender.
     Replays,
     /// Follows messages with corrupted copies.
@@ -68,7 +71,9 @@ pub enum Behavior {
     Mixed,
 }
 
-/// Returns one of each behavior, with [`Behavior::Mixed`] last.
+/// Returns the behaviors that simulator seeds and [`Behavior::Mixed`] draw from, with [`Behavior::Mixed`] last.
+///
+/// It omits [`Behavior::FalseDeadlocks`], because any change to this list changes what every seed draws.
 pub fn list_behaviors() -> Vec<Behavior> {
     vec![
         Behavior::BadSubShares { percent: 30 },
@@ -136,6 +141,7 @@ impl Behavior {
             Self::EquivocatingCollector => Box::new(EquivocatingCollector::new(false)),
             Self::EquivocatingLeader => Box::new(EquivocatingCollector::new(true)),
             Self::CensoringLeader => Box::new(CensoringLeader),
+            Self::FalseDeadlocks { target, max_view } => Box::new(FalseDeadlocks::new(target, max_view)),
             Self::Replays => Box::<Replays>::default(),
             Self::MalformedFrames => Box::new(MalformedFrames),
             Self::Flood { messages_per_second } => Box::new(Flood::new(messages_per_second)),

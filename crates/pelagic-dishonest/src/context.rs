@@ -35,7 +35,7 @@ pub(crate) struct Context {
     pub rng: RandomGenerator,
     pub now: Duration,
     /// The admitted peers other than this validator.
-    peers: Vec<PeerId>,
+    pub peers: Vec<PeerId>,
     /// By release time, then in order of insertion.
     outgoing: BTreeMap<(Duration, u64), Effect>,
     sent_count: u64,

@@ -6,6 +6,7 @@ mod behavior;
 mod collectors;
 mod complaints;
 mod context;
+mod deadlocks;
 mod dealings;
 mod delivery;
 mod noise;
@@ -14,4 +15,5 @@ mod strategy;
 mod validator;
 
 pub use behavior::{Behavior, list_behaviors};
+pub use deadlocks::DeadlockTarget;
 pub use validator::DishonestValidator;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pelagic_certificate::{Certificate, compute_receipt_digest};
 use pelagic_crypto::bls::{HashedMessage, PublicKey, Signature, sign_message};
-use pelagic_dishonest::{Behavior, list_behaviors};
+use pelagic_dishonest::{Behavior, DeadlockTarget, list_behaviors};
 use pelagic_dkg::DealingContent;
 use pelagic_protocol::Bytes;
 use pelagic_protocol::entry::Entry;
@@ -358,7 +358,8 @@ fn mixed_resolves_to_every_other_behavior() {
 #[test]
 fn documentation_lists_every_serialized_name() {
     let documentation = include_str!("../../../../docs/dishonest-validators.md");
-    for behavior in list_behaviors() {
+    let false_deadlocks = Behavior::FalseDeadlocks { target: DeadlockTarget::Current, max_view: 1 };
+    for behavior in list_behaviors().into_iter().chain([false_deadlocks]) {
         let value = serde_json::to_value(&behavior).unwrap();
         let name = value.as_str().unwrap_or_else(|| value.as_object().unwrap().keys().next().unwrap());
         assert!(documentation.contains(&format!("| `{name}` |")), "{name} is undocumented");
