@@ -1,0 +1,50 @@
+# A primary that announces false deadlocks
+
+The primary can end views 0 and 1 of a block by sending its own timeout to everyone
+([deadlocked-views.md](deadlocked-views.md)), and no dishonest behavior exercised that. `false_deadlocks` does. It is
+not in the list that seeds and `mixed` draw from, because one more entry would change every existing workload.
+
+The simulator tests give the first `f` terms to dishonest members, at 4 and 10 validators, with message delays of up to
+5 or 60 ms. The primary announces, and the others either announce too or are silent. Latency runs from a round's start
+until every honest validator has published the height, in virtual time. The limit is 2 s for every height, which is
+stricter than P6's p99. The tests' seeds, 0 to 5, were fixed before the first run. P1 held in every run.
+
+## An announcement before the block exists
+
+Storing a certificate reserves the instance of its child, and an existing instance was all that joining required. A
+primary that announced the child at once moved everyone to view 1 with nothing to vote for. If the chain then paused,
+the timers kept running with no further dishonest message: view 4 and term 11 within 10 s. The next block met two
+silent primaries under the grown backoff, and took **2.82 s** (seed 4, 5 ms).
+
+The fix is to join only in an instance in which the validator has already acted. In a real deadlock `q` members have
+acted, so `f + 1` honest ones join and the rest follow them. With only that condition added, the same case stayed
+under 1 s on seeds 0 to 23.
+
+A wrong guess: that a primary could create instances on invented parents, and so inflate memory and the step timeout.
+Those were already ignored, and a test now checks it.
+
+## A term that ends early, before silent primaries
+
+Ending view 1 costs the primary its term. The worst height, with the fix above and two silent successors at 10
+validators:
+
+| first primary | 5 ms; seeds 4, 10, 16, 22 | 60 ms; seeds 5, 11, 17, 23 |
+| --- | --- | --- |
+| announces every view | 1.71, 1.70, 1.58, 1.58 s | under 1, **2.05**, 1.87, 1.82 s |
+| the same, with forks in half of the rounds | 1.71, 1.58, 1.56, 1.70 s | 1.83, **2.08**, 1.86, 1.88 s |
+| announces view 0 only | under 1, 1.71, 1.56, 1.03 s | 1.84, **2.01**, 1.88, 1.87 s |
+| falls silent, as a control | 0.64, 0.63, 0.63, 0.63 s | 1.04, 1.43, 1.26, 1.99 s |
+
+Without silent successors, every height on seeds 0 to 23 took under 1 s. Seed 11's 2.05 s, from its trace:
+
+| time | event |
+| --- | --- |
+| 0.21 s | Views 0 and 1 have ended, and term 1 starts. |
+| 0.50 s | The first demotion of term 1, after one step timeout. Term 2 starts at 0.64 s. |
+| 1.45 s | The first demotion of term 2, 0.81 s into it. |
+| 1.78 s | The honest leader of term 3 proposes. |
+| 2.05 s | Every honest validator has published the height. |
+
+The 0.81 s fits the retry timer. A new term restarts it but keeps its expiry count, which doubles a step timeout of
+about 0.27 s, and three heights in flight multiply that by 1.5. Demoting at the term's minimum duration, two step
+timeouts, would save about 0.27 s. That was not tried.
