@@ -128,7 +128,7 @@ pub fn write_anchor_file(path: &Path, anchor: &TrustAnchor) -> Result<(), FileEr
 
 /// Durably creates `path` with mode 0600. Fails if it exists.
 pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_synced(OpenOptions::new().create_new(true).mode(0o600), path, &[content], &|| {})?;
+    write_synced(OpenOptions::new().create_new(true).mode(0o600), path, content.len(), [content], &|| {})?;
     sync_parent_directory(path)
 }
 
@@ -139,27 +139,31 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Like [`replace_file`], for the concatenation of `parts` and the permission bits `mode`.
 pub(crate) fn replace_file_with_mode(path: &Path, parts: &[&[u8]], mode: u32) -> Result<(), FileError> {
-    replace_through_temporary_file(path, TEMPORARY_SUFFIX, parts, mode, &|| {})
+    let size = parts.iter().map(|part| part.len()).sum();
+    replace_through_temporary_file(path, TEMPORARY_SUFFIX, size, parts, mode, &|| {})
 }
 
 /// Like [`replace_file_with_mode`], and calls `wait_for_disk` before each of a bounded number of syncs.
+/// `size_hint`, the estimated total size of `parts`, determines only the number of bytes between syncs.
 ///
 /// Calls for one `path` may overlap, as when both job queues write the same blob: each has its own temporary file.
 pub(crate) fn replace_file_gradually(
     path: &Path,
-    parts: &[&[u8]],
+    size_hint: usize,
+    parts: impl IntoIterator<Item: AsRef<[u8]>>,
     mode: u32,
     wait_for_disk: &dyn Fn(),
 ) -> Result<(), FileError> {
     static WRITE_COUNT: AtomicU64 = AtomicU64::new(0);
     let suffix = format!(".{}{TEMPORARY_SUFFIX}", WRITE_COUNT.fetch_add(1, Ordering::Relaxed));
-    replace_through_temporary_file(path, &suffix, parts, mode, wait_for_disk)
+    replace_through_temporary_file(path, &suffix, size_hint, parts, mode, wait_for_disk)
 }
 
 fn replace_through_temporary_file(
     path: &Path,
     suffix: &str,
-    parts: &[&[u8]],
+    size_hint: usize,
+    parts: impl IntoIterator<Item: AsRef<[u8]>>,
     mode: u32,
     wait_for_disk: &dyn Fn(),
 ) -> Result<(), FileError> {
@@ -168,6 +172,7 @@ fn replace_through_temporary_file(
     write_synced(
         OpenOptions::new().create(true).truncate(true).mode(mode),
         temporary_path.as_ref(),
+        size_hint,
         parts,
         wait_for_disk,
     )?;
@@ -209,19 +214,22 @@ pub(crate) fn get_parent_directory(path: &Path) -> &Path {
 fn write_synced(
     options: &mut OpenOptions,
     path: &Path,
-    parts: &[&[u8]],
+    size_hint: usize,
+    parts: impl IntoIterator<Item: AsRef<[u8]>>,
     wait_for_disk: &dyn Fn(),
 ) -> Result<(), FileError> {
     let mut file = options.write(true).open(path).add_context("create", path)?;
-    let size: usize = parts.iter().map(|part| part.len()).sum();
-    let chunk_size = MIN_CHUNK_SIZE.max(size / MAX_CHUNK_COUNT);
+    let chunk_size = MIN_CHUNK_SIZE.max(size_hint / MAX_CHUNK_COUNT);
+    let mut unsynced_size = 0;
     for part in parts {
-        for (index, chunk) in part.chunks(chunk_size).enumerate() {
-            if index > 0 {
+        for chunk in part.as_ref().chunks(chunk_size) {
+            if unsynced_size >= chunk_size {
                 wait_for_disk();
                 sync_file(&file, path, File::sync_data)?;
+                unsynced_size = 0;
             }
             file.write_all(chunk).add_context("write", path)?;
+            unsynced_size += chunk.len();
         }
     }
     wait_for_disk();
@@ -230,7 +238,29 @@ fn write_synced(
 
 #[cfg(test)]
 mod tests {
+    use std::cell::{Cell, RefCell};
+
     use super::*;
+
+    #[test]
+    fn syncs_small_parts_in_chunks_as_they_are_produced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (produced_count, counts_at_sync) = (Cell::new(0), RefCell::new(Vec::new()));
+        let parts = (1..=12).map(|count| {
+            produced_count.set(count);
+            vec![1; MIN_CHUNK_SIZE / 4]
+        });
+        let record_sync = || counts_at_sync.borrow_mut().push(produced_count.get());
+        replace_file_gradually(
+            &directory.path().join("blob"),
+            3 * MIN_CHUNK_SIZE,
+            parts,
+            0o600,
+            &record_sync,
+        )
+        .unwrap();
+        assert_eq!(counts_at_sync.take(), [5, 9, 12, 12]);
+    }
 
     #[test]
     fn overlapping_replacements_of_one_file_both_succeed() {
@@ -238,7 +268,7 @@ mod tests {
         let path = directory.path().join("blob");
         let content = vec![1; 2 * MIN_CHUNK_SIZE];
         let replace = |wait_for_disk: &dyn Fn()| {
-            replace_file_gradually(&path, &[&content], 0o600, wait_for_disk).unwrap()
+            replace_file_gradually(&path, content.len(), [&content], 0o600, wait_for_disk).unwrap()
         };
         replace(&|| replace(&|| {}));
         assert_eq!(fs::read(&path).unwrap(), content);

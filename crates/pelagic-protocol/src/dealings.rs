@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_dkg::{Ceremony, Dealing};
 
@@ -67,22 +68,43 @@ pub(crate) struct Dealings {
     archived_close: Option<Hash>,
 }
 
-/// Returns the compact dealings of the last Close of `ceremony`, if they are archived here.
-pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyKey) -> io::Result<Option<Archive>> {
-    store
-        .read_blob(&format!("{ARCHIVE_PREFIX}{ceremony}"))?
-        .map(|encoded| borsh::from_slice(&encoded))
-        .transpose()
+/// Returns the compact dealings of the requested dealers in the last Close of `ceremony`, if it is archived here.
+/// The result ends with the first dealing that takes its size above `size_limit` bytes.
+pub(crate) fn read_archive(
+    store: &dyn Store,
+    ceremony: CeremonyKey,
+    size_limit: usize,
+    is_requested: impl Fn(u16) -> bool,
+) -> io::Result<Option<Archive>> {
+    let (mut archive, mut size) = (Archive::new(), 0);
+    let exists = store.stream_blob(&format!("{ARCHIVE_PREFIX}{ceremony}"), &mut |mut reader| {
+        for _ in 0..u32::deserialize_reader(&mut reader)? {
+            let (dealer, dealing) = <(u16, Vec<u8>)>::deserialize_reader(&mut reader)?;
+            if size <= size_limit && is_requested(dealer) {
+                size += dealing.len();
+                archive.push((dealer, dealing));
+            }
+        }
+        // Rejects trailing bytes.
+        borsh::from_reader(&mut reader)
+    })?;
+    Ok(exists.then_some(archive))
 }
 
-/// Writes the blob of `ceremony`, and deletes those with the same `prefix` beyond the retention limit.
-fn write_retained_blob(
-    store: &dyn Store,
-    prefix: &str,
-    ceremony: CeremonyKey,
-    contents: &[u8],
-) -> io::Result<()> {
-    store.write_blob(&format!("{prefix}{ceremony}"), contents)?;
+/// Writes the Borsh encoding of an [`Archive`], with one encoded dealing in memory at a time.
+fn write_archive(store: &dyn Store, ceremony: CeremonyKey, dealings: &[Arc<Dealing>]) -> io::Result<()> {
+    let mut items = dealings
+        .iter()
+        .map(|dealing| encode_value(&(dealing.get_dealer(), dealing.encode_compact())))
+        .peekable();
+    let size_hint = items.peek().map_or(0, Vec::len) * dealings.len();
+    let mut parts = std::iter::once(encode_value(&(dealings.len() as u32))).chain(items);
+    store.write_blob_parts(&format!("{ARCHIVE_PREFIX}{ceremony}"), size_hint, &mut parts)?;
+    delete_expired_blobs(store, ARCHIVE_PREFIX)
+}
+
+/// Deletes the blobs with `prefix` beyond the retention limit.
+fn delete_expired_blobs(store: &dyn Store, prefix: &str) -> io::Result<()> {
     let mut names = store.list_blobs(prefix)?;
     names.sort_unstable();
     names.iter().rev().skip(RETAINED_CEREMONY_COUNT).try_for_each(|name| store.delete_blob(name))
@@ -280,12 +302,9 @@ impl Validator {
         self.serve_from_store(peer, move |store| {
             let mut on_disk = Vec::new();
             if in_memory.is_empty() {
-                let archived = read_archive(store, ceremony)?.unwrap_or_default().into_iter();
-                on_disk.extend(
-                    archived
-                        .filter(|(dealer, _)| requested.iter().any(|(other, _)| other == dealer))
-                        .map(|(_, dealing)| dealing),
-                );
+                let is_requested = |dealer| requested.iter().any(|(other, _)| *other == dealer);
+                let archived = read_archive(store, ceremony, REPLY_SIZE_LIMIT, is_requested)?;
+                on_disk.extend(archived.into_iter().flatten().map(|(_, dealing)| dealing));
                 if on_disk.is_empty() {
                     let own = store.read_blob(&format!("{OWN_DEALING_PREFIX}{ceremony}"))?;
                     let own_hash = own.as_deref().map(|own| Bytes(compute_sha256(own)));
@@ -337,7 +356,8 @@ impl Validator {
                         share.as_ref().map(|share| &share.secret),
                         &mut rng,
                     );
-                    write_retained_blob(store, OWN_DEALING_PREFIX, key, &dealing.encode_compact())?;
+                    store.write_blob(&format!("{OWN_DEALING_PREFIX}{key}"), &dealing.encode_compact())?;
+                    delete_expired_blobs(store, OWN_DEALING_PREFIX)?;
                     dealing
                 }
             };
@@ -409,16 +429,7 @@ impl Validator {
         };
         let workspace = self.get_workspace(key);
         workspace.dealings.archived_close = Some(workspace.transcript.close);
-        let task = move |store: &dyn Store| {
-            // The Borsh encoding of the list, built without a second copy of every dealing.
-            let mut contents = encode_value(&(dealings.len() as u32));
-            for dealing in &dealings {
-                let item = encode_value(&(dealing.get_dealer(), dealing.encode_compact()));
-                contents.reserve_exact(4 + item.len() * dealings.len() - contents.len());
-                contents.extend(item);
-            }
-            write_retained_blob(store, ARCHIVE_PREFIX, key, &contents)
-        };
+        let task = move |store: &dyn Store| write_archive(store, key, &dealings);
         self.spawn_job(JobQueue::Storage, task, |_, ()| {});
     }
 }

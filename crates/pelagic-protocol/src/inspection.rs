@@ -140,7 +140,8 @@ pub fn verify_transcript(
     root: Hash,
 ) -> Result<(CeremonyReport, PublicKey), TranscriptError> {
     let record = &Sharing::read_required(store, root)?.record;
-    let archive = read_archive(store, record.ceremony)?.ok_or(TranscriptError::NotRetained { root })?;
+    let archive = read_archive(store, record.ceremony, usize::MAX, |_| true)?
+        .ok_or(TranscriptError::NotRetained { root })?;
     let entries = read_entries(store, record.entries.iter().copied())?;
     let transcript = Transcript::from_entries(root, &entries).ok_or(TranscriptError::Incomplete { root })?;
     let ceremony = create_ceremony(store, &transcript)?;

@@ -1,10 +1,13 @@
-//! A directory of small named files, each followed by the CRC-32 of its name and content.
+//! A directory of named files, each followed by the CRC-32 of its name and content.
 
+use std::borrow::Cow;
+use std::cell::RefCell;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crc32fast::Hasher;
 use zeroize::Zeroizing;
 
 use super::disk_gate::DiskGate;
@@ -39,16 +42,51 @@ impl BlobDirectory {
                 content.truncate(body.len());
                 Ok(Some(content))
             }
-            _ => {
-                Err(FileError::invalid(&path, format!("its checksum is wrong; {}", super::CORRUPTION_REMEDY)))
-            }
+            _ => Err(create_checksum_error(&path)),
         }
+    }
+
+    /// Streams the content of `name` to `decode`, then verifies its checksum. Returns whether `name` exists.
+    pub(super) fn stream_blob(
+        &self,
+        name: &str,
+        decode: impl FnOnce(&mut dyn Read) -> io::Result<()>,
+    ) -> Result<bool, FileError> {
+        let path = self.get_path(name);
+        let Some(file) = allow_missing(File::open(&path).add_context("read", &path))? else {
+            return Ok(false);
+        };
+        let size = file.metadata().add_context("read", &path)?.len();
+        let mut checksum = [0; 4];
+        let content_size =
+            size.checked_sub(checksum.len() as u64).ok_or_else(|| create_checksum_error(&path))?;
+        let mut content = ChecksumReader { source: (&file).take(content_size), hasher: create_hasher(name) };
+        let result = decode(&mut BufReader::new(&mut content));
+        io::copy(&mut content, &mut io::sink()).add_context("read", &path)?;
+        (&file).read_exact(&mut checksum).add_context("read", &path)?;
+        // Corruption also causes decoding errors, so it is reported first.
+        if content.hasher.finalize().to_le_bytes() != checksum {
+            return Err(create_checksum_error(&path));
+        }
+        result.map(|()| true).add_context("decode", &path)
     }
 
     /// Atomically and durably creates or replaces `name`, with mode 0600.
     pub(crate) fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        let parts = [content, &compute_checksum(name, content)];
-        replace_file_gradually(&self.get_path(name), &parts, 0o600, &|| self.gate.wait_until_open())
+        self.write_blob_parts(name, content.len(), [content.into()].into_iter())
+    }
+
+    /// Like [`Self::write_blob`], for the concatenation of `parts`, which has about `size_hint` bytes.
+    pub(super) fn write_blob_parts<'a>(
+        &self,
+        name: &str,
+        size_hint: usize,
+        parts: impl Iterator<Item = Cow<'a, [u8]>>,
+    ) -> Result<(), FileError> {
+        let hasher = RefCell::new(create_hasher(name));
+        let checksum = std::iter::once_with(|| hasher.take().finalize().to_le_bytes().to_vec().into());
+        let parts = parts.inspect(|part| hasher.borrow_mut().update(part)).chain(checksum);
+        replace_file_gradually(&self.get_path(name), size_hint, parts, 0o600, &|| self.gate.wait_until_open())
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.
@@ -113,9 +151,32 @@ fn is_valid_name(name: &str) -> bool {
     !name.is_empty() && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'))
 }
 
-fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
+/// Adds the bytes read from `source` to `hasher`.
+struct ChecksumReader<R> {
+    source: R,
+    hasher: Hasher,
+}
+
+impl<R: Read> Read for ChecksumReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let size = self.source.read(buffer)?;
+        self.hasher.update(&buffer[..size]);
+        Ok(size)
+    }
+}
+
+fn create_checksum_error(path: &Path) -> FileError {
+    FileError::invalid(path, format!("its checksum is wrong; {}", super::CORRUPTION_REMEDY))
+}
+
+fn create_hasher(name: &str) -> Hasher {
+    let mut hasher = Hasher::new();
     hasher.update(name.as_bytes());
+    hasher
+}
+
+fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
+    let mut hasher = create_hasher(name);
     hasher.update(content);
     hasher.finalize().to_le_bytes()
 }

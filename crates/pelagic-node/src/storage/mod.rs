@@ -15,7 +15,7 @@ mod disk_gate;
 mod journal;
 
 use std::fs::{File, TryLockError};
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -184,6 +184,23 @@ impl Store for DataDirectory {
 
     fn write_blob(&self, name: &str, contents: &[u8]) -> io::Result<()> {
         Ok(self.blobs.write_blob(name, contents)?)
+    }
+
+    fn stream_blob(
+        &self,
+        name: &str,
+        decode: &mut dyn FnMut(&mut dyn Read) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        Ok(self.blobs.stream_blob(name, decode)?)
+    }
+
+    fn write_blob_parts(
+        &self,
+        name: &str,
+        size_hint: usize,
+        parts: &mut dyn Iterator<Item = Vec<u8>>,
+    ) -> io::Result<()> {
+        Ok(self.blobs.write_blob_parts(name, size_hint, parts.map(Into::into))?)
     }
 
     fn delete_blob(&self, name: &str) -> io::Result<()> {

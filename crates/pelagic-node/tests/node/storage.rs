@@ -95,13 +95,42 @@ fn stores_blobs_and_detects_their_corruption() {
     let damaged = (0..original.len()).flat_map(|index| [original[..index].to_vec(), flip_bit(index)]);
     for contents in damaged.chain([fs::read(data_directory.join("blobs/other")).unwrap()]) {
         fs::write(&path, contents).unwrap();
+        let errors = [
+            store.read_blob("log-1").unwrap_err(),
+            store.stream_blob("log-1", &mut |_| Ok(())).unwrap_err(),
+            store.stream_blob("log-1", &mut |reader| reader.read_exact(&mut [0; 3])).unwrap_err(),
+        ];
+        for error in errors {
+            assert!(error.to_string().contains("log-1 is invalid: its checksum is wrong"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn streams_blobs_in_the_same_file_format() {
+    let network = Network::create();
+    let data_directory = &network.members[0].config.data_directory;
+    drop(ScriptedNode::start(&network.members[0].config));
+    let node = StoppedNode::open(data_directory).unwrap();
+    let (store, path) = (node.get_store(), data_directory.join("blobs/archive"));
+    for size in [0, 1, 128 << 10, 300_000] {
+        let expected: Vec<u8> = (0..size).map(|index| (index % 251) as u8).collect();
+        store.write_blob("archive", &expected).unwrap();
+        let expected_file = fs::read(&path).unwrap();
+        store.delete_blob("archive").unwrap();
+        assert!(!store.stream_blob("archive", &mut |_| unreachable!()).unwrap());
+        store.write_blob_parts("archive", size, &mut expected.chunks(25_000).map(<[u8]>::to_vec)).unwrap();
+        assert!(fs::read(&path).unwrap() == expected_file, "size {size}");
+
+        let mut streamed = Vec::new();
         assert!(
-            store
-                .read_blob("log-1")
-                .unwrap_err()
-                .to_string()
-                .contains("log-1 is invalid: its checksum is wrong")
+            store.stream_blob("archive", &mut |reader| reader.read_to_end(&mut streamed).map(drop)).unwrap()
         );
+        assert!(streamed == expected, "size {size}");
+        let read_prefix =
+            |length| store.stream_blob("archive", &mut |reader| reader.read_exact(&mut vec![0; length]));
+        assert!(read_prefix(size / 2).unwrap());
+        assert!(read_prefix(size + 1).unwrap_err().to_string().starts_with("cannot decode"));
     }
 }
 
