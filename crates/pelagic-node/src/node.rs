@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_http::{Server, ServerConfig, bind_listener};
-use pelagic_protocol::{StartError, Startup, Store, Validator};
+use pelagic_protocol::{Genesis, StartError, Startup, Store, Validator};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
@@ -57,7 +57,7 @@ pub fn run_node_with<M: StateMachine>(
     let peer_listener = open_listener("peer_listen", config.peer_listen)?;
     let client_listener = open_listener("client_listen", config.client_listen)?;
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
-    let anchor = load_anchor(&config, &directory, &genesis.chain_id, &genesis.schedule)?;
+    let anchor = load_anchor(&config, &directory, &genesis)?;
     let (journal, journal_records) = directory.open_journal()?;
     let (schedule, genesis_committee) = (genesis.schedule, genesis.committee.clone());
     let startup = Startup {
@@ -153,8 +153,7 @@ fn open_listener(key: &'static str, address: SocketAddr) -> Result<TcpListener, 
 fn load_anchor(
     config: &NodeConfig,
     directory: &DataDirectory,
-    chain_id: &str,
-    schedule: &pelagic_protocol::Schedule,
+    genesis: &Genesis,
 ) -> Result<Option<TrustAnchor>, NodeError> {
     let name_key = NodeError::attribute_to_key("anchor_file");
     let anchor = match allow_missing(read_anchor_file(&config.anchor_file)).map_err(&name_key)? {
@@ -169,14 +168,7 @@ fn load_anchor(
         }
     };
     // Checked before the data directory is bound to it, so that a wrong file can simply be replaced.
-    let mismatches = [
-        ("chain_id", anchor.get_chain_id() != chain_id),
-        ("first_height", anchor.get_first_height() != schedule.first_height),
-        ("epoch_length", anchor.get_epoch_length() != schedule.epoch_length),
-    ];
-    if let Some(&(field, _)) = mismatches.iter().find(|(_, is_different)| *is_different) {
-        return Err(StartError::AnchorMismatch { field }.into());
-    }
+    genesis.check_anchor(&anchor)?;
     directory.bind_anchor(&anchor)?;
     Ok(Some(anchor))
 }

@@ -259,11 +259,7 @@ impl Validator {
     }
 
     fn request_committee(&mut self, root: Hash) -> Option<Arc<Committee>> {
-        let mut known = self.epochs.values().map(|epoch| &epoch.committee).chain(&self.control.receivers);
-        known
-            .find(|committee| committee.get_root() == root)
-            .cloned()
-            .or_else(|| self.request_object(root, None))
+        self.find_committee(root).or_else(|| self.request_object(root, None))
     }
 
     fn advance_workspace(&mut self, transcript: Arc<Transcript>) -> Option<()> {
@@ -274,7 +270,7 @@ impl Validator {
             let (dealers, receivers) = (dealers?, receivers?);
             dealers.find_index(&self.own_peer).or(receivers.find_index(&self.own_peer))?;
             let (dealings, responses, transcript) =
-                (Dealings::default(), Responses::default(), transcript.clone());
+                (Dealings::new(dealers.get_size()), Responses::default(), transcript.clone());
             let workspace = Workspace {
                 transcript,
                 dealers,

@@ -28,12 +28,26 @@ const RETAINED_CEREMONY_COUNT: usize = 4;
 const ARCHIVIST_COUNT: u16 = 24;
 /// Keeps each job short, and the encoded and decoded copies of few dealings in memory at once.
 const VERIFICATION_BATCH_SIZE: usize = 64;
-/// This many dealings per fetch timeout show that the dealers are still sending, so a fetch would duplicate them.
+/// This many arriving dealings per fetch timeout postpone a fetch.
 const BROADCAST_ARRIVAL_COUNT: usize = 8;
 const REPLY_SIZE_LIMIT: usize = Lane::Background.get_message_limit() - 1024;
 
 /// Compact dealings with their dealers.
 type Archive = Vec<(u16, Vec<u8>)>;
+
+/// Detects that the dealers are still broadcasting, in which case a request would only duplicate their dealings.
+#[derive(Default)]
+pub(crate) struct ArrivalCounter {
+    /// The number of unheard dealers at the last sample.
+    unheard_count: usize,
+}
+
+impl ArrivalCounter {
+    /// Records `unheard_count`, and returns whether fewer than `threshold` dealers were heard since the last sample.
+    pub fn should_request(&mut self, unheard_count: usize, threshold: usize) -> bool {
+        std::mem::replace(&mut self.unheard_count, unheard_count).saturating_sub(unheard_count) < threshold
+    }
+}
 
 #[derive(Default)]
 enum OwnDealing {
@@ -60,8 +74,8 @@ pub(crate) struct Dealings {
     source: Option<PeerId>,
     fetch_at: Option<Duration>,
     fetch_count: u32,
-    /// The size of `submitted` at the last `fetch_at`.
-    previous_submitted_count: usize,
+    /// Samples the dealers outside `submitted` at each `fetch_at`.
+    arrivals: ArrivalCounter,
     /// When a peer was last asked for each dealer's dealing for the first time, and every such dealer and peer.
     solicited_at: BTreeMap<u16, Duration>,
     solicited_peers: BTreeSet<(u16, PeerId)>,
@@ -111,6 +125,10 @@ fn delete_expired_blobs(store: &dyn Store, prefix: &str) -> io::Result<()> {
 }
 
 impl Dealings {
+    pub fn new(dealer_count: u16) -> Self {
+        Self { arrivals: ArrivalCounter { unheard_count: dealer_count.into() }, ..Self::default() }
+    }
+
     pub fn get_dealing(&self, hash: &Hash) -> Option<&Arc<Dealing>> {
         self.verified.get(hash)
     }
@@ -209,11 +227,10 @@ impl Validator {
             return self.schedule_control(fetch_at - self.now);
         }
         workspace.dealings.fetch_at = Some(self.now + timeout);
-        let submitted_count = workspace.dealings.submitted.len();
-        let arrival_count = submitted_count
-            - std::mem::replace(&mut workspace.dealings.previous_submitted_count, submitted_count);
+        let unheard_count = usize::from(workspace.dealers.get_size()) - workspace.dealings.submitted.len();
+        let should_fetch = workspace.dealings.arrivals.should_request(unheard_count, BROADCAST_ARRIVAL_COUNT);
         self.schedule_control(timeout);
-        if arrival_count < BROADCAST_ARRIVAL_COUNT {
+        if should_fetch {
             self.fetch_missing_dealings(key, missing);
         }
     }

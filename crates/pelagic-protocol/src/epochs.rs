@@ -79,6 +79,13 @@ impl Validator {
         self.epochs.get(&log).map(|epoch| epoch.committee.clone())
     }
 
+    /// Returns the committee `root` if an epoch, the newest Open entry or the genesis holds it.
+    pub(crate) fn find_committee(&self, root: Hash) -> Option<Arc<Committee>> {
+        let committees = self.epochs.values().map(|epoch| &epoch.committee);
+        let mut known = committees.chain(&self.control.receivers).chain([&self.genesis.committee]);
+        known.find(|committee| committee.get_root() == root).cloned()
+    }
+
     pub(crate) fn find_member_index(&self, log: u64, peer: &PeerId) -> Option<u16> {
         self.epochs.get(&log)?.committee.find_index(peer)
     }

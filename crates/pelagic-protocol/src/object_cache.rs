@@ -189,14 +189,6 @@ impl Validator {
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Object>> + Send + 'static,
     ) {
         self.objects.set_content(id, Content::Pending, self.now);
-        let task = move |store: &dyn Store| {
-            let object = task(store)?;
-            // The first use of the keys would otherwise decode them on the protocol thread.
-            if let Some(Object::Committee(committee)) = &object {
-                committee.get_vote_keys();
-            }
-            Ok(object)
-        };
         self.spawn_job(JobQueue::Storage, task, move |validator, object| {
             validator.objects.set_content(
                 id,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::bytes::{Hash, PeerId};
 use crate::committee::Committee;
+use crate::dealings::ArrivalCounter;
 use crate::message::{Message, Stage};
 use crate::report::Phase;
 use crate::statement::Slot;
@@ -28,6 +29,8 @@ const REFRESH_DELAY_PER_MEMBER: Duration = Duration::from_millis(15);
 const PULL_COUNT: usize = 48;
 /// The same for dealings, which are hundreds of times larger than other contributions.
 const DEALING_PULL_COUNT: usize = 8;
+/// This many arriving dealings per pull interval, more than two pulls yield, postpone a pull.
+const PULL_ARRIVAL_COUNT: usize = 2 * DEALING_PULL_COUNT + 1;
 
 /// What a voter has heard for one stage.
 pub(crate) struct Tally {
@@ -48,8 +51,8 @@ pub(crate) struct Window {
     /// The view, term and time of the last inventory sent.
     reported: Option<((u32, u64), Duration)>,
     pull_at: Option<Duration>,
-    /// How many participants were unheard at the last `pull_at`.
-    unheard_count: usize,
+    /// Samples the unheard dealers at each `pull_at`. The first pull is never postponed.
+    arrivals: ArrivalCounter,
 }
 
 /// The state of the head of the log. It is reset at every entry.
@@ -292,10 +295,8 @@ impl Validator {
         if !tally.unheard.is_empty() && self.is_reached(*window.pull_at.get_or_insert(first_pull_at)) {
             window.pull_at = Some(now + interval);
             self.schedule_control(interval);
-            // While dealings keep arriving, the others are under way, and a pull would only duplicate them.
-            let previous_count = std::mem::replace(&mut window.unheard_count, tally.unheard.len());
             if stage != Stage::Close
-                || previous_count.saturating_sub(tally.unheard.len()) <= 2 * DEALING_PULL_COUNT
+                || window.arrivals.should_request(tally.unheard.len(), PULL_ARRIVAL_COUNT)
             {
                 let pull_count = match stage {
                     Stage::Close => DEALING_PULL_COUNT,

@@ -26,16 +26,19 @@ use crate::store::Store;
 use crate::terms::Terms;
 use crate::validator::Validator;
 
-fn check_anchor(anchor: &TrustAnchor, genesis: &Genesis) -> Result<(), StartError> {
-    let comparisons = [
-        ("chain_id", anchor.get_chain_id() == genesis.chain_id),
-        ("first_height", anchor.get_first_height() == genesis.schedule.first_height),
-        ("epoch_length", anchor.get_epoch_length() == genesis.schedule.epoch_length),
-    ];
-    comparisons
-        .into_iter()
-        .find(|(_, is_equal)| !is_equal)
-        .map_or(Ok(()), |(field, _)| Err(StartError::AnchorMismatch { field }))
+impl Genesis {
+    /// Checks that `anchor` has the `chain_id`, `first_height` and `epoch_length` of this genesis.
+    pub fn check_anchor(&self, anchor: &TrustAnchor) -> Result<(), StartError> {
+        let comparisons = [
+            ("chain_id", anchor.get_chain_id() == self.chain_id),
+            ("first_height", anchor.get_first_height() == self.schedule.first_height),
+            ("epoch_length", anchor.get_epoch_length() == self.schedule.epoch_length),
+        ];
+        comparisons
+            .into_iter()
+            .find(|(_, is_equal)| !is_equal)
+            .map_or(Ok(()), |(field, _)| Err(StartError::AnchorMismatch { field }))
+    }
 }
 
 impl Validator {
@@ -43,7 +46,7 @@ impl Validator {
     pub fn new(startup: Startup, store: &dyn Store, now: Duration) -> Result<Self, StartError> {
         let Startup { genesis, keys, anchor, journal_records, history_ranges, retain_transcripts, seed } =
             startup;
-        anchor.as_ref().map(|anchor| check_anchor(anchor, &genesis)).transpose()?;
+        anchor.as_ref().map(|anchor| genesis.check_anchor(anchor)).transpose()?;
         let (own_peer, mut rng) = (keys.derive_peer_id(), RandomGenerator::from_seed(seed));
         let mut validator = Self {
             outbox: Outbox::new(own_peer, journal_records.iter().map(Vec::len).sum()),
@@ -178,11 +181,8 @@ impl Validator {
     }
 
     fn read_committee(&self, store: &dyn Store, root: Hash) -> io::Result<Arc<Committee>> {
-        let mut known = self.epochs.values().map(|epoch| &epoch.committee).chain([&self.genesis.committee]);
-        known.find(|committee| committee.get_root() == root).map_or_else(
-            || Committee::read_with_origin(store, root, Origin::OwnStore),
-            |committee| Ok(committee.clone()),
-        )
+        self.find_committee(root)
+            .map_or_else(|| Committee::read_with_origin(store, root, Origin::OwnStore), Ok)
     }
 
     fn replay_record(&mut self, record: Record) -> io::Result<()> {
