@@ -4,7 +4,7 @@
 //! dealing costs a new Close or a refresh, and never the key.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,19 +90,29 @@ pub(crate) fn read_archive(
     size_limit: usize,
     is_requested: impl Fn(u16) -> bool,
 ) -> io::Result<Option<Archive>> {
-    let (mut archive, mut size) = (Archive::new(), 0);
-    let exists = store.stream_blob(&format!("{ARCHIVE_PREFIX}{ceremony}"), &mut |mut reader| {
-        for _ in 0..u32::deserialize_reader(&mut reader)? {
-            let (dealer, dealing) = <(u16, Vec<u8>)>::deserialize_reader(&mut reader)?;
-            if size <= size_limit && is_requested(dealer) {
-                size += dealing.len();
-                archive.push((dealer, dealing));
-            }
-        }
-        // Rejects trailing bytes.
-        borsh::from_reader(&mut reader)
+    let mut archive = Archive::new();
+    let exists = store.stream_blob(&format!("{ARCHIVE_PREFIX}{ceremony}"), &mut |reader| {
+        archive = decode_archive(reader, size_limit, &is_requested)?;
+        Ok(())
     })?;
     Ok(exists.then_some(archive))
+}
+
+fn decode_archive(
+    mut reader: impl Read,
+    size_limit: usize,
+    is_requested: impl Fn(u16) -> bool,
+) -> io::Result<Archive> {
+    let (mut archive, mut size) = (Archive::new(), 0);
+    for _ in 0..u32::deserialize_reader(&mut reader)? {
+        let (dealer, dealing) = <(u16, Vec<u8>)>::deserialize_reader(&mut reader)?;
+        if size <= size_limit && is_requested(dealer) {
+            size += dealing.len();
+            archive.push((dealer, dealing));
+        }
+    }
+    // Rejects trailing bytes.
+    borsh::from_reader(&mut reader).map(|()| archive)
 }
 
 /// Writes the Borsh encoding of an [`Archive`], with one encoded dealing in memory at a time.
@@ -448,5 +458,24 @@ impl Validator {
         workspace.dealings.archived_close = Some(workspace.transcript.close);
         let task = move |store: &dyn Store| write_archive(store, key, &dealings);
         self.spawn_job(JobQueue::Storage, task, |_, ()| {});
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_the_requested_dealings_up_to_the_size_limit() {
+        let archive: Archive = (0..8).map(|dealer| (dealer.into(), vec![dealer; 10])).collect();
+        let encoded = encode_value(&archive);
+        let decode_all = |encoded: &[u8]| decode_archive(encoded, usize::MAX, |_| true).ok();
+        assert_eq!(decode_all(&encoded), Some(archive));
+        assert_eq!(decode_all(&encoded[..encoded.len() - 1]), None);
+        assert_eq!(decode_all(&[&encoded[..], &[0]].concat()), None);
+        for (size_limit, expected) in [(19, &[1, 3][..]), (20, &[1, 3, 5])] {
+            let selected = decode_archive(&encoded[..], size_limit, |dealer| dealer % 2 == 1).unwrap();
+            assert_eq!(selected.iter().map(|(dealer, _)| *dealer).collect::<Vec<_>>(), expected);
+        }
     }
 }

@@ -2,10 +2,12 @@
 
 mod ceremonies;
 mod deadlocks;
+mod dealings;
 mod epochs;
 mod fuzz;
 mod heartbeats;
 mod hints;
+mod refreshes;
 mod refusals;
 mod reservations;
 mod restarts;
