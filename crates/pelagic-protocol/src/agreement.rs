@@ -10,6 +10,7 @@ use pelagic_crypto::bls::sign_message;
 
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::committee::Committee;
+use crate::entry::is_carry_over;
 use crate::io::Event;
 use crate::message::{Hint, Message, Misbehavior, ShareStep, ViewProof};
 use crate::record::Record;
@@ -366,8 +367,12 @@ impl Validator {
             return Ok(());
         }
         let previous = self.agreement.instances.get(&slot).and_then(|instance| instance.proposal.as_ref());
+        // A restarted leader has forgotten its proposal, and may replace it once, with a CarryOver.
+        let get_rank = |view: u32, value: &Value| (view, is_carry_over(&value.hash));
         if view < self.agreement.get_view(&slot)
-            || previous.is_some_and(|previous| previous.leader == peer && previous.view >= view)
+            || previous.is_some_and(|previous| {
+                previous.leader == peer && get_rank(previous.view, &previous.value) >= get_rank(view, &value)
+            })
         {
             return Ok(());
         }
@@ -441,11 +446,13 @@ impl Validator {
         }
         let proposal = instance.proposal.as_ref().filter(|proposal| proposal.view == view);
         // View 1 replaces the view 0 that V2 ruled out, so a restarted cluster does not wait for a leader.
+        // A fork would split those votes.
         let repeats_view_zero = view == 1
             && self.recovery.has_committee_restarted
             && instance.may_have_lost_vote()
             && proposal.is_none()
-            && instance.highest.is_none();
+            && instance.highest.is_none()
+            && self.list_candidates(slot).len() == 1;
         let value = match slot {
             Slot::Block { .. } if view == 0 || repeats_view_zero => {
                 self.list_candidates(slot).first().copied()

@@ -55,6 +55,8 @@ pub(crate) struct Collector {
     pub deferred: BTreeSet<(Duration, Topic)>,
     /// By slot, view and term: when to announce the deadlock, or `None` once that is done.
     pub deadlocks: BTreeMap<(Slot, u32, u64), Option<Duration>>,
+    /// By height and sender: votes in the next epoch that arrived before this validator had stored the seal.
+    early_votes: BTreeMap<(u64, PeerId), (Statement, Bytes<96>)>,
     requests: BTreeMap<Slot, Request>,
     share_keys: BTreeMap<Hash, BTreeMap<u16, PublicKey>>,
 }
@@ -108,6 +110,17 @@ impl Collector {
         })
     }
 
+    /// Returns the distinct values that have votes in `view` of `slot`.
+    pub fn iterate_voted_values(&self, slot: Slot, view: u32) -> impl Iterator<Item = Value> {
+        let votes = self.statements.get(&Topic::from_votes(slot)).into_iter();
+        votes.flat_map(|votes| votes.list_subjects(1)).filter_map(move |(statement, _)| match statement {
+            Statement::Vote { value, .. } if statement == Statement::Vote { slot, view, value } => {
+                Some(value)
+            }
+            _ => None,
+        })
+    }
+
     /// Schedules another attempt at the receipt of `height`, whose certificate has just arrived.
     pub fn recheck_receipts(&mut self, height: u64) {
         self.changed_partials.insert((height, ShareStep::Store));
@@ -123,6 +136,13 @@ impl Validator {
         is_retry: bool,
     ) -> Result<(), Misbehavior> {
         let log = statement.get_log(&self.genesis.schedule);
+        if let Statement::Vote { slot: Slot::Block { height, .. }, .. } = statement
+            && log == self.control.log + 1
+            && self.heights.is_in_window(height)
+        {
+            self.collector.early_votes.insert((height, peer), (statement, signature));
+            return Ok(());
+        }
         let is_needed = match statement {
             Statement::Commit { slot: Slot::Block { .. }, .. } => {
                 return Err(Misbehavior::Inconsistent("commit on a block"));
@@ -160,10 +180,19 @@ impl Validator {
             self.request_signatures(slot, Some(peer));
         }
         // The primary's own timer and its abstention send retries, which are no announcement.
-        if !is_retry && let Statement::Timeout { slot: slot @ Slot::Block { .. }, view } = statement {
+        if !is_retry && let Statement::Timeout { slot, view } = statement {
             self.join_primary_timeout(peer, slot, view);
         }
         Ok(())
+    }
+
+    /// Takes in the votes that awaited the committee of the log that has just started.
+    pub(crate) fn handle_early_votes(&mut self) {
+        for ((_, peer), (statement, signature)) in std::mem::take(&mut self.collector.early_votes) {
+            if let Err(misbehavior) = self.handle_signed(peer, statement, signature, false) {
+                self.penalize_peer(peer, &misbehavior);
+            }
+        }
     }
 
     pub(crate) fn handle_partial(&mut self, peer: PeerId, partial: Partial) -> Result<(), Misbehavior> {
@@ -334,6 +363,8 @@ impl Validator {
             }
         }
         let (Topic::Vote(slot) | Topic::Timeout(slot)) = topic else { return };
+        // A vote can start the timer of an obstructed CarryOver.
+        self.agreement.has_changes |= self.stages.count_carry_over_views(slot, 0).is_some();
         let is_unanimous =
             subjects.len() == 1 && !self.collector.statements.contains_key(&Topic::Timeout(slot));
         if is_unanimous || self.find_collector_rank(log, &self.own_peer) != Some(0) {

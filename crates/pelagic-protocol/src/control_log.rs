@@ -396,6 +396,7 @@ impl Validator {
             (previous.last_report, previous.last_decision, previous.source);
         self.insert_epoch(log, committee, sharing);
         self.advance_epochs();
+        self.handle_early_votes();
         self.agreement.has_changes = true;
         if self.recovery.is_recovered {
             self.greet_collectors(log);

@@ -2,11 +2,16 @@
 //!
 //! With `f` members down, one dissenting vote or abstention blocks a view, and a split cannot be proved. The primary
 //! then sends its own timeout to everyone, and they join it. This affects liveness only.
+//!
+//! Voters may take seconds to check a log entry, so a log view ends this way only once a CarryOver is due.
 
 use std::collections::BTreeSet;
 
+use crate::agreement::Instance;
 use crate::bytes::PeerId;
 use crate::collector::Topic;
+use crate::entry::is_carry_over;
+use crate::message::Message;
 use crate::statement::{Slot, Statement};
 use crate::validator::Validator;
 
@@ -16,7 +21,6 @@ const MAX_DEADLOCK_VIEW: u32 = 1;
 impl Validator {
     /// As the primary, announces a deadlock of `view` of the block `slot` once it has lasted a step budget.
     pub(crate) fn announce_deadlock(&mut self, slot: Slot, view: u32) {
-        let timeout = Statement::Timeout { slot, view };
         if view > MAX_DEADLOCK_VIEW || !self.lacks_vote_quorum(slot, view) {
             return;
         }
@@ -31,20 +35,52 @@ impl Validator {
         let announcement =
             self.collector.deadlocks.entry((slot, view, self.terms.term)).or_insert(Some(deadline));
         if announcement.take_if(|deadline| *deadline <= self.now).is_some() {
-            self.send_statement(epoch.committee.iterate_peers().collect(), timeout, false);
+            self.broadcast_timeout(slot, view);
         } else if let Some(deadline) = *announcement {
             self.collector.deferred.insert((deadline, Topic::from_votes(slot)));
         }
     }
 
-    /// Joins the timeout of `view` of the block `slot` if its sender `peer` is the primary.
+    /// Returns whether this validator is the primary, a CarryOver is due in `slot`, and `view` is taken by another entry.
+    /// That entry is no longer valid, and those who proposed it or voted for it cannot do so again in `view`.
+    pub(crate) fn is_carry_over_obstructed(&self, slot: Slot, view: u32) -> bool {
+        let is_candidate =
+            self.stages.count_carry_over_views(slot, view).is_some_and(|count| count <= MAX_DEADLOCK_VIEW)
+                && self.find_collector_rank(self.control.log, &self.own_peer) == Some(0)
+                && self.lacks_vote_quorum(slot, view);
+        let proposed =
+            match self.agreement.instances.get(&slot).and_then(|instance| instance.own_proposal.as_ref()) {
+                Some(Message::Proposal { value, .. }) => Some(*value),
+                _ => None,
+            };
+        is_candidate
+            && self
+                .collector
+                .iterate_voted_values(slot, view)
+                .chain(proposed)
+                .any(|value| !is_carry_over(&value.hash))
+    }
+
+    /// Sends the timeout that [`Self::join_primary_timeout`] answers.
+    pub(crate) fn broadcast_timeout(&mut self, slot: Slot, view: u32) {
+        let members = self.epochs[&slot.get_log(&self.genesis.schedule)].committee.iterate_peers().collect();
+        self.send_statement(members, Statement::Timeout { slot, view }, false);
+    }
+
+    /// Joins the timeout of `view` of `slot` if its sender `peer` is the primary.
     pub(crate) fn join_primary_timeout(&mut self, peer: PeerId, slot: Slot, view: u32) {
-        if view <= MAX_DEADLOCK_VIEW
+        let instance = self.agreement.instances.get(&slot);
+        let view_count = match slot {
+            // Without a block, later views would fail too and accumulate backoff.
+            Slot::Block { .. } => instance.is_some_and(Instance::is_active).then_some(view),
+            Slot::Entry { .. } => self.stages.count_carry_over_views(slot, view),
+        };
+        if let Some(view_count @ ..=MAX_DEADLOCK_VIEW) = view_count
             && self.find_collector_rank(slot.get_log(&self.genesis.schedule), &peer) == Some(0)
             && self.lacks_vote_quorum(slot, view)
-            && self.agreement.instances.get(&slot).is_some_and(|instance| instance.timeout_count == 0)
+            && instance.is_none_or(|instance| instance.timeout_count == 0)
         {
-            self.send_timeout(slot, None);
+            self.sign_timeout(slot, None, view_count > 0);
         }
     }
 

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_dkg::{Complaint, Registration};
 
 use crate::bytes::{Bytes, Hash, PeerId};
+use crate::object::compute_entry_hash;
 use crate::report::CeremonyKind;
 
 /// Names a ceremony before it opens: the `number`-th Open of control log `log`.
@@ -64,6 +65,11 @@ pub enum Entry {
     },
     /// Seals the log with the same members and shares.
     CarryOver,
+}
+
+/// Returns whether `hash` is that of [`Entry::CarryOver`].
+pub fn is_carry_over(hash: &Hash) -> bool {
+    *hash == compute_entry_hash(&borsh::to_vec(&Entry::CarryOver).expect("a `Vec` accepts every write"))
 }
 
 impl fmt::Display for CeremonyKey {

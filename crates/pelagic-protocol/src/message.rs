@@ -100,7 +100,7 @@ pub enum Stage {
 /// Everything that one validator sends to another.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// Opens the connection to a collector before it is needed.
+    /// Opens the connection to a collector before it is needed. The collector repeats its unfinished broadcasts.
     Hello,
     /// One vote key signature, uncompressed. A retry is answered with any later result.
     Signed { statement: Statement, signature: Bytes<96>, is_retry: bool },

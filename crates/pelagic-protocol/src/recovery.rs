@@ -146,8 +146,12 @@ impl Validator {
     }
 
     pub(crate) fn handle_poll(&mut self, peer: PeerId, nonce: Bytes<16>, is_recovering: bool) {
-        if is_recovering && !self.recovery.is_recovered && self.admitted.contains_key(&peer) {
-            self.recovery.recovering_peers.insert(peer);
+        if is_recovering {
+            // A heartbeat that waited for `peer` to restart measures no round trip.
+            self.recovery.heartbeats.retain(|(_, target, _)| *target != peer);
+        }
+        if !self.recovery.is_recovered && self.admitted.contains_key(&peer) {
+            self.recovery.recovering_peers.extend(is_recovering.then_some(peer));
             // The poll precedes the status, so that `peer` does not count this validator as running.
             if !self.recovery.polled_peers.contains(&peer) {
                 self.poll_peers(vec![peer]);
@@ -341,6 +345,7 @@ impl Validator {
         let has_certificates = self.recovery.required_height >= self.genesis.schedule.first_height;
         self.outbox.report_event(Event::Recovered { has_certificates });
         self.prune_instances();
+        self.repeat_demotion();
         self.greet_collectors(self.get_sitting_log());
         self.resend_unfinished();
     }

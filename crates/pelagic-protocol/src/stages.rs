@@ -64,6 +64,8 @@ pub(crate) struct Stages {
     pub windows: BTreeMap<Stage, Window>,
     /// The stages for which this validator expects an entry.
     due: Vec<Stage>,
+    /// The view in which a CarryOver became due.
+    carry_over_view: Option<u32>,
     /// The verdicts on the signatures and proofs in proposed entries; `None` while a job checks them.
     pub verdicts: BTreeMap<Hash, Option<bool>>,
     pub approved: Option<Hash>,
@@ -89,6 +91,11 @@ impl Stages {
     /// Returns the leader's entry for `slot`, once it is durable.
     pub fn get_draft(&self, slot: Slot) -> Option<Hash> {
         self.draft.filter(|(_, is_durable)| *is_durable && self.slot == Some(slot)).map(|(hash, _)| hash)
+    }
+
+    /// If a CarryOver is due in `slot`, returns how many views before `view` it became so.
+    pub fn count_carry_over_views(&self, slot: Slot, view: u32) -> Option<u32> {
+        self.carry_over_view.filter(|_| self.slot == Some(slot)).map(|first| view.saturating_sub(first))
     }
 
     pub fn is_entry_due(&self, slot: Slot) -> bool {
@@ -118,23 +125,16 @@ impl Validator {
             stages.into_iter().filter_map(|stage| Some((stage, self.count_contributions(stage)?))).collect();
         let due: Vec<(Stage, Tally)> =
             tallies.into_iter().filter(|(stage, tally)| self.advance_window(*stage, tally)).collect();
-        let was_due = self.stages.is_entry_due(slot);
-        self.stages.due = due.iter().map(|(stage, _)| *stage).collect();
+        let previous_due =
+            std::mem::replace(&mut self.stages.due, due.iter().map(|(stage, _)| *stage).collect());
+        if self.stages.due.contains(&Stage::CarryOver) {
+            self.stages.carry_over_view.get_or_insert(tenure.0);
+        }
         let approved =
             proposal.filter(|(hash, entry)| self.is_entry_valid(*hash, entry)).map(|(hash, _)| hash);
-        self.agreement.has_changes |=
-            approved != self.stages.approved || was_due != self.stages.is_entry_due(slot);
+        self.agreement.has_changes |= approved != self.stages.approved || previous_due != self.stages.due;
         self.stages.approved = approved;
         self.draft_entry(slot, &due);
-    }
-
-    /// Returns how long a leader may take to propose once an entry is due.
-    pub(crate) fn get_leader_allowance(&self) -> Duration {
-        if self.stages.due.contains(&Stage::CarryOver) {
-            Duration::ZERO
-        } else {
-            self.genesis.schedule.phase_window * 2
-        }
     }
 
     /// Returns the committee whose keys `stage` gathers.

@@ -58,6 +58,7 @@ pub(crate) struct Timers {
     block_view: Timer<(Slot, u32)>,
     entry_retry: Timer<(Slot, InstanceProgress)>,
     entry_view: Timer<(Slot, u32, u64)>,
+    entry_deadlock: Timer<(Slot, u32, u64)>,
     wakeup: Option<Duration>,
 }
 
@@ -76,12 +77,17 @@ impl Timers {
             self.block_view.deadline,
             self.entry_retry.deadline,
             self.entry_view.deadline,
+            self.entry_deadlock.deadline,
             self.wakeup,
         ]
         .into_iter()
         .flatten()
         .min()
     }
+}
+
+fn compute_retry_interval(base: Duration, retry_count: u32) -> Duration {
+    (base * (1 << retry_count.min(4))).min(MAX_RETRY_INTERVAL.max(base))
 }
 
 fn compute_view_duration(base: Duration, view: u32) -> Duration {
@@ -119,7 +125,7 @@ impl Validator {
         // Votes for later heights alone leave the collector blameless, but this validator may have missed a result.
         let marker =
             (self.can_sign(log) && unfinished_count > 0).then_some((self.heights.final_height, progress));
-        let get_interval = |count: u32| (timeout * (1 << count.min(4))).min(MAX_RETRY_INTERVAL.max(timeout));
+        let get_interval = |count| compute_retry_interval(timeout, count);
         if self.agreement.timers.block_retry.poll_expiry(marker, self.now, get_interval) {
             if is_waiting {
                 self.heights.record_timeout();
@@ -147,25 +153,37 @@ impl Validator {
         let is_active =
             can_act && self.agreement.instances.get(&slot).is_some_and(|instance| instance.is_active());
         let timeout = self.terms.pace.get_step_timeout();
+        let view = self.agreement.get_view(&slot);
+        let base_duration = timeout * STEP_TIMEOUTS_PER_VIEW;
+        let max_retry_interval = (timeout * 2).max(MAX_RETRY_INTERVAL / 2);
+        let (retry_interval, duration) = match self.stages.count_carry_over_views(slot, view) {
+            // The next epoch waits for this entry, which needs no window. Earlier views failed on other entries.
+            Some(view_count) => (timeout, compute_view_duration(base_duration, view_count)),
+            None => (
+                max_retry_interval,
+                compute_view_duration(base_duration + self.genesis.schedule.phase_window * 2, view),
+            ),
+        };
         let marker = is_active.then(|| (slot, self.get_progress(slot)));
-        if self
-            .agreement
-            .timers
-            .entry_retry
-            .poll_expiry(marker, self.now, |_| (timeout * 2).max(MAX_RETRY_INTERVAL / 2))
-        {
+        if self.agreement.timers.entry_retry.poll_expiry(marker, self.now, |count| {
+            compute_retry_interval(retry_interval, count).min(max_retry_interval)
+        }) {
             self.resend_instance(slot, true);
             self.send_heartbeat();
         }
-        let view = self.agreement.get_view(&slot);
         // A new leader gets a whole view.
-        let marker = (is_active || (can_act && self.stages.is_entry_due(slot))).then_some((
-            slot,
-            view,
-            self.terms.term,
-        ));
-        let duration =
-            compute_view_duration(timeout * STEP_TIMEOUTS_PER_VIEW + self.get_leader_allowance(), view);
+        let tenure = (slot, view, self.terms.term);
+        let marker = (can_act && self.is_carry_over_obstructed(slot, view)).then_some(tenure);
+        let budget = self.terms.pace.get_step_budget();
+        if self
+            .agreement
+            .timers
+            .entry_deadlock
+            .poll_expiry(marker, self.now, |count| compute_retry_interval(budget, count))
+        {
+            self.broadcast_timeout(slot, view);
+        }
+        let marker = (is_active || (can_act && self.stages.is_entry_due(slot))).then_some(tenure);
         let get_duration = |count| if count == 0 { duration } else { MAX_RETRY_INTERVAL };
         if self.agreement.timers.entry_view.poll_expiry(marker, self.now, get_duration) {
             self.send_timeout(slot, None);

@@ -298,7 +298,7 @@ impl Validator {
             Message::FetchDealings { ceremony, dealings } => self.serve_dealings(peer, ceremony, dealings),
             // Guests get public data only.
             _ if !self.admitted.contains_key(&peer) => {}
-            Message::Hello => {}
+            Message::Hello => self.repeat_broadcasts(peer),
             Message::Signed { statement, signature, is_retry } => {
                 self.handle_signed(peer, statement, signature, is_retry)?
             }

@@ -8,6 +8,12 @@ use crate::validator::Validator;
 impl Validator {
     /// Signs a timeout of the current view of `slot`. A view that had a leader also counts against that leader.
     pub(crate) fn send_timeout(&mut self, slot: Slot, aggregator: Option<PeerId>) {
+        let has_leader = self.agreement.get_view(&slot) > 0 || matches!(slot, Slot::Entry { .. });
+        self.sign_timeout(slot, aggregator, has_leader);
+    }
+
+    /// Sends a timeout of the current view of `slot` to the aggregators and `aggregator`.
+    pub(crate) fn sign_timeout(&mut self, slot: Slot, aggregator: Option<PeerId>, demotes_leader: bool) {
         let log = slot.get_log(&self.genesis.schedule);
         let instance = self.agreement.modify_instance(slot);
         let (view, attempt) = (instance.safety.get_view(), instance.timeout_count);
@@ -15,7 +21,7 @@ impl Validator {
         let mut recipients = self.list_aggregators(log, self.terms.term, attempt);
         recipients.extend(aggregator.filter(|aggregator| !recipients.contains(aggregator)));
         self.send_statement(recipients, Statement::Timeout { slot, view }, true);
-        if view > 0 || matches!(slot, Slot::Entry { .. }) {
+        if demotes_leader {
             self.demote_leader(log, attempt > 0);
         }
     }
@@ -59,6 +65,23 @@ impl Validator {
             }
         }
         Ok(())
+    }
+
+    /// As a collector, sends `peer` the views, proposals and sign requests that it may have lost in a restart.
+    pub(crate) fn repeat_broadcasts(&mut self, peer: PeerId) {
+        for slot in self.agreement.instances.keys().copied().collect::<Vec<_>>() {
+            let rank = self.find_collector_rank(slot.get_log(&self.genesis.schedule), &self.own_peer);
+            if rank.is_none() || peer == self.own_peer || !self.is_undecided(slot, true) {
+                continue;
+            }
+            self.send_later_result(peer, slot, 0);
+            if let Some(proposal) = self.agreement.instances[&slot].own_proposal.clone() {
+                self.outbox.send_message([peer], proposal);
+            }
+            if rank == Some(0) {
+                self.request_signatures(slot, Some(peer));
+            }
+        }
     }
 
     /// As the leader, proposes a value for the current view of `slot` once it has heard enough.

@@ -50,3 +50,16 @@ fn one_abstention_does_not_wait_for_the_view_timer() {
         assert_certified_without_view_timer(&mut simulation);
     }
 }
+
+#[test]
+fn fork_after_a_restart_of_the_committee_is_decided_in_view_one() {
+    let (mut simulation, running, blocks) = create_exact_quorum();
+    running.iter().for_each(|index| simulation.crash_node(*index));
+    for (rank, &index) in running.iter().enumerate() {
+        simulation.start_node(index);
+        simulation.submit_block(index, blocks[rank % 2]).unwrap();
+        simulation.submit_block(index, blocks[1 - rank % 2]).unwrap();
+    }
+    wait_until(&mut simulation, |simulation| simulation.nodes[running[0]].get_published_height() == Some(3));
+    assert_eq!(simulation.nodes[running[0]].read_certificate(3).unwrap().body.view, 1);
+}

@@ -1,5 +1,6 @@
 //! Tests of the protocol under the simulator.
 
+mod carry_overs;
 mod ceremonies;
 mod deadlocks;
 mod dealings;
