@@ -364,7 +364,7 @@ impl Validator {
         }
         let (Topic::Vote(slot) | Topic::Timeout(slot)) = topic else { return };
         // A vote can start the timer of an obstructed CarryOver.
-        self.agreement.has_changes |= self.stages.count_carry_over_views(slot, 0).is_some();
+        self.agreement.has_changes |= matches!(slot, Slot::Entry { .. }) && self.stages.is_carry_over_due();
         let is_unanimous =
             subjects.len() == 1 && !self.collector.statements.contains_key(&Topic::Timeout(slot));
         if is_unanimous || self.find_collector_rank(log, &self.own_peer) != Some(0) {

@@ -255,7 +255,8 @@ impl Validator {
             return;
         }
         let timeout = self.terms.pace.get_fetch_timeout(0);
-        let source = match self.control.last_fetch.filter(|(requested, _)| *requested == position) {
+        let last_fetch = self.control.last_fetch.filter(|(requested, _)| *requested == position);
+        let source = match last_fetch {
             Some((_, sent_at)) if self.now < sent_at + timeout => {
                 return self.schedule_control(sent_at + timeout - self.now);
             }
@@ -263,9 +264,9 @@ impl Validator {
             Some(_) => self.control.source.take().map(|(_, peer)| peer).filter(|_| !is_behind),
             None => claimant,
         };
-        let source = source.or_else(|| self.choose_source());
+        let sources = self.choose_sources(source, last_fetch.is_some());
         self.control.last_fetch = Some((position, self.now));
-        self.outbox.send_message(source, Message::FetchDecisions { log, from_index });
+        self.outbox.send_message(sources, Message::FetchDecisions { log, from_index });
         self.schedule_control(timeout);
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct ObjectCache {
     entries: BTreeMap<ObjectId, CacheEntry>,
     /// One element per running job that answers a peer.
     served_peers: Vec<PeerId>,
+    /// The last preferred source that missed a timeout, until it supplies an object.
+    silent_source: Option<PeerId>,
 }
 
 impl ObjectCache {
@@ -104,10 +106,13 @@ impl Validator {
                 let attempt = entry.attempt;
                 let timeout = self.terms.pace.get_fetch_timeout(attempt);
                 (entry.attempt, entry.fetch_at) = (attempt + 1, now + timeout);
-                let source = source
-                    .filter(|peer| attempt % 2 == 0 && *peer != self.own_peer)
-                    .or_else(|| self.choose_source());
-                self.outbox.send_message(source, Message::FetchObject(id));
+                let source = source.filter(|peer| *peer != self.own_peer);
+                if attempt > 0 && source.is_some() {
+                    self.objects.silent_source = source;
+                }
+                let is_retry = attempt > 0 || (source.is_some() && source == self.objects.silent_source);
+                let sources = self.choose_sources(source.filter(|_| attempt % 2 == 0), is_retry);
+                self.outbox.send_message(sources, Message::FetchObject(id));
                 self.schedule_control(timeout);
             }
         }
@@ -125,12 +130,18 @@ impl Validator {
         Hash::from_object_id(id)
     }
 
-    pub(crate) fn handle_object(&mut self, id: ObjectId, encoded: Vec<u8>) -> Result<(), Misbehavior> {
+    pub(crate) fn handle_object(
+        &mut self,
+        peer: PeerId,
+        id: ObjectId,
+        encoded: Vec<u8>,
+    ) -> Result<(), Misbehavior> {
         if self.objects.is_absent(&id) {
             // Other replies are dropped while the job runs, so only the right bytes may start it.
             if !id.matches_encoding(&encoded) {
                 return Err(Misbehavior::Inconsistent("object that does not match its hash"));
             }
+            self.objects.silent_source.take_if(|source| *source == peer);
             self.load_object(id, move |store| {
                 let object = Object::decode(id, &encoded, Origin::Foreign);
                 object.as_ref().map(|_| store.write_blob(&id.get_blob_name(), &encoded)).transpose()?;

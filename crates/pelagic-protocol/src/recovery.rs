@@ -37,6 +37,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while heights are timely, when a heartbeat has little to reveal.
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONTACT_COUNT: usize = 32;
+/// With `f` members silent, all of this many fail once in 81 retries.
+const RETRY_SOURCE_COUNT: usize = 4;
 const MAX_OUTSTANDING_HEARTBEATS: usize = 4;
 
 pub(crate) struct Recovery {
@@ -134,6 +136,12 @@ impl Validator {
         } else {
             Some(responders[draw / 8 % responders.len()])
         }
+    }
+
+    /// Returns the peers to ask for a small item: `preferred` or another one, and several for a retry.
+    pub(crate) fn choose_sources(&mut self, preferred: Option<PeerId>, is_retry: bool) -> BTreeSet<PeerId> {
+        let drawn_count = if is_retry { RETRY_SOURCE_COUNT } else { usize::from(preferred.is_none()) };
+        (0..drawn_count).filter_map(|_| self.choose_source()).chain(preferred).collect()
     }
 
     fn choose_member(&mut self) -> Option<PeerId> {

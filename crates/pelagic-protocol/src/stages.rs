@@ -93,6 +93,10 @@ impl Stages {
         self.draft.filter(|(_, is_durable)| *is_durable && self.slot == Some(slot)).map(|(hash, _)| hash)
     }
 
+    pub fn is_carry_over_due(&self) -> bool {
+        self.carry_over_view.is_some()
+    }
+
     /// If a CarryOver is due in `slot`, returns how many views before `view` it became so.
     pub fn count_carry_over_views(&self, slot: Slot, view: u32) -> Option<u32> {
         self.carry_over_view.filter(|_| self.slot == Some(slot)).map(|first| view.saturating_sub(first))

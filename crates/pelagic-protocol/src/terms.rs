@@ -21,12 +21,16 @@ const FAILED_TERMS_PER_DOUBLING: u32 = 8;
 /// A new collector may need a while to find the invalid signatures, so a term that follows short ones lasts longer.
 const SHORT_TERM: Duration = Duration::from_secs(5);
 const MAX_SHORT_TERM_DOUBLINGS: u32 = 2;
+/// A busy primary gets at least this long to broadcast the proof of its term.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Terms {
     pub term: u64,
     pub proof: Option<Multisignature>,
     /// Whether the primary has missed a deadline, so that signatures go to the backups too.
     pub is_suspicious: bool,
+    /// Whether the primary, which broadcasts the proof of a new term, has sent nothing in this one.
+    pub is_primary_silent: bool,
     pub pace: Pace,
     /// Member indices; term `t` starts at position `t mod n`. The order outlives handoffs.
     order: Vec<u16>,
@@ -56,6 +60,7 @@ impl Terms {
             term: 0,
             proof: None,
             is_suspicious: false,
+            is_primary_silent: false,
             pace: Pace::default(),
             order: compute_collector_order(genesis),
             unreachable: BTreeSet::new(),
@@ -77,6 +82,15 @@ impl Terms {
 
     pub fn record_progress(&mut self) {
         self.failed_count = 0;
+    }
+
+    /// Returns how long a new primary may stay silent. Short terms do not extend that, since it has no work to finish first.
+    pub fn compute_silence_timeout(&self) -> Duration {
+        self.apply_backoff(self.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT), 0)
+    }
+
+    fn apply_backoff(&self, duration: Duration, exponent: u32) -> Duration {
+        duration * (1 << (exponent + self.failed_count / FAILED_TERMS_PER_DOUBLING).min(6))
     }
 
     /// Returns whether heights are timely and nothing suggests that the term will end.
@@ -154,11 +168,16 @@ impl Validator {
     /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
     pub(crate) fn suspect_primary(&mut self, log: u64) {
         self.terms.is_suspicious = true;
-        let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS)
-            + self.terms.failed_count / FAILED_TERMS_PER_DOUBLING;
-        let minimum_duration = self.terms.pace.get_step_timeout() * (1 << exponent.min(6));
+        let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS);
+        let minimum_duration = self.terms.apply_backoff(self.terms.pace.get_step_timeout(), exponent);
         if self.now >= self.terms.started_at + minimum_duration {
             self.demote_primary(log);
+        }
+    }
+
+    pub(crate) fn record_sender(&mut self, peer: &PeerId) {
+        if self.terms.is_primary_silent && self.find_collector_rank(self.get_sitting_log(), peer) == Some(0) {
+            self.terms.is_primary_silent = false;
         }
     }
 
@@ -227,12 +246,14 @@ impl Validator {
         terms.short_count = if self.now < terms.started_at + SHORT_TERM { terms.short_count + 1 } else { 0 };
         (terms.term, terms.proof, terms.started_at) = (term, proof, self.now);
         (terms.is_suspicious, terms.has_joined, terms.demotion_count) = (false, false, 0);
+        terms.is_primary_silent = terms.proof.is_some() && self.recovery.is_recovered;
         terms.failed_count += 1;
         terms.pace.start_term();
         self.outbox.append_record(&self.terms.build_record());
         self.outbox.report_event(Event::TermAdvanced { term });
         let log = self.get_sitting_log();
         let is_primary = self.find_collector_rank(log, &self.own_peer) == Some(0);
+        self.terms.is_primary_silent &= !is_primary;
         let mut recipients = if is_primary { self.list_audience() } else { self.list_collectors(log, true) };
         recipients.retain(|peer| *peer != self.own_peer);
         self.send_term_proof(recipients);

@@ -59,6 +59,8 @@ pub(crate) struct Timers {
     entry_retry: Timer<(Slot, InstanceProgress)>,
     entry_view: Timer<(Slot, u32, u64)>,
     entry_deadlock: Timer<(Slot, u32, u64)>,
+    /// Keyed by the term.
+    primary_silence: Timer<u64>,
     wakeup: Option<Duration>,
 }
 
@@ -78,6 +80,7 @@ impl Timers {
             self.entry_retry.deadline,
             self.entry_view.deadline,
             self.entry_deadlock.deadline,
+            self.primary_silence.deadline,
             self.wakeup,
         ]
         .into_iter()
@@ -122,6 +125,7 @@ impl Validator {
             self.agreement.instances.get(&slot).is_some_and(|instance| instance.is_active())
         });
         let is_waiting = lowest_is_active || self.heights.count_unfinalized() > 0;
+        self.advance_silence_timer(log, is_waiting || self.stages.is_carry_over_due());
         // Votes for later heights alone leave the collector blameless, but this validator may have missed a result.
         let marker =
             (self.can_sign(log) && unfinished_count > 0).then_some((self.heights.final_height, progress));
@@ -144,6 +148,16 @@ impl Validator {
             && let Some((slot, _)) = marker
         {
             self.send_timeout(slot, None);
+        }
+    }
+
+    fn advance_silence_timer(&mut self, log: u64, needs_primary: bool) {
+        let marker =
+            (needs_primary && self.terms.is_primary_silent && self.can_sign(log)).then_some(self.terms.term);
+        let timeout = self.terms.compute_silence_timeout();
+        let get_interval = |count| compute_retry_interval(timeout, count);
+        if self.agreement.timers.primary_silence.poll_expiry(marker, self.now, get_interval) {
+            self.demote_leader(log, false);
         }
     }
 

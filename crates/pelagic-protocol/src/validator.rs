@@ -270,7 +270,12 @@ impl Validator {
         }
         self.terms.mark_reachable(&peer);
         // Only local messages skip verification, whatever identity a connection proves.
-        if peer == self.own_peer { Ok(()) } else { self.handle_message(peer, message) }
+        if peer != self.own_peer {
+            self.handle_message(peer, message)?;
+            // The message may have started the term of its sender.
+            self.record_sender(&peer);
+        }
+        Ok(())
     }
 
     fn handle_message(&mut self, peer: PeerId, message: Message) -> Result<(), Misbehavior> {
@@ -293,7 +298,7 @@ impl Validator {
             Message::FetchDecisions { log, from_index } => self.serve_decisions(peer, log, from_index),
             Message::Decisions(decisions) => self.handle_decisions(peer, decisions)?,
             Message::FetchObject(id) => self.serve_object(peer, id),
-            Message::Object { id, encoded } => self.handle_object(id, encoded)?,
+            Message::Object { id, encoded } => self.handle_object(peer, id, encoded)?,
             Message::Dealings { ceremony, dealings } => self.handle_dealings(peer, ceremony, dealings),
             Message::FetchDealings { ceremony, dealings } => self.serve_dealings(peer, ceremony, dealings),
             // Guests get public data only.
