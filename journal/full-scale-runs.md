@@ -43,7 +43,7 @@ other 7 on one machine. Each cluster had other machines, so `turnover`'s pass do
 
 `rolled-back-disks` had the highest memory peak both times: 75 and 66 MiB. In the second run the median validator peaked at
 41 MiB, and the highest twelve were all archivists, which encode the 10 MB archive beside the 16 MB of dealings. Shortening the allocator's decay
-was tried (`ceremony-interference.md`). Writing the archive piece by piece should remove the rest, but needs a streaming `Store`, and was not built.
+was tried (`ceremony-interference.md`). Writing the archive piece by piece later lowered the peak to 45–47 MiB (`archive-streaming.md`).
 
 ## One site
 
