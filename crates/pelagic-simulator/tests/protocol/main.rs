@@ -5,6 +5,7 @@ mod ceremonies;
 mod deadlocks;
 mod dealings;
 mod epochs;
+mod false_deadlocks;
 mod fuzz;
 mod heartbeats;
 mod hints;
