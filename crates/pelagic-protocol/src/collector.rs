@@ -7,7 +7,7 @@ use std::time::Duration;
 use pelagic_certificate::{Certificate, CertificateBody};
 use pelagic_crypto::bls::{PublicKey, UncheckedSignature};
 
-use crate::agreement::{MAX_SPLIT_GROUPS, is_split};
+use crate::aggregates::{MAX_SPLIT_GROUPS, is_split};
 use crate::bytes::{Bytes, Hash, PeerId};
 use crate::collection::{Collection, Quarantine};
 use crate::combiner::{ShareCombiner, VoteCombiner};

@@ -3,6 +3,7 @@
 //! It has no clock, socket, thread or ambient randomness: a driver passes in time and [`Input`]s, and executes
 //! [`Effect`]s. The node and the simulator are two such drivers. `docs/protocol.md` specifies the protocol.
 
+mod aggregates;
 mod agreement;
 mod blocks;
 mod broadcast;
