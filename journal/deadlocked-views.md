@@ -40,3 +40,5 @@ The slowest height of the check's scenarios, from the quorum's return, with 7 to
 In the 3.3 s run, two epochs' first heights waited for a CarryOver whose log view failed, because members were killed while it was
 being decided. A log view ends only by its timer: voters legitimately take seconds to check an entry, so `f` dishonest timeouts
 could otherwise end every view. A CarryOver is due 2 heights before the boundary of so short an epoch, and 225 by default.
+
+[carry-over-latency.md](carry-over-latency.md) removes that limit.

@@ -1,0 +1,45 @@
+# The first height after a carry-over
+
+## Problem
+
+The independent check runs exactly 5 of 7 validators with restarts, 30% forks, 200 ms rounds and 50-height epochs. In 4 of 13
+runs at 8c168ad, p99 was 2.0 to 3.0 s. A build that printed every agreement message showed several causes. The earlier
+diagnosis, a leader killed during the CarryOver, was only a part of the first.
+
+| cause | cost in the traces | change |
+| --- | --- | --- |
+| Members had voted for a ceremony entry when the CarryOver became due. They cannot vote again in that view, and the others no longer accept that entry. | 1.1 to 1.2 s | The primary ends such a view after a step budget. The first time, that does not cost its term. |
+| The view timer kept the backoff of views that had failed on the expired entry. | 2.4 s at view 2, in the simulator | The exponent counts from the view in which the CarryOver became due. |
+| A restarted leader proposed the CarryOver, and a member that still held its earlier proposal ignored it. | 1.0 s | A CarryOver may replace a proposal once. |
+| Members stored the seal before the collector did, which dropped their votes for the next epoch. | 0.7 to 0.8 s | The collector keeps one such vote per height and sender. |
+| A member that restarted during a view change had nothing to send, so nobody told it the view, proposal or sign request. | 0.7 to 1.2 s, for blocks too | Collectors answer its greeting with them. |
+| A heartbeat that waited for its target's restart was the only round trip sample, and made the step budget 438 ms. | 0.8 s | A recovery poll cancels the heartbeats to its sender. |
+| A member heard `f + 1` demotions while recovering, and joined only at the next heartbeat. | 0.7 to 0.8 s | It joins when it has recovered. |
+| After a restart of the committee, a fork split the votes that view 1 takes without a proposal. | 0.4 s and a term | They are cast only when there is one block. |
+
+## Result
+
+The seed is that of the failing runs. The machine was shared.
+
+| changes | runs | runs that miss P6 | highest p99 | maximum |
+| --- | --- | --- | --- | --- |
+| none | 13 | 4 | 2.97 s | 2.97 s |
+| the first four, and a leader that repeats its view proof | 26 | 0 | 1.97 s | 2.08 s |
+| the first six | 26 | 0 | 1.57 s | 1.57 s |
+| all eight | 13 | 0 | 1.16 s; the next is 0.75 s | 1.21 s |
+
+In the simulator, the first two changes are tested separately: 865 ms becomes less than 300 ms, and 2,427 ms less than 1,200 ms.
+
+## Rejected
+
+| option | why |
+| --- | --- |
+| A longer minimum margin before the boundary, the first plan | Not built. The backlog of a 2 s stall is ten heights, and drains in a fraction of a second. The check then found the backoff in 140-height epochs with no node failing, where a margin would not have helped. |
+| The leader repeats its view proof to members that have not reported | Built, and replaced by the answer to a greeting. It waited for a retry timer, and did not cover blocks. |
+| End any view that has no quorum one step timeout after the deadline | Not built. A CarryOver needs a fetch and two commits, so healthy views would end too. |
+
+## Silent sources
+
+The check also paused `f` members, and resumed one that had missed a handoff. It needed up to 11.8 s for four log entries,
+because each retry asked one peer, every second one the same paused leader, with a growing timeout. A retry now asks four peers,
+and a source that missed a timeout no longer gets the next request alone.
