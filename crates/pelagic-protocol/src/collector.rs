@@ -12,7 +12,7 @@ use crate::bytes::{Bytes, Hash, PeerId};
 use crate::collection::{Collection, Quarantine};
 use crate::combiner::{ShareCombiner, VoteCombiner};
 use crate::io::Event;
-use crate::message::{Hint, Message, Misbehavior, Partial, ShareStep};
+use crate::message::{Hint, Message, Misbehavior, Partial, ShareStep, Stage};
 use crate::statement::{Multisignature, Slot, Statement, Value, build_bitmap, contains_index};
 use crate::validator::Validator;
 
@@ -364,7 +364,8 @@ impl Validator {
         }
         let (Topic::Vote(slot) | Topic::Timeout(slot)) = topic else { return };
         // A vote can start the timer of an obstructed CarryOver.
-        self.agreement.has_changes |= matches!(slot, Slot::Entry { .. }) && self.stages.is_carry_over_due();
+        self.agreement.has_changes |=
+            matches!(slot, Slot::Entry { .. }) && self.stages.is_due(Stage::CarryOver);
         let is_unanimous =
             subjects.len() == 1 && !self.collector.statements.contains_key(&Topic::Timeout(slot));
         if is_unanimous || self.find_collector_rank(log, &self.own_peer) != Some(0) {

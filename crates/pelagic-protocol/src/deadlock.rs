@@ -6,12 +6,13 @@
 //! Voters may take seconds to check a log entry, so a log view ends this way only once a CarryOver is due.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::agreement::Instance;
 use crate::bytes::PeerId;
 use crate::collector::Topic;
 use crate::entry::is_carry_over;
-use crate::message::Message;
+use crate::message::{Message, Stage};
 use crate::statement::{Slot, Statement};
 use crate::validator::Validator;
 
@@ -41,24 +42,21 @@ impl Validator {
         }
     }
 
-    /// Returns whether this validator is the primary, a CarryOver is due in `slot`, and `view` is taken by another entry.
-    /// That entry is no longer valid, and those who proposed it or voted for it cannot do so again in `view`.
-    pub(crate) fn is_carry_over_obstructed(&self, slot: Slot, view: u32) -> bool {
-        let is_candidate =
-            self.stages.count_carry_over_views(slot, view).is_some_and(|count| count <= MAX_DEADLOCK_VIEW)
-                && self.find_collector_rank(self.control.log, &self.own_peer) == Some(0)
-                && self.lacks_vote_quorum(slot, view);
-        let proposed =
-            match self.agreement.instances.get(&slot).and_then(|instance| instance.own_proposal.as_ref()) {
-                Some(Message::Proposal { value, .. }) => Some(*value),
-                _ => None,
-            };
-        is_candidate
-            && self
-                .collector
-                .iterate_voted_values(slot, view)
-                .chain(proposed)
-                .any(|value| !is_carry_over(&value.hash))
+    /// If a CarryOver is due in `slot` and this validator has proposed in `view`, returns how long it lets another
+    /// entry occupy that view. Those who proposed it or voted for it cannot do so again there.
+    pub(crate) fn find_obstruction_timeout(&self, slot: Slot, view: u32) -> Option<Duration> {
+        let view_count = self.stages.count_carry_over_views(slot, view)?;
+        let Some(Message::Proposal { value, .. }) = self.agreement.instances.get(&slot)?.own_proposal else {
+            return None;
+        };
+        let mut values = self.collector.iterate_voted_values(slot, view).chain([value]);
+        let is_obstructed = view_count <= MAX_DEADLOCK_VIEW
+            && self.lacks_vote_quorum(slot, view)
+            && values.any(|value| !is_carry_over(&value.hash));
+        // Ending a later view costs the term, and an Activate can still succeed.
+        let is_cheap = view_count == 0 && !self.stages.is_due(Stage::Activate);
+        let pace = &self.terms.pace;
+        is_obstructed.then(|| if is_cheap { pace.get_step_budget() } else { pace.get_step_timeout() })
     }
 
     /// Sends the timeout that [`Self::join_primary_timeout`] answers.

@@ -138,7 +138,7 @@ impl Validator {
         }
     }
 
-    /// Returns the peers to ask for a small item: `preferred` or another one, and several for a retry.
+    /// Returns the peers to ask for an object or for decisions: `preferred` or another one, and several for a retry.
     pub(crate) fn choose_sources(&mut self, preferred: Option<PeerId>, is_retry: bool) -> BTreeSet<PeerId> {
         let drawn_count = if is_retry { RETRY_SOURCE_COUNT } else { usize::from(preferred.is_none()) };
         (0..drawn_count).filter_map(|_| self.choose_source()).chain(preferred).collect()

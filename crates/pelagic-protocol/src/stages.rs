@@ -93,8 +93,8 @@ impl Stages {
         self.draft.filter(|(_, is_durable)| *is_durable && self.slot == Some(slot)).map(|(hash, _)| hash)
     }
 
-    pub fn is_carry_over_due(&self) -> bool {
-        self.carry_over_view.is_some()
+    pub fn is_due(&self, stage: Stage) -> bool {
+        self.due.contains(&stage)
     }
 
     /// If a CarryOver is due in `slot`, returns how many views before `view` it became so.
@@ -131,7 +131,7 @@ impl Validator {
             tallies.into_iter().filter(|(stage, tally)| self.advance_window(*stage, tally)).collect();
         let previous_due =
             std::mem::replace(&mut self.stages.due, due.iter().map(|(stage, _)| *stage).collect());
-        if self.stages.due.contains(&Stage::CarryOver) {
+        if self.stages.is_due(Stage::CarryOver) {
             self.stages.carry_over_view.get_or_insert(tenure.0);
         }
         let approved =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::message::Message;
+use crate::message::{Message, Stage};
 use crate::statement::{Slot, Statement};
 use crate::validator::Validator;
 
@@ -125,7 +125,7 @@ impl Validator {
             self.agreement.instances.get(&slot).is_some_and(|instance| instance.is_active())
         });
         let is_waiting = lowest_is_active || self.heights.count_unfinalized() > 0;
-        self.advance_silence_timer(log, is_waiting || self.stages.is_carry_over_due());
+        self.advance_silence_timer(log, is_waiting || self.stages.is_due(Stage::CarryOver));
         // Votes for later heights alone leave the collector blameless, but this validator may have missed a result.
         let marker =
             (self.can_sign(log) && unfinished_count > 0).then_some((self.heights.final_height, progress));
@@ -187,14 +187,10 @@ impl Validator {
         }
         // A new leader gets a whole view.
         let tenure = (slot, view, self.terms.term);
-        let marker = (can_act && self.is_carry_over_obstructed(slot, view)).then_some(tenure);
-        let budget = self.terms.pace.get_step_budget();
-        if self
-            .agreement
-            .timers
-            .entry_deadlock
-            .poll_expiry(marker, self.now, |count| compute_retry_interval(budget, count))
-        {
+        let obstruction_timeout = self.find_obstruction_timeout(slot, view);
+        let marker = obstruction_timeout.map(|_| tenure);
+        let get_interval = |count| compute_retry_interval(obstruction_timeout.unwrap_or_default(), count);
+        if self.agreement.timers.entry_deadlock.poll_expiry(marker, self.now, get_interval) {
             self.broadcast_timeout(slot, view);
         }
         let marker = (is_active || (can_act && self.stages.is_entry_due(slot))).then_some(tenure);
