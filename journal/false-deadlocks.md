@@ -47,4 +47,25 @@ Without silent successors, every height on seeds 0 to 23 took under 1 s. Seed 11
 
 The 0.81 s fits the retry timer. A new term restarts it but keeps its expiry count, which doubles a step timeout of
 about 0.27 s, and three heights in flight multiply that by 1.5. Demoting at the term's minimum duration, two step
-timeouts, would save about 0.27 s. That was not tried.
+timeouts, would save about 0.27 s. That was not tried; the next section has the fix that was.
+
+## Frequent forks, then consecutive faulty primaries
+
+After c4adf31, the test with forks failed: height 41 of seed 5 took **5.93 s**. Forks slow the heights of honest
+primaries too, so the terms kept advancing until the order returned to the dishonest members. The two silent terms then
+lasted 2.7 and 2.5 s. A survey showed that neither that commit nor the announcements were the cause. d406674 demotes a
+new primary that sends nothing after one step timeout, without the doubling for short terms, and the test passes
+unchanged.
+
+The survey ran seeds 0 to 23 for 50 heights each, with 10 validators, delays of up to 60 ms, and forks in half of the
+rounds. Each cell has the number of seeds with a height above 2 s, and the worst height.
+
+| first three primaries | before c4adf31, with the first fix | c4adf31 | 7e05829, with d406674 | the same without forks |
+| --- | --- | --- | --- | --- |
+| one announces every view, two are silent | 9; 9.51 s | 11; 6.85 s | 1; 2.76 s | 0 |
+| one works, two are silent | 6; 3.01 s | 5; 3.01 s | 0 | 0 |
+| all are silent | 24; 12.11 s | 22; 11.44 s | 17; 3.37 s | 0 |
+| all send only aggregates of demotions, which include their term's proof | not run | not run | **22; 11.33 s** | 3; 2.33 s |
+
+The last row is an open miss: any message from a new primary cancels the shorter timeout, so one that stalls on purpose
+still gets the full backoff. It was not measured at 400 validators, where the order repeats far less often.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pelagic_crypto::bls::sign_message;
+use pelagic_protocol::entry::Entry;
 use pelagic_protocol::message::Message;
+use pelagic_protocol::object::{ObjectId, compute_entry_hash};
 use pelagic_protocol::statement::{Multisignature, Slot, Statement, Value};
 use pelagic_protocol::{Block, Bytes, Lane};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
@@ -142,4 +144,41 @@ fn restarted_member_learns_the_view_and_proposal_from_the_collectors() {
     simulation.start_node(member);
     let latency = finalize_heights(&mut simulation, HANDOFF_HEIGHT + 1);
     assert!(latency < VIEW_DURATION / 2, "latency is {latency:?}");
+}
+
+#[test]
+fn carry_over_replaces_the_proposal_that_a_restarted_leader_has_forgotten() {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    stop_chain_at(&mut simulation, 2);
+    let collectors = list_collectors(&simulation);
+    let (leader, voter) = (collectors[0], collectors[1]);
+    // View 0 does not end, and the test sends the leader's proposals from before and after its restart.
+    let traffic = record_traffic(&mut simulation, |message| {
+        !matches!(
+            message,
+            Message::Proposal { .. }
+                | Message::Signed { statement: Statement::Timeout { .. } | Statement::Demotion { .. }, .. }
+        )
+    });
+    let send_to_voter = |simulation: &mut Simulation, message: Message| {
+        let (lane, payload) = (message.get_lane(), message.encode().into());
+        simulation.inject_message(Envelope { sender: leader, recipient: voter, lane, payload });
+        simulation.advance_time(Duration::from_millis(20));
+    };
+    let slot = Slot::Entry { log: 1, index: 0 };
+    let build_proposal =
+        |hash| Message::Proposal { slot, view: 0, value: Value::from_entry(hash), support: None };
+    send_to_voter(&mut simulation, build_proposal(Bytes([1; 32])));
+    finalize_heights(&mut simulation, DEADLINE_HEIGHT);
+    let encoded = borsh::to_vec(&Entry::CarryOver).unwrap();
+    let hash = compute_entry_hash(&encoded);
+    send_to_voter(&mut simulation, build_proposal(hash));
+    // Another entry cannot replace the CarryOver.
+    send_to_voter(&mut simulation, build_proposal(Bytes([2; 32])));
+    send_to_voter(&mut simulation, Message::Object { id: ObjectId::Entry(hash), encoded });
+    let expected = Statement::Vote { slot, view: 0, value: Value::from_entry(hash) };
+    assert!(traffic.borrow().iter().any(|(envelope, message)| {
+        envelope.sender == voter
+            && matches!(message, Message::Signed { statement, .. } if *statement == expected)
+    }));
 }

@@ -14,5 +14,6 @@ mod refusals;
 mod reservations;
 mod restarts;
 mod seeds;
+mod silent_peers;
 mod standbys;
 mod support;
