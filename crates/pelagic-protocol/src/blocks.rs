@@ -40,7 +40,7 @@ impl Blocks {
         self.by_height.values().flatten()
     }
 
-    fn get_candidates(&self, height: u64) -> &[Block] {
+    pub fn get_candidates(&self, height: u64) -> &[Block] {
         self.by_height.get(&height).map_or(&[], Vec::as_slice)
     }
 }

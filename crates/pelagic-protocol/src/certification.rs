@@ -186,12 +186,16 @@ impl Validator {
         self.history.needs_sync |=
             !is_journaled || height == self.genesis.schedule.compute_handoff_height(certificate.body.epoch);
         self.terms.record_progress();
+        // No collector could have avoided the view change of a fork.
+        let is_forked = certificate.body.view > 0 && self.blocks.get_candidates(height).len() > 1;
         if let Some(measurement) = self.heights.push_final(certificate, self.now) {
             if let Some(event) = measurement.event {
                 self.outbox.report_event(event);
             }
             self.terms.is_suspicious &= measurement.has_timed_out;
-            if self.terms.pace.record_height(measurement.latency, measurement.has_timed_out) {
+            if (!is_forked || measurement.has_timed_out)
+                && self.terms.pace.record_height(measurement.latency, measurement.has_timed_out)
+            {
                 self.demote_primary(log);
             }
         }
