@@ -14,6 +14,8 @@ use crate::store::Store;
 use crate::validator::Validator;
 
 const IDLE_LIFETIME: Duration = Duration::from_secs(20);
+/// Covers the successive fetches of a validator that has missed a whole ceremony.
+const FAN_OUT_DURATION: Duration = Duration::from_secs(2);
 const MAX_SERVING_JOB_COUNT: usize = 32;
 const MAX_SERVING_JOBS_PER_PEER: usize = 4;
 /// For all guests together, since a guest's key costs nothing to make.
@@ -39,8 +41,8 @@ pub(crate) struct ObjectCache {
     entries: BTreeMap<ObjectId, CacheEntry>,
     /// One element per running job that answers a peer.
     served_peers: Vec<PeerId>,
-    /// The last preferred source that missed a timeout, until it supplies an object.
-    silent_source: Option<PeerId>,
+    /// Until then, first requests go to several peers too, because a source has missed a timeout.
+    fans_out_until: Duration,
 }
 
 impl ObjectCache {
@@ -106,12 +108,11 @@ impl Validator {
                 let attempt = entry.attempt;
                 let timeout = self.terms.pace.get_fetch_timeout(attempt);
                 (entry.attempt, entry.fetch_at) = (attempt + 1, now + timeout);
-                let source = source.filter(|peer| *peer != self.own_peer);
-                if attempt > 0 && source.is_some() {
-                    self.objects.silent_source = source;
+                if attempt == 1 {
+                    self.objects.fans_out_until = now + FAN_OUT_DURATION;
                 }
-                let is_retry = attempt > 0 || (source.is_some() && source == self.objects.silent_source);
-                let sources = self.choose_sources(source.filter(|_| attempt % 2 == 0), is_retry);
+                let source = source.filter(|peer| attempt % 2 == 0 && *peer != self.own_peer);
+                let sources = self.choose_sources(source, attempt > 0 || now < self.objects.fans_out_until);
                 self.outbox.send_message(sources, Message::FetchObject(id));
                 self.schedule_control(timeout);
             }
@@ -130,18 +131,12 @@ impl Validator {
         Hash::from_object_id(id)
     }
 
-    pub(crate) fn handle_object(
-        &mut self,
-        peer: PeerId,
-        id: ObjectId,
-        encoded: Vec<u8>,
-    ) -> Result<(), Misbehavior> {
+    pub(crate) fn handle_object(&mut self, id: ObjectId, encoded: Vec<u8>) -> Result<(), Misbehavior> {
         if self.objects.is_absent(&id) {
             // Other replies are dropped while the job runs, so only the right bytes may start it.
             if !id.matches_encoding(&encoded) {
                 return Err(Misbehavior::Inconsistent("object that does not match its hash"));
             }
-            self.objects.silent_source.take_if(|source| *source == peer);
             self.load_object(id, move |store| {
                 let object = Object::decode(id, &encoded, Origin::Foreign);
                 object.as_ref().map(|_| store.write_blob(&id.get_blob_name(), &encoded)).transpose()?;

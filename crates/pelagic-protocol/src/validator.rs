@@ -298,7 +298,7 @@ impl Validator {
             Message::FetchDecisions { log, from_index } => self.serve_decisions(peer, log, from_index),
             Message::Decisions(decisions) => self.handle_decisions(peer, decisions)?,
             Message::FetchObject(id) => self.serve_object(peer, id),
-            Message::Object { id, encoded } => self.handle_object(peer, id, encoded)?,
+            Message::Object { id, encoded } => self.handle_object(id, encoded)?,
             Message::Dealings { ceremony, dealings } => self.handle_dealings(peer, ceremony, dealings),
             Message::FetchDealings { ceremony, dealings } => self.serve_dealings(peer, ceremony, dealings),
             // Guests get public data only.
