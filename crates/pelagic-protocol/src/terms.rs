@@ -20,9 +20,7 @@ const COLLECTOR_COUNT: usize = 4;
 const FAILED_TERMS_PER_DOUBLING: u32 = 8;
 /// A new collector may need a while to find the invalid signatures, so a term that follows short ones lasts longer.
 const SHORT_TERM: Duration = Duration::from_secs(5);
-/// The extension per short term. That search costs processor time, which does not grow with the round trip.
-const SHORT_TERM_EXTENSION: Duration = Duration::from_millis(200);
-const MAX_SHORT_TERM_COUNT: u32 = 2;
+const MAX_SHORT_TERM_DOUBLINGS: u32 = 2;
 /// A busy primary gets at least this long to broadcast the proof of its term.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -88,11 +86,11 @@ impl Terms {
 
     /// Returns how long a new primary may stay silent. Short terms do not extend that, since it has no work to finish first.
     pub fn compute_silence_timeout(&self) -> Duration {
-        self.apply_backoff(self.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT))
+        self.apply_backoff(self.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT), 0)
     }
 
-    fn apply_backoff(&self, duration: Duration) -> Duration {
-        duration * (1 << (self.failed_count / FAILED_TERMS_PER_DOUBLING).min(6))
+    fn apply_backoff(&self, duration: Duration, exponent: u32) -> Duration {
+        duration * (1 << (exponent + self.failed_count / FAILED_TERMS_PER_DOUBLING).min(6))
     }
 
     /// Returns whether heights are timely and nothing suggests that the term will end.
@@ -170,8 +168,8 @@ impl Validator {
     /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
     pub(crate) fn suspect_primary(&mut self, log: u64) {
         self.terms.is_suspicious = true;
-        let extension = SHORT_TERM_EXTENSION * self.terms.short_count.min(MAX_SHORT_TERM_COUNT);
-        let minimum_duration = self.terms.apply_backoff(self.terms.pace.get_step_timeout() + extension);
+        let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS);
+        let minimum_duration = self.terms.apply_backoff(self.terms.pace.get_step_timeout(), exponent);
         if self.now >= self.terms.started_at + minimum_duration {
             self.demote_primary(log);
         }
