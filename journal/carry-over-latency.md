@@ -42,4 +42,5 @@ In the simulator, the first two changes are tested separately: 865 ms becomes le
 
 The check also paused `f` members, and resumed one that had missed a handoff. It needed up to 11.8 s for four log entries,
 because each retry asked one peer, every second one the same paused leader, with a growing timeout. A retry now asks four peers,
-and a source that missed a timeout no longer gets the next request alone.
+and so does every first request for 2 s after a timeout. Remembering only the last silent source still gave 2.4 s in one
+of eight runs, because each entry has its own.

@@ -69,3 +69,20 @@ rounds. Each cell has the number of seeds with a height above 2 s, and the worst
 
 The last row is an open miss: any message from a new primary cancels the shorter timeout, so one that stalls on purpose
 still gets the full backoff. It was not measured at 400 validators, where the order repeats far less often.
+
+## Forks that demote honest primaries
+
+A fork's view change counted as a slow height. That demoted honest primaries, grew the slack each time, and brought the
+faulty ones back under longer timeouts. The same survey, with forks:
+
+| first three primaries | 7e05829 | a fork's height does not count | also a fixed 200 ms per short term instead of the doubling (b0eb7bb) |
+| --- | --- | --- | --- |
+| one announces, two are silent | 1; 2.76 s; 8 terms | 1; 2.16 s; 3 terms | 1; 2.16 s |
+| all are silent | 17; 3.37 s; 13 terms | 5; 2.41 s; 6 terms | 5; 3.11 s |
+| all stall | 22; 11.33 s; 11 terms | 22; 5.36 s; 6 terms | 19; 4.07 s |
+
+The first change stayed. The second was removed, because it also demoted the honest successor, which needs several steps
+for the fork. Neither changes the worst heights without forks.
+
+What remains is mostly the first height, when a fork needs a leader and the next three are all faulty. Each costs a timeout.
+Removing that needs a view change without a leader, which was not built.
