@@ -192,7 +192,9 @@ impl Validator {
             if let Some(event) = measurement.event {
                 self.outbox.report_event(event);
             }
-            self.terms.is_suspicious &= measurement.has_timed_out;
+            if !measurement.has_timed_out {
+                self.terms.record_timely_height();
+            }
             if (!is_forked || measurement.has_timed_out)
                 && self.terms.pace.record_height(measurement.latency, measurement.has_timed_out)
             {

@@ -84,6 +84,13 @@ impl Terms {
         self.failed_count = 0;
     }
 
+    /// Records a height that needed no backup, which shows that the primary has found any invalid signatures.
+    pub fn record_timely_height(&mut self) {
+        if !std::mem::take(&mut self.is_suspicious) {
+            self.short_count = 0;
+        }
+    }
+
     /// Returns how long a new primary may stay silent. Short terms do not extend that, since it has no work to finish first.
     pub fn compute_silence_timeout(&self) -> Duration {
         self.apply_backoff(self.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT), 0)
@@ -166,13 +173,17 @@ impl Validator {
     }
 
     /// Reacts to a missed deadline. Successive failed terms last exponentially longer, so that a slow one can finish.
-    pub(crate) fn suspect_primary(&mut self, log: u64) {
+    /// Returns the time of the demotion if the term is too young for it.
+    pub(crate) fn suspect_primary(&mut self, log: u64) -> Option<Duration> {
         self.terms.is_suspicious = true;
         let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS);
         let minimum_duration = self.terms.apply_backoff(self.terms.pace.get_step_timeout(), exponent);
-        if self.now >= self.terms.started_at + minimum_duration {
-            self.demote_primary(log);
+        let demotion_at = self.terms.started_at + minimum_duration;
+        if self.now < demotion_at {
+            return Some(demotion_at);
         }
+        self.demote_primary(log);
+        None
     }
 
     pub(crate) fn record_sender(&mut self, peer: &PeerId) {

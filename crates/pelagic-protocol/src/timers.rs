@@ -61,6 +61,8 @@ pub(crate) struct Timers {
     entry_deadlock: Timer<(Slot, u32, u64)>,
     /// Keyed by the term.
     primary_silence: Timer<u64>,
+    /// When to demote the primary of a young term, unless `block_retry` sees progress first.
+    demotion_at: Option<Duration>,
     wakeup: Option<Duration>,
 }
 
@@ -81,6 +83,7 @@ impl Timers {
             self.entry_view.deadline,
             self.entry_deadlock.deadline,
             self.primary_silence.deadline,
+            self.demotion_at,
             self.wakeup,
         ]
         .into_iter()
@@ -133,10 +136,15 @@ impl Validator {
         if self.agreement.timers.block_retry.poll_expiry(marker, self.now, get_interval) {
             if is_waiting {
                 self.heights.record_timeout();
-                self.suspect_primary(log);
+                self.agreement.timers.demotion_at = self.suspect_primary(log);
             }
             self.resend_blocks(true);
             self.send_heartbeat();
+        }
+        let timers = &mut self.agreement.timers;
+        timers.demotion_at.take_if(|_| timers.block_retry.expiry_count == 0);
+        if timers.demotion_at.take_if(|deadline| *deadline <= self.now).is_some() {
+            self.demote_primary(log);
         }
         let marker = lowest
             .filter(|slot| lowest_is_active && self.can_sign(slot.get_log(&self.genesis.schedule)))
@@ -214,6 +222,7 @@ impl Validator {
     pub(crate) fn restart_instances_in_term(&mut self) {
         self.agreement.instances.values_mut().for_each(|instance| instance.own_proposal = None);
         self.agreement.timers.block_retry.started_at = self.now;
+        self.agreement.timers.demotion_at = None;
         self.agreement.has_changes = true;
         self.resend_unfinished();
         self.schedule_control(Duration::ZERO);

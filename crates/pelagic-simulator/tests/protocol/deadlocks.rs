@@ -5,7 +5,9 @@ use std::time::Duration;
 use pelagic_protocol::Block;
 use pelagic_simulator::{Parameters, Simulation};
 
-use crate::support::{create_block, list_collectors, stop_chain_at, wait_for_height, wait_until};
+use crate::support::{
+    create_block, list_collectors, stop_chain_at, submit_fork, wait_for_height, wait_until,
+};
 
 /// Half of the shortest duration of view 0.
 const LATENCY_LIMIT: Duration = Duration::from_millis(300);
@@ -70,13 +72,7 @@ fn forks_do_not_count_against_the_primary() {
     // With these commits, a height that needs a view change exceeds the budget of three steps.
     simulation.parameters.max_disk_latency = Duration::from_millis(25);
     for height in 3..=8 {
-        let parent_hash = simulation.get_certified_hash(height - 1).unwrap();
-        let blocks =
-            [0, 1].map(|offset| create_block(height, 100 + height, 2 * height as u8 + offset, parent_hash));
-        for (rank, &index) in running.iter().enumerate() {
-            simulation.submit_block(index, blocks[rank % 2]).unwrap();
-            simulation.submit_block(index, blocks[1 - rank % 2]).unwrap();
-        }
+        submit_fork(&mut simulation, height, &running);
         wait_for_height(&mut simulation, height);
     }
     assert_eq!(simulation.nodes[running[0]].get_status().unwrap().term, 0);

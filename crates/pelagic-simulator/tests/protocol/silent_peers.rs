@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use pelagic_protocol::State;
 use pelagic_protocol::message::Message;
-use pelagic_protocol::statement::Statement;
+use pelagic_protocol::statement::{Multisignature, Statement};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
-    create_block, list_collectors, record_traffic, stop_chain_at, wait_for_height, wait_until,
+    list_collectors, record_traffic, stop_chain_at, submit_fork, wait_for_height, wait_until,
 };
 
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+const STEP_TIMEOUT: Duration = Duration::from_millis(150);
+const SHORT_TERM: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_millis(300);
 /// Covers a few message delays and journal writes.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(50);
@@ -74,12 +76,7 @@ fn consecutive_silent_primaries_get_no_backoff() {
     let running = silent_indices.split_off(4);
     simulation.set_message_filter(move |envelope| !silent_indices.contains(&envelope.sender));
     // A fork needs a leader, so the backups cannot certify the height.
-    let parent_hash = simulation.get_certified_hash(2).unwrap();
-    let blocks = [1, 2].map(|hash_byte| create_block(3, 100, hash_byte, parent_hash));
-    for (rank, &index) in running.iter().enumerate() {
-        simulation.submit_block(index, blocks[rank % 2]).unwrap();
-        simulation.submit_block(index, blocks[1 - rank % 2]).unwrap();
-    }
+    submit_fork(&mut simulation, 3, &running);
     for term in 0..4 {
         let duration = wait_for_term(&mut simulation, running[0], term + 1);
         assert!(duration < SILENCE_TIMEOUT + DELIVERY_MARGIN, "term {term} lasted {duration:?}");
@@ -136,4 +133,41 @@ fn recovered_member_demotes_an_unreachable_primary_without_waiting_for_a_heartbe
         }
     }
     assert_ne!(checked_count, 0);
+}
+
+/// Drops every message of `indices` but the proofs of terms.
+fn stall_primaries(simulation: &mut Simulation, indices: Vec<usize>) {
+    simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload).unwrap() {
+        Message::Aggregate(Multisignature { statement: Statement::Demotion { .. }, .. }) => true,
+        _ => !indices.contains(&envelope.sender),
+    });
+}
+
+#[test]
+fn stalling_primary_is_demoted_at_the_minimum_duration_of_its_term() {
+    let mut simulation = create_cluster(10, 1);
+    simulation.advance_time(SHORT_TERM);
+    let collectors = list_collectors(&simulation);
+    stall_primaries(&mut simulation, collectors[..3].to_vec());
+    submit_fork(&mut simulation, 3, &collectors[3..]);
+    for (term, timeout_count) in [(0, 1), (1, 1), (2, 2)] {
+        let duration = wait_for_term(&mut simulation, collectors[3], term + 1);
+        assert!(duration < STEP_TIMEOUT * timeout_count + DELIVERY_MARGIN, "term {term} lasted {duration:?}");
+    }
+}
+
+#[test]
+fn primary_that_has_finalized_a_height_gets_no_extension() {
+    let mut simulation = create_cluster(13, 1);
+    let collectors = list_collectors(&simulation);
+    stall_primaries(&mut simulation, collectors[..3].to_vec());
+    for height in 3..=4 {
+        submit_fork(&mut simulation, height, &collectors[3..]);
+        wait_for_height(&mut simulation, height);
+    }
+    simulation.advance_time(DELIVERY_MARGIN);
+    stall_primaries(&mut simulation, collectors[..4].to_vec());
+    submit_fork(&mut simulation, 5, &collectors[4..]);
+    let duration = wait_for_term(&mut simulation, collectors[4], 4);
+    assert!((STEP_TIMEOUT..STEP_TIMEOUT * 2).contains(&duration), "term 3 ended after {duration:?}");
 }

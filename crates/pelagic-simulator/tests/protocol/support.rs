@@ -77,3 +77,14 @@ pub fn mark_dishonest(simulation: &mut Simulation, index: usize) {
 pub fn create_block(height: u64, round: u64, hash_byte: u8, parent_hash: Hash) -> Block {
     Block { height, round, block_hash: Bytes([hash_byte; 32]), parent_hash }
 }
+
+/// Submits two blocks at `height` to the nodes `indices`, in alternating order.
+pub fn submit_fork(simulation: &mut Simulation, height: u64, indices: &[usize]) {
+    let parent_hash = simulation.get_certified_hash(height - 1).unwrap();
+    let blocks =
+        [0, 1].map(|offset| create_block(height, 100 + height, 2 * height as u8 + offset, parent_hash));
+    for (rank, &index) in indices.iter().enumerate() {
+        simulation.submit_block(index, blocks[rank % 2]).unwrap();
+        simulation.submit_block(index, blocks[1 - rank % 2]).unwrap();
+    }
+}
