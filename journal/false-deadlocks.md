@@ -84,5 +84,5 @@ faulty ones back under longer timeouts. The same survey, with forks:
 The first change stayed. The second was removed, because it also demoted the honest successor, which needs several steps
 for the fork. Neither changes the worst heights without forks.
 
-What remains is mostly the first height, when a fork needs a leader and the next three are all faulty. Each costs a timeout.
+[failover-timers.md](failover-timers.md) lowers these figures further. What remains is mostly the first height, when a fork needs a leader and the next three are all faulty. Each costs a timeout.
 Removing that needs a view change without a leader, which was not built.

@@ -28,6 +28,11 @@ impl<M> Default for Timer<M> {
 }
 
 impl<M: PartialEq> Timer<M> {
+    /// Returns whether `marker` has stayed the same for `duration` without an expiry.
+    fn has_waited(&self, marker: &Option<M>, now: Duration, duration: Duration) -> bool {
+        *marker == self.marker && self.expiry_count == 0 && now >= self.started_at + duration
+    }
+
     /// Restarts if `marker` has changed, and stops if it is `None`. Returns whether `get_duration(expiry_count)`
     /// has elapsed, in which case the timer restarts.
     pub fn poll_expiry(
@@ -55,6 +60,8 @@ type InstanceProgress = (u32, bool, bool);
 pub(crate) struct Timers {
     /// Keyed by the final height, and the progress of the next height if it is uncertified.
     block_retry: Timer<(u64, Option<InstanceProgress>)>,
+    /// The number of heights in flight that scales `block_retry`.
+    backlog_size: usize,
     block_view: Timer<(Slot, u32)>,
     entry_retry: Timer<(Slot, InstanceProgress)>,
     entry_view: Timer<(Slot, u32, u64)>,
@@ -117,7 +124,8 @@ impl Validator {
             .count();
         let unfinished_count = active_count + self.heights.count_unfinalized();
         // Heights in flight share the processors, so each step of a backlog takes longer.
-        let timeout = self.terms.pace.get_step_timeout() * (3 + unfinished_count.max(1) as u32) / 4;
+        let step_timeout = self.terms.pace.get_step_timeout();
+        let scale_timeout = |backlog_size: usize| step_timeout * (3 + backlog_size.max(1) as u32) / 4;
         let next_height = self.heights.final_height + 1;
         let progress = self
             .heights
@@ -132,8 +140,14 @@ impl Validator {
         // Votes for later heights alone leave the collector blameless, but this validator may have missed a result.
         let marker =
             (self.can_sign(log) && unfinished_count > 0).then_some((self.heights.final_height, progress));
+        let timers = &mut self.agreement.timers;
+        // Heights that pile up behind a failed primary must not postpone its first timeout.
+        if !timers.block_retry.has_waited(&marker, self.now, step_timeout / 2) {
+            timers.backlog_size = unfinished_count;
+        }
+        let timeout = scale_timeout(timers.backlog_size);
         let get_interval = |count| compute_retry_interval(timeout, count);
-        if self.agreement.timers.block_retry.poll_expiry(marker, self.now, get_interval) {
+        if timers.block_retry.poll_expiry(marker, self.now, get_interval) {
             if is_waiting {
                 self.heights.record_timeout();
                 self.agreement.timers.demotion_at = self.suspect_primary(log);
@@ -149,8 +163,10 @@ impl Validator {
         let marker = lowest
             .filter(|slot| lowest_is_active && self.can_sign(slot.get_log(&self.genesis.schedule)))
             .map(|slot| (slot, self.agreement.get_view(&slot)));
-        let duration =
-            compute_view_duration(timeout * STEP_TIMEOUTS_PER_VIEW, marker.map_or(0, |(_, view)| view));
+        let duration = compute_view_duration(
+            scale_timeout(unfinished_count) * STEP_TIMEOUTS_PER_VIEW,
+            marker.map_or(0, |(_, view)| view),
+        );
         let get_duration = |count| if count == 0 { duration } else { MAX_RETRY_INTERVAL };
         if self.agreement.timers.block_view.poll_expiry(marker, self.now, get_duration)
             && let Some((slot, _)) = marker
@@ -221,8 +237,7 @@ impl Validator {
     /// Gives a new term's collectors everything unfinished, and a full timeout.
     pub(crate) fn restart_instances_in_term(&mut self) {
         self.agreement.instances.values_mut().for_each(|instance| instance.own_proposal = None);
-        self.agreement.timers.block_retry.started_at = self.now;
-        self.agreement.timers.demotion_at = None;
+        self.agreement.timers.block_retry = Timer::default();
         self.agreement.has_changes = true;
         self.resend_unfinished();
         self.schedule_control(Duration::ZERO);

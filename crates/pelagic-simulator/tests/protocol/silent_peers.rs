@@ -11,7 +11,7 @@ use pelagic_protocol::statement::{Multisignature, Statement};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
-    list_collectors, record_traffic, stop_chain_at, submit_fork, wait_for_height, wait_until,
+    create_block, list_collectors, record_traffic, stop_chain_at, submit_fork, wait_for_height, wait_until,
 };
 
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -135,10 +135,11 @@ fn recovered_member_demotes_an_unreachable_primary_without_waiting_for_a_heartbe
     assert_ne!(checked_count, 0);
 }
 
-/// Drops every message of `indices` but the proofs of terms.
-fn stall_primaries(simulation: &mut Simulation, indices: Vec<usize>) {
+/// Drops every message of `indices` but the proofs of terms, and with `keeps_view` everyone's timeouts.
+fn stall_primaries(simulation: &mut Simulation, indices: Vec<usize>, keeps_view: bool) {
     simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload).unwrap() {
         Message::Aggregate(Multisignature { statement: Statement::Demotion { .. }, .. }) => true,
+        Message::Signed { statement: Statement::Timeout { .. }, .. } if keeps_view => false,
         _ => !indices.contains(&envelope.sender),
     });
 }
@@ -148,7 +149,8 @@ fn stalling_primary_is_demoted_at_the_minimum_duration_of_its_term() {
     let mut simulation = create_cluster(10, 1);
     simulation.advance_time(SHORT_TERM);
     let collectors = list_collectors(&simulation);
-    stall_primaries(&mut simulation, collectors[..3].to_vec());
+    // A view change counts as progress, which restarts the timer.
+    stall_primaries(&mut simulation, collectors[..3].to_vec(), true);
     submit_fork(&mut simulation, 3, &collectors[3..]);
     for (term, timeout_count) in [(0, 1), (1, 1), (2, 2)] {
         let duration = wait_for_term(&mut simulation, collectors[3], term + 1);
@@ -160,14 +162,29 @@ fn stalling_primary_is_demoted_at_the_minimum_duration_of_its_term() {
 fn primary_that_has_finalized_a_height_gets_no_extension() {
     let mut simulation = create_cluster(13, 1);
     let collectors = list_collectors(&simulation);
-    stall_primaries(&mut simulation, collectors[..3].to_vec());
+    stall_primaries(&mut simulation, collectors[..3].to_vec(), false);
     for height in 3..=4 {
         submit_fork(&mut simulation, height, &collectors[3..]);
         wait_for_height(&mut simulation, height);
     }
     simulation.advance_time(DELIVERY_MARGIN);
-    stall_primaries(&mut simulation, collectors[..4].to_vec());
+    stall_primaries(&mut simulation, collectors[..4].to_vec(), false);
     submit_fork(&mut simulation, 5, &collectors[4..]);
     let duration = wait_for_term(&mut simulation, collectors[4], 4);
     assert!((STEP_TIMEOUT..STEP_TIMEOUT * 2).contains(&duration), "term 3 ended after {duration:?}");
+}
+
+#[test]
+fn later_blocks_do_not_postpone_the_first_timeout() {
+    let mut simulation = create_cluster(4, 1);
+    let collectors = list_collectors(&simulation);
+    stall_primaries(&mut simulation, vec![collectors[0]], false);
+    let mut parent_hash = simulation.get_certified_hash(2).unwrap();
+    for height in 3..=8 {
+        let block = create_block(height, 100 + height, height as u8, parent_hash);
+        collectors.iter().for_each(|index| _ = simulation.submit_block(*index, block).unwrap());
+        parent_hash = block.block_hash;
+        simulation.advance_time(STEP_TIMEOUT / 3);
+    }
+    assert_eq!(simulation.nodes[collectors[1]].get_status().unwrap().term, 1);
 }
