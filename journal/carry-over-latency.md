@@ -34,7 +34,7 @@ In the simulator, the first two changes are tested separately: 865 ms becomes le
 
 | option | why |
 | --- | --- |
-| A longer minimum margin before the boundary, the first plan | Not built. The backlog of a 2 s stall is ten heights, and drains in a fraction of a second. The check then found the backoff in 140-height epochs with no node failing, where a margin would not have helped. |
+| Only a longer margin before the boundary, the first plan | The backlog of a 2 s stall is ten heights, and drains in a fraction of a second. The check then found the backoff in 140-height epochs with no node failing, where a margin would not have helped. |
 | The leader repeats its view proof to members that have not reported | Built, and replaced by the answer to a greeting. It waited for a retry timer, and did not cover blocks. |
 | End any view that has no quorum one step timeout after the deadline | Not built. A CarryOver needs a fetch and two commits, so healthy views would end too. |
 
@@ -44,3 +44,14 @@ The check also paused `f` members, and resumed one that had missed a handoff. It
 because each retry asked one peer, every second one the same paused leader, with a growing timeout. A retry now asks four peers,
 and so does every first request for 2 s after a timeout. Remembering only the last silent source still gave 2.4 s in one
 of eight runs, because each entry has its own.
+
+That still missed 2 s in about one run of six, and we blamed the fetches again. Tracing the jobs showed that each write took
+0.11, 0.22 or 0.44 s, the disk gate's longest wait per sync. A commit that spans the pause lasts seconds, and the gate stays
+closed for twice the average commit. One commit now counts as at most four average ones, or 40 ms. With the failing seed, the
+slowest height of a run fell from 0.83–2.05 s (6 runs) to 0.70–1.12 s (12 runs).
+
+## Slow disks
+
+With 80 ms per fsync, 200 ms rounds and 70-height epochs, a CarryOver takes 1.9 s without any failure, and was due 0.6 s before
+the boundary. In seven runs each, p99 was 1.56 to 2.04 s at bc3c42a and 1.37 to 1.78 s at 70ef1b6. The margin is now at least one
+second, up to a sixth of the lead, which changes nothing for 500 ms rounds.

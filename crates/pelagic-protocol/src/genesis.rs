@@ -16,6 +16,8 @@ pub const GENESIS_VERSION: u32 = 1;
 const MAX_HEIGHT_PARAMETER: u64 = 1 << 53;
 const MAX_DURATION_MS: u64 = 86_400_000;
 const MAX_HANDOFF_LEAD_MS: u64 = 1_800_000;
+/// A CarryOver takes about ten fsyncs in sequence, however short the rounds are.
+const MIN_CARRY_OVER_MARGIN_MS: u64 = 1000;
 
 /// The contents of a genesis file. Every validator of a chain uses the same one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,10 +168,32 @@ impl Schedule {
 
     pub(crate) fn compute_deadlines(&self, epoch: u64) -> HandoffDeadlines {
         let boundary = self.compute_first_height(epoch + 1);
+        let minimum_margin = MIN_CARRY_OVER_MARGIN_MS.div_ceil(self.round_interval.as_millis() as u64);
+        let margin = self.handoff_lead.div_ceil(16).max(minimum_margin.min(self.handoff_lead / 6)).max(2);
         HandoffDeadlines {
             supplied_roster: boundary - self.handoff_lead,
             default_roster: boundary - (self.handoff_lead * 3).div_ceil(4),
-            carry_over: boundary - self.handoff_lead.div_ceil(16).max(2).min(self.handoff_lead),
+            carry_over: boundary - margin.min(self.handoff_lead),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn carry_over_margin_spans_a_second_if_the_lead_allows() {
+        let cases = [(500, 3600, 225), (500, 25, 2), (200, 35, 5), (100, 40, 6), (100, 1, 1)];
+        for (round_interval_ms, handoff_lead, expected) in cases {
+            let schedule = Schedule {
+                first_height: 1,
+                epoch_length: 2 * handoff_lead,
+                round_interval: Duration::from_millis(round_interval_ms),
+                phase_window: Duration::ZERO,
+                handoff_lead,
+            };
+            assert_eq!(schedule.compute_first_height(1) - schedule.compute_deadlines(0).carry_over, expected);
         }
     }
 }

@@ -13,6 +13,10 @@ const HOLD_FACTOR: u64 = 2;
 /// A writer waits at most this many commit durations, so that back-to-back heights cannot starve it.
 const WAIT_FACTOR: u64 = 10;
 const MAX_WAIT: Duration = Duration::from_millis(100);
+/// A commit counts as at most this many average ones, or [`MIN_OUTLIER`]. One that spans a pause of the process or
+/// of the disk would otherwise close the gate for seconds, just when the validator has to catch up.
+const OUTLIER_FACTOR: u64 = 4;
+const MIN_OUTLIER: Duration = Duration::from_millis(40);
 const POLL_COUNT: u32 = 20;
 /// A height closes the gate for at most this many wait limits.
 const HEIGHT_FACTOR: u32 = 4;
@@ -45,7 +49,9 @@ impl DiskGate {
         self.closed_until.store(u64::MAX, Ordering::Relaxed);
         let result = commit();
         let end = self.read_clock();
-        let average = (3 * self.commit_duration.load(Ordering::Relaxed) + (end - start)) / 4;
+        let previous = self.commit_duration.load(Ordering::Relaxed);
+        let sample_limit = (OUTLIER_FACTOR * previous).max(MIN_OUTLIER.as_micros() as u64);
+        let average = (3 * previous + (end - start).min(sample_limit)) / 4;
         self.commit_duration.store(average, Ordering::Relaxed);
         self.closed_until.store(end + HOLD_FACTOR * average, Ordering::Relaxed);
         result
@@ -96,6 +102,13 @@ mod tests {
         let start = Instant::now();
         gate.run_commit(|| gate.wait_until_open());
         assert!(start.elapsed() >= Duration::from_millis(WAIT_FACTOR));
+    }
+
+    #[test]
+    fn limits_the_weight_of_one_stalled_commit() {
+        let gate = DiskGate::new();
+        gate.run_commit(|| std::thread::sleep(MIN_OUTLIER * 2));
+        assert_eq!(Duration::from_micros(gate.commit_duration.load(Ordering::Relaxed)), MIN_OUTLIER / 4);
     }
 
     #[test]
