@@ -53,5 +53,13 @@ slowest height of a run fell from 0.83–2.05 s (6 runs) to 0.70–1.12 s (12 ru
 ## Slow disks
 
 With 80 ms per fsync, 200 ms rounds and 70-height epochs, a CarryOver takes 1.9 s without any failure, and was due 0.6 s before
-the boundary. In seven runs each, p99 was 1.56 to 2.04 s at bc3c42a and 1.37 to 1.78 s at 70ef1b6. The margin is now at least one
-second, up to a sixth of the lead, which changes nothing for 500 ms rounds.
+the boundary. Each of its syncs also waited 100 ms at the disk gate, yielding to the height that was waiting for it. Seven runs
+of each build ran at the same time:
+
+| build | p99 | handoffs that finished |
+| --- | --- | --- |
+| bc3c42a | 1.63 to 2.33 s | 8 |
+| a margin of at least a second, up to a sixth of the lead (0fd5334) | 1.32 to 1.62 s | 0 |
+| also no gate while an epoch's first height waits | 0.92 to 1.17 s | 0 |
+
+The margin has a cost: this ceremony needs about 6.5 s of a 7 s lead, and no longer fits. It changes nothing for 500 ms rounds.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use pelagic_history::History;
 use pelagic_http::Server;
-use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite};
+use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite, Schedule};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -48,7 +48,7 @@ pub(crate) struct Resources {
     pub(crate) server: Arc<Server>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) anchor_file: PathBuf,
-    pub(crate) round_interval: Duration,
+    pub(crate) schedule: Schedule,
 }
 
 pub(crate) struct Driver<M> {
@@ -148,13 +148,18 @@ impl<M: StateMachine> Driver<M> {
 
     /// Makes the ceremonies' network and disk traffic yield while a submitted block awaits finality.
     fn prioritize_certification(&mut self) {
-        let Resources { directory, transport, round_interval, .. } = &self.resources;
+        let Resources { directory, transport, schedule, .. } = &self.resources;
         let is_certifying =
             self.published_height.is_some() && self.highest_submitted_height > self.published_height;
+        let is_at_boundary = self
+            .published_height
+            .is_some_and(|height| schedule.compute_epoch(height) < schedule.compute_epoch(height + 1));
+        // The first height of an epoch may be waiting for the blobs of a seal.
+        directory.gate.set_bypassed(is_certifying && is_at_boundary);
         if is_certifying != self.certifying_since.is_some() {
             let next_round =
-                self.certifying_since.map(|since| round_interval.saturating_sub(since.elapsed()));
-            directory.gate.schedule_height(next_round.unwrap_or_default(), *round_interval);
+                self.certifying_since.map(|since| schedule.round_interval.saturating_sub(since.elapsed()));
+            directory.gate.schedule_height(next_round.unwrap_or_default(), schedule.round_interval);
             transport.set_certifying(is_certifying);
             self.certifying_since = is_certifying.then(Instant::now);
         }

@@ -113,7 +113,7 @@ pub fn run_node_with<M: StateMachine>(
     let jobs = JobThreads::spawn(&directory, &driver_handle).map_err(&start_error)?;
     let (transport, inbox) = Transport::new(credentials, &runtimes, &metrics);
     let resources = Resources {
-        round_interval: schedule.round_interval,
+        schedule,
         committer: Arc::new(Committer::new(journal, directory.clone(), metrics.clone())),
         directory,
         transport,

@@ -5,7 +5,7 @@
 //! of them (`journal/node-runtime.md`). Every wait scales with the duration of a commit, so a disk that is
 //! fast enough for both costs the ceremony nothing.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 /// The gate stays closed for this many commit durations after a commit, to cover the gap to the next step.
@@ -30,6 +30,7 @@ pub(crate) struct DiskGate {
     /// The span of the unfinished height, or else of the next expected one.
     height_start: AtomicU64,
     height_end: AtomicU64,
+    is_bypassed: AtomicBool,
 }
 
 impl DiskGate {
@@ -40,6 +41,7 @@ impl DiskGate {
             commit_duration: AtomicU64::new(0),
             height_start: AtomicU64::new(0),
             height_end: AtomicU64::new(0),
+            is_bypassed: AtomicBool::new(false),
         }
     }
 
@@ -66,6 +68,11 @@ impl DiskGate {
         self.height_end.store((start + limit * HEIGHT_FACTOR).as_micros() as u64, Ordering::Relaxed);
     }
 
+    /// Lets every writer pass while `is_bypassed`.
+    pub(crate) fn set_bypassed(&self, is_bypassed: bool) {
+        self.is_bypassed.store(is_bypassed, Ordering::Relaxed);
+    }
+
     /// Blocks until the gate opens or the wait limit passes.
     pub(super) fn wait_until_open(&self) {
         let (start, limit) = (Instant::now(), self.get_wait_limit());
@@ -75,7 +82,7 @@ impl DiskGate {
             let now = self.read_clock();
             let awaits_height = (self.height_start.load(Ordering::Relaxed)..height_end).contains(&now);
             let awaits_commit = now < self.closed_until.load(Ordering::Relaxed) && start.elapsed() < limit;
-            if !awaits_height && !awaits_commit {
+            if (!awaits_height && !awaits_commit) || self.is_bypassed.load(Ordering::Relaxed) {
                 return;
             }
             std::thread::sleep(limit / POLL_COUNT);
@@ -102,6 +109,18 @@ mod tests {
         let start = Instant::now();
         gate.run_commit(|| gate.wait_until_open());
         assert!(start.elapsed() >= Duration::from_millis(WAIT_FACTOR));
+    }
+
+    #[test]
+    fn bypass_releases_a_waiting_writer() {
+        let gate = DiskGate::new();
+        let height_duration = Duration::from_secs(60);
+        gate.height_end.store(height_duration.as_micros() as u64, Ordering::Relaxed);
+        std::thread::scope(|scope| {
+            scope.spawn(|| gate.wait_until_open());
+            gate.set_bypassed(true);
+        });
+        assert!(gate.origin.elapsed() < height_duration);
     }
 
     #[test]
