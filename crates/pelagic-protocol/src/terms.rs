@@ -1,11 +1,11 @@
 //! Terms select the collectors and the leader. They affect liveness only.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 
-use crate::bytes::{Hash, PeerId};
+use crate::bytes::{Bytes, Hash, PeerId};
 use crate::genesis::Genesis;
 use crate::io::Event;
 use crate::message::Message;
@@ -35,6 +35,8 @@ pub(crate) struct Terms {
     /// Member indices; term `t` starts at position `t mod n`. The order outlives handoffs.
     order: Vec<u16>,
     unreachable: BTreeSet<PeerId>,
+    /// The backups that have sent nothing since a poll at this time.
+    probes: BTreeMap<PeerId, Duration>,
     /// Whether `f + 1` validators are known to want the next term.
     has_joined: bool,
     demotion_count: u32,
@@ -64,6 +66,7 @@ impl Terms {
             pace: Pace::default(),
             order: compute_collector_order(genesis),
             unreachable: BTreeSet::new(),
+            probes: BTreeMap::new(),
             has_joined: false,
             demotion_count: 0,
             started_at: now,
@@ -88,12 +91,8 @@ impl Terms {
     pub fn record_timely_height(&mut self) {
         if !std::mem::take(&mut self.is_suspicious) {
             self.short_count = 0;
+            self.probes.clear();
         }
-    }
-
-    /// Returns how long a new primary may stay silent. Short terms do not extend that, since it has no work to finish first.
-    pub fn compute_silence_timeout(&self) -> Duration {
-        self.apply_backoff(self.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT), 0)
     }
 
     fn apply_backoff(&self, duration: Duration, exponent: u32) -> Duration {
@@ -176,6 +175,7 @@ impl Validator {
     /// Returns the time of the demotion if the term is too young for it.
     pub(crate) fn suspect_primary(&mut self, log: u64) -> Option<Duration> {
         self.terms.is_suspicious = true;
+        self.probe_backups(log);
         let exponent = self.terms.short_count.min(MAX_SHORT_TERM_DOUBLINGS);
         let minimum_duration = self.terms.apply_backoff(self.terms.pace.get_step_timeout(), exponent);
         let demotion_at = self.terms.started_at + minimum_duration;
@@ -186,7 +186,29 @@ impl Validator {
         None
     }
 
+    /// Polls the backups, so that several silent primaries in a row share one timeout.
+    pub(crate) fn probe_backups(&mut self, log: u64) {
+        for backup in self.list_collectors(log, true).into_iter().skip(1) {
+            if backup != self.own_peer && !self.terms.probes.contains_key(&backup) {
+                self.terms.probes.insert(backup, self.now);
+                self.outbox
+                    .send_message([backup], Message::Poll { nonce: Bytes([0; 16]), is_recovering: false });
+            }
+        }
+    }
+
+    /// Returns how long a new primary may stay silent. Short terms do not extend that, since it has no work to finish
+    /// first, and the time for which it ignored a probe counts.
+    pub(crate) fn compute_silence_timeout(&self, log: u64) -> Duration {
+        let terms = &self.terms;
+        let probed_at = self.list_primary(log).first().and_then(|primary| terms.probes.get(primary).copied());
+        let elapsed =
+            probed_at.map_or(Duration::ZERO, |probed_at| terms.started_at.saturating_sub(probed_at));
+        terms.apply_backoff(terms.pace.get_step_timeout().max(MIN_SILENCE_TIMEOUT), 0).saturating_sub(elapsed)
+    }
+
     pub(crate) fn record_sender(&mut self, peer: &PeerId) {
+        self.terms.probes.remove(peer);
         if self.terms.is_primary_silent && self.find_collector_rank(self.get_sitting_log(), peer) == Some(0) {
             self.terms.is_primary_silent = false;
         }

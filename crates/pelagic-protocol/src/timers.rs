@@ -178,10 +178,11 @@ impl Validator {
     fn advance_silence_timer(&mut self, log: u64, needs_primary: bool) {
         let marker =
             (needs_primary && self.terms.is_primary_silent && self.can_sign(log)).then_some(self.terms.term);
-        let timeout = self.terms.compute_silence_timeout();
-        let get_interval = |count| compute_retry_interval(timeout, count);
+        let timeout = marker.map_or(Duration::ZERO, |_| self.compute_silence_timeout(log));
+        let get_interval = |count| if count == 0 { timeout } else { MAX_RETRY_INTERVAL };
         if self.agreement.timers.primary_silence.poll_expiry(marker, self.now, get_interval) {
             self.demote_leader(log, false);
+            self.probe_backups(log);
         }
     }
 
