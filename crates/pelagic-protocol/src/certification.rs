@@ -289,7 +289,7 @@ impl Validator {
             self.outbox.require_history_sync();
         }
         self.send_partial(
-            self.list_collectors(log, includes_backups),
+            self.list_collectors(log, includes_backups || self.terms.is_primary_silent),
             ShareStep::Store,
             height,
             digest,

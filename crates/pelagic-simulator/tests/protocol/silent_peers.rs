@@ -188,3 +188,33 @@ fn later_blocks_do_not_postpone_the_first_timeout() {
     }
     assert_eq!(simulation.nodes[collectors[1]].get_status().unwrap().term, 1);
 }
+
+#[test]
+fn heights_are_timely_when_all_collectors_are_cut_off_on_a_slow_network() {
+    for seed in 0..3 {
+        let mut simulation = Simulation::new(Parameters {
+            committee_size: 13,
+            epoch_length: 1000,
+            ..Parameters::new_fault_free(seed)
+        });
+        wait_for_height(&mut simulation, 1);
+        (simulation.parameters.max_latency, simulation.parameters.max_backlog) =
+            (Duration::from_millis(120), 50);
+        wait_for_height(&mut simulation, 30);
+        let mut collectors = list_collectors(&simulation);
+        collectors.rotate_left(simulation.nodes[0].get_status().unwrap().term as usize);
+        let observer = collectors[5];
+        simulation.set_message_filter(move |envelope| !collectors[..4].contains(&envelope.sender));
+        for height in 31..=38 {
+            wait_until(&mut simulation, |simulation| {
+                simulation.nodes[observer].get_published_height() >= Some(height)
+            });
+            let round = simulation.nodes[observer].read_certificate(height).unwrap().body.round;
+            let latency = simulation.now - simulation.genesis.schedule.round_interval * (round - 1) as u32;
+            assert!(
+                latency <= Duration::from_secs(2),
+                "seed {seed}: height {height} has latency {latency:?}"
+            );
+        }
+    }
+}
