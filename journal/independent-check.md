@@ -1,8 +1,10 @@
 # Independent check
 
-Models that wrote none of the product code made this check. It is not an external audit. A first set of scenarios checked `9b5dbb4` and `bc3c42a`, and a second set was added at `8c168ad`. Everything was repeated on `ea6476a` and `70ef1b6`, and again on `d4e2f34`, after the last fix.
+Models that wrote none of the product code made this check. It is not an external audit. A first set of scenarios checked `9b5dbb4` and `bc3c42a`, and a second set was added at `8c168ad`. Everything was repeated on `ea6476a`, `70ef1b6` and `d4e2f34`, and again on `15107c2`, after the last fix.
 
-**Result on `d4e2f34`.** All 61 scenarios passed, unchanged and with new seeds. So did four further runs with seeds that had failed before, one in this check and three for the product's authors. The highest p99 was 1.30 s, and the slowest height took 1.51 s. No run was repeated. A low-priority CI run shared the machine.
+**Result on `15107c2`.** 60 of 61 scenarios passed, unchanged and with new seeds. **One failed:** it requires a handoff after repeated restarts, and the epoch was carried over (finding 11, open). P1 to P6 held in all 61. The highest p99 was 1.41 s, and the slowest height took 1.58 s. No run was repeated. A low-priority CI run shared the machine.
+
+All 61 had passed on `d4e2f34`, with a p99 of at most 1.30 s, as had four seeds that failed before. That build still had a P6 miss that this check did not detect (finding 12).
 
 ## Method
 
@@ -14,34 +16,34 @@ A harness in Python, outside the repository, shares no code with the testbed. It
 - A TCP proxy adds delay and partitions. A *silent* member is stopped with `SIGSTOP`, so its connections stay open.
 - Latency runs from the round's due time, or from the quorum's return if that is later, to the first client's reply. In a run of fewer than 100 heights, the p99 is the maximum. A seed fixes the harness's choices, not the timing.
 
-The 61 scenarios on `d4e2f34` recorded 8,962 heights, 844,084 replies and 5,783 process restarts.
+The 61 scenarios on `15107c2` recorded 8,898 heights, 846,013 replies and 6,110 process restarts.
 
 **The checker can fail.** It reported each of 13 bugs seeded into a passing record. With disks that ignore `fsync`, it reported P4. With an earlier build that ignores restored reservations, it found 45 double votes.
 
 ## Promises
 
-| promise | check | on `d4e2f34` |
+| promise | check | on `15107c2` |
 | --- | --- | --- |
 | P1 | Every served or stored certificate of a height names one submitted block, and parents link. | held |
 | P2 | All certificates verify under the genesis key. `q` shares of a sharing interpolate to its secret, and `q - 1` do not. No file contains the secret. | held |
 | P3 | Epochs and committee roots match the heights and rosters. `pelagic verify` accepts epoch 0's signature at its handoff height, and rejects it one later. | held |
-| P4 | In 243 power losses of all nodes, every height that a client had seen was on `f + 1` disks. No height is missing. | held |
+| P4 | In 246 power losses of all nodes, every height that a client had seen was on `f + 1` disks. No height is missing. | held |
 | P5 | No server's `latest` decreases, or is below `min_height`. Streams and `pelagic watch` have no gap or repeat. | held |
 | P6, quorum | Each certificate has `q` voters that were running. A partition without a quorum certifies no new block. | held |
-| P6, latency | p99 is at most 2 s in each run. | held; at most 1.30 s |
-| P6, ceremonies | Exactly `q` of 4 to 22 hold shares and run through handoffs, refreshes and carry-overs, with 500 ms rounds. | held; at most 0.19 s |
+| P6, latency | p99 is at most 2 s in each run. | held; at most 1.41 s |
+| P6, ceremonies | Exactly `q` of 4 to 22 hold shares and run through handoffs, refreshes and carry-overs, with 500 ms rounds. | held; at most 0.23 s |
 | P6, log entries | With `q` or `q + 1` running, the leader or all of them fail while an entry is being decided. | held; at most 0.35 s |
-| P6, boundaries | `f` fail at a boundary. Or exactly `q` restart there, also after the leavers have stopped. | held; at most 0.48 s |
-| P6, changing quorums | One member returns and the leader fails, repeatedly. Or `q` restart while `f` are silent. | held; at most 1.08 s, and 1.30 s with 160 ms round trips |
-| P6, 100 members | 33, the leader among them, fail before, during and after a handoff, and all lose power once. | held; at most 0.55 s |
-| Clients do not delay signing | 5 of 7 run. The collector and a signer have one core each, and serve 600 streams and over 14,000 requests per second each, through a handoff. | held; p50 20 ms with and without load |
-| Torn writes are dropped | 223 files torn during heights, ceremonies and first starts, 71 of them in a scenario that also tears sectors. Every node starts unaided. | held; see finding 7 |
+| P6, boundaries | `f` fail at a boundary. Or exactly `q` restart there, also after the leavers have stopped. | held; at most 0.46 s |
+| P6, changing quorums | One member returns and the leader fails, repeatedly. Or `q` restart while `f` are silent. | held; at most 0.94 s, and 1.41 s on slow networks |
+| P6, 100 members | 33, the leader among them, fail before, during and after a handoff, and all lose power once. | held; at most 0.56 s |
+| Clients do not delay signing | 5 of 7 run. The collector and a signer have one core each, and serve 600 streams and over 17,000 requests per second each, through a handoff. | held; p50 20 ms with load, and 19 ms without |
+| Torn writes are dropped | 226 files torn during heights, ceremonies and first starts, 68 of them in a scenario that also tears sectors. Every node starts unaided. | held; see finding 7 |
 | P5, shipped clients | TypeScript clients share one mark, and `pelagic get` and `watch` another. Clients are killed, and servers are isolated, paused, wiped and restarted. | held |
 | Limits | A relay's 256 connections and 500 requests per second per address, the cost of a range, exempt networks, total connections of a relay and a node, and header sizes. | held |
-| One vote per view | 465 times, a member got a block 40 ms before a power loss of some or all members, and then a competing block. It is never in that block's bitmap of view 0. | held |
+| One vote per view | 433 times, a member got a block 40 ms before a power loss of some or all members, and then a competing block. It is never in that block's bitmap of view 0. | held |
 | A 200 from the chain API is durable | The block or roster survives a power loss, and the block becomes final without another submission. | held |
 | A node catches up before it answers | For a height that was final at its start, it answers 200 or 503, never 404 or a lower `latest`. | held |
-| A wiped or rolled-back member recovers | Up to `f` at once have a share within 30 s, and later the whole history. | held; at most 8.6 s |
+| A wiped or rolled-back member recovers | Up to `f` at once have a share within 30 s, and later the whole history. | held; at most 9.2 s |
 | Erasure | Retired leavers have no secrets, no file contains a superseded share, and secrets have mode 0600. | held |
 | Roster refusals name the cause | Ten invalid rosters, four with a wrong proof of possession, before and after a valid one and a restart. | held |
 | Damage is never served | An edited genesis file, a corrupt share, log or sharing, a second process and a failed `fsync` stop the node. A corrupt certificate is fetched again. | held |
@@ -54,21 +56,21 @@ The 61 scenarios on `d4e2f34` recorded 8,962 heights, 844,084 replies and 5,783 
 
 Maximum latency in seconds, one figure per run. "Stall" is a timeout of 15 s while the scenario waited for a few heights. The machine was shared.
 
-| scenario | `3920e5f` | `9b5dbb4` | `bc3c42a` | `7e05829`, `ea6476a` | `70ef1b6` | `d4e2f34` |
-| --- | --- | --- | --- | --- | --- | --- |
-| 7 of 10 run, and some of them restart | 0.47, 0.38 | 2.26, 3.12, 3.32 | 0.76 | 0.54, 0.50 | 0.59 | 0.64 |
-| the same with forks | stall | stall | 0.74 | 0.50, 0.30 | 0.56 | 0.49 |
-| 7 of 10 run, isolated forks | 0.84 | 0.84 | 0.14 | 0.15, 0.13 | 0.13 | 0.13 |
-| all 16 lose power and 11 return, with forks | 7.88 | stall | 0.75 | 0.48, 0.64 | 0.45 | 0.55 |
-| all 25 restart repeatedly, with handoffs and forks | 1.00, 2.78 | 3.16, 2.68, 3.06 | 1.01 | 0.75, 0.74 | 0.58 | 0.66 |
-| power loss between vote and lock, 7 and 16 members | | 1.99, 2.88 | 0.33, 0.50 | 0.32, 0.48; 0.36, 0.52 | 0.35, 0.48 | 0.36, 0.48 |
-| partitions, with handoffs and forks | | 1.96, 2.24 | 0.83 | 0.85, 1.96 | 0.58 | 0.75 |
-| pauses and kills that include the collector | 2.16, 1.82 | 2.00, 1.84 | 0.89 | 0.65, 0.57 | 0.45 | 0.29 |
-| `f` of 25 fail while there are standbys | | 0.17 | 0.31 | 0.33, 0.32 | 0.32 | 0.37 |
-| one handoff with 220 ms round trips | 0.63 | 0.66 | 0.69 | 0.72, 0.61 | 0.72 | 0.70 |
-| one handoff with 80 ms per `fsync` | 0.78 | 0.63 | 0.63 | 0.62, 0.65 | 0.66 | 0.59 |
-| 80 ms per `fsync`, epochs of 70 heights | 2.34 | 2.06, 2.06 | 1.91 | 1.98, 1.92 | 2.32 | 1.32, 1.51, 1.31 |
-| 5 of 7 run, with restarts, forks and epochs of 50 heights | | stall | 0.66, 0.76, 1.02, 1.39, 2.80, 3.09, 3.41 | 0.58, 0.55 | 1.27 | 0.76 |
+| scenario | `3920e5f` | `9b5dbb4` | `bc3c42a` | `7e05829`, `ea6476a` | `70ef1b6` | `d4e2f34` | `15107c2` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7 of 10 run, and some of them restart | 0.47, 0.38 | 2.26, 3.12, 3.32 | 0.76 | 0.54, 0.50 | 0.59 | 0.64 | 0.49 |
+| the same with forks | stall | stall | 0.74 | 0.50, 0.30 | 0.56 | 0.49 | 0.52 |
+| 7 of 10 run, isolated forks | 0.84 | 0.84 | 0.14 | 0.15, 0.13 | 0.13 | 0.13 | 0.14 |
+| all 16 lose power and 11 return, with forks | 7.88 | stall | 0.75 | 0.48, 0.64 | 0.45 | 0.55 | 0.46 |
+| all 25 restart repeatedly, with handoffs and forks | 1.00, 2.78 | 3.16, 2.68, 3.06 | 1.01 | 0.75, 0.74 | 0.58 | 0.66 | 0.53 |
+| power loss between vote and lock, 7 and 16 members | | 1.99, 2.88 | 0.33, 0.50 | 0.32, 0.48; 0.36, 0.52 | 0.35, 0.48 | 0.36, 0.48 | 0.28, 0.35 |
+| partitions, with handoffs and forks | | 1.96, 2.24 | 0.83 | 0.85, 1.96 | 0.58 | 0.75 | 0.73 |
+| pauses and kills that include the collector | 2.16, 1.82 | 2.00, 1.84 | 0.89 | 0.65, 0.57 | 0.45 | 0.29 | 0.55 |
+| `f` of 25 fail while there are standbys | | 0.17 | 0.31 | 0.33, 0.32 | 0.32 | 0.37 | 0.32 |
+| one handoff with 220 ms round trips | 0.63 | 0.66 | 0.69 | 0.72, 0.61 | 0.72 | 0.70 | 0.70 |
+| one handoff with 80 ms per `fsync` | 0.78 | 0.63 | 0.63 | 0.62, 0.65 | 0.66 | 0.59 | 0.67 |
+| 80 ms per `fsync`, epochs of 70 heights | 2.34 | 2.06, 2.06 | 1.91 | 1.98, 1.92 | 2.32 | 1.32, 1.51, 1.31 | 1.58 |
+| 5 of 7 run, with restarts, forks and epochs of 50 heights | | stall | 0.66, 0.76, 1.02, 1.39, 2.80, 3.09, 3.41 | 0.58, 0.55 | 1.27 | 0.76 | 0.61 |
 
 1. **Fixed: an abstention waited for the view timer.** Reservations caused this regression. With at most `f` restarted members, nobody joined their timeout.
 2. **Fixed: a fork waited for the view timer,** which the backlog then lengthened. This bug was older. [deadlocked-views.md](deadlocked-views.md) has both fixes.
@@ -84,13 +86,39 @@ Maximum latency in seconds, one figure per run. "Stall" is a timeout of 15 s whi
    | `ea6476a` | 2 of 10 | 0.47 to 2.28 | In both misses the member resumed after the boundary, recovered again in 1.3 and 1.7 s, and had its share 1.3 and 0.8 s later. |
    | `70ef1b6` | 1 of 3 | 2.66 with a new seed; 0.55 and 1.57 with the two that had failed | The member resumed at the boundary and fetched four entries in sequence, at 0.4 to 1.0 s each. It had its share after 2.5 s. |
    | `d4e2f34` | 0 of 3 | 0.83 with a new seed; 0.58 with the seed that took 2.66; 0.70 | |
+   | `15107c2` | 0 of 1 | 0.94 | |
 
-   This check blamed the fetches. The product's authors traced the remaining delay to the disk gate, which stayed closed after a commit that spanned the pause. Three runs cannot exclude a miss that occurred in about one run of five; [carry-over-latency.md](carry-over-latency.md) has their 12 further runs.
+   This check blamed the fetches. The product's authors traced the remaining delay to the disk gate, which stayed closed after a commit that spanned the pause. Four runs cannot exclude a miss that occurred in about one run of five; [carry-over-latency.md](carry-over-latency.md) has their 12 further runs.
 
 7. **`audit` assumes that a 512-byte sector is written atomically.** It reports a history record that is torn inside a sector as corrupt. The node starts and serves the whole history anyway. The scenario that tears sectors therefore runs `audit` only at its end, and the other scenarios keep or drop whole sectors.
 8. **Fixed: a primary that was cut off was demoted late.** The partition scenario passed on `ea6476a` with a p99 of 1.77 s, which this check did not trace. The product's authors then found real P6 misses, of up to 2.11 s, in larger samples. [failover-timers.md](failover-timers.md) has the fixes. On `70ef1b6`, the three seeds that had failed took at most 0.44 s. They ran among 9 clusters at once, and had failed among 13 or 39.
-9. **Fixed, at a cost: a carry-over on slow disks took about 2 s.** With 80 ms per `fsync`, 200 ms rounds and epochs of 70 heights, the p99 was 1.92 s on `70ef1b6`. It is now 0.91 to 1.11 s in three runs. The carry-over is due earlier, which leaves the ceremony less time: 1 of 9 boundaries changed the committee, against 3 of 6 on `ea6476a` and `70ef1b6`. The scenario has never required a handoff. The one that does, with the same disks and a lead of 20 s, passes. The margin is unchanged for 500 ms rounds.
-10. **Within the limit, and not traced.** With exactly `q` running and 160 ms round trips, the p99 was 1.61, 1.84 and 1.30 s on the last three builds. When `q` of 22 restart while `f` are silent, it was 1.08 s, after 0.38 s on `70ef1b6`. One run per build does not separate a change from noise.
+9. **Fixed, at a cost: a carry-over on slow disks took about 2 s.** With 80 ms per `fsync`, 200 ms rounds and epochs of 70 heights, the p99 was 1.92 s on `70ef1b6`. It was 0.91 to 1.11 s in three runs on `d4e2f34`, and 1.18 s on `15107c2`. The carry-over is due earlier, which leaves the ceremony less time: 2 of 12 boundaries changed the committee, against 3 of 6 on `ea6476a` and `70ef1b6`. The scenario has never required a handoff. The one that does, with the same disks and a lead of 20 s, passes. The margin is unchanged for 500 ms rounds.
+10. **Within the limit, and not traced.** With exactly `q` running and 160 ms round trips, the p99 was 1.61, 1.84, 1.30 and 1.41 s on the last four builds. When `q` of 22 restart while `f` are silent, it was 0.38, 1.08 and 0.70 s on the last three. One run per build does not separate a change from noise.
+11. **Open: an Open with too few votes waits for the view timer, which can cost the handoff.** Exactly 5 of 7 run, with forks, 200 ms rounds and an epoch of 200 heights. Some of them lose power about every three heights, until 31 heights before the boundary in this run. With seed 1799389314 the epoch was carried over. Certification continued, and no height took more than 0.65 s.
+
+    | time | event |
+    | --- | --- |
+    | during the restarts | Three members vote for an Open in view 0. The other two never vote in that view. |
+    | 42.5 s | The last member recovers, and a new term restarts the view timer. |
+    | 45.7 s | The term and the view change, after about two phase windows and four step timeouts. |
+    | 46.5 s | View 1 decides a different Open. |
+    | 47.0 s | The CarryOver is decided. |
+
+    The votes are from the members' journals, and the cause is inferred from the code. A restarted member registers again, so the remaining voters reject the older Open, and the others cannot vote twice in a view. The primary ends such a view early only when a CarryOver is due. The defect is older than the last changes: one of four runs on `bc3c42a` failed in the same way, with four votes in view 0, and this check did not trace it then. The five runs between the two builds passed.
+12. **Missed by this check: three primaries in a row that were cut off exceeded P6.** The product's authors found that on several machines, after `d4e2f34` had passed here. `7e0a8b2` probes the backups, and `15107c2` sends them acknowledgements until a new primary is heard. No scenario here selects successive primaries to cut off, so this run checks those commits for regressions, and does not confirm the fix.
+
+## Review of `7e0a8b2` and `15107c2`
+
+By reading only. It found no risk to P1 to P5.
+
+- Only timers and recipients change. A term still needs `q` demotions, and an acknowledgement still leaves only after the journal is durable.
+- A probe has a nonce of zero. Its reply matches neither the random recovery nonce nor a heartbeat, so it counts neither toward recovery nor as a round trip sample.
+
+These effects on P6 were not measured:
+
+- An unanswered probe is not repeated and has no expiry; any message from that backup, or a timely height, clears it. After a lost probe, a healthy backup can start its term with a silence timeout of zero. It loses the term if `f + 1` members in that state enter the term before they hear it. Its broadcast then clears the probe.
+- A backup that answers its probe and then stays silent still gets a whole timeout, so dishonest primaries in a row cost as much as before.
+- A demotion for silence is first repeated after 1 s instead of 0.8 s, at the minimum timeout.
 
 The API scenario's first run on `bc3c42a` failed for two errors in the checker. It still expected that 431, and it rejected the documented 500 from a node whose `fsync` had been made to fail. It passed once both were corrected.
 
@@ -112,6 +140,7 @@ The scenario files and the testbed's checker are unchanged since `3920e5f`.
 | `stalling_primary_is_demoted_at_the_minimum_duration_of_its_term` failed, and now drops view timeouts. | As strict for the demotion deadline, with the same limits and seed; see below. |
 | From `70ef1b6` to `d4e2f34`, three unit tests were added, and none was edited or removed. | Stricter; reviewed by reading only. They cover the gate's bypass, its outlier limit and the margin, but not the driver's condition for the bypass. |
 | The carry-over margin grew for rounds below 500 ms. | No test was loosened. Deadlines are the same in the simulator and with 500 ms rounds. Process tests with shorter rounds give a carry-over more time and a handoff less. This check's `carry_over_*` scenarios keep their deadlines, so their faults still coincide with the carry-over. |
+| From `d4e2f34` to `15107c2`, one simulator test was added, and none was edited or removed. | Stricter; reviewed by reading only. It drops all messages from the four collectors of 13 members, and requires 2 s for each of eight heights, with three seeds. It has no forks, no ceremony and no healthy backup whose probe is lost. |
 
 The demotion test was checked by disabling each timer change in a copy of `70ef1b6`. The cells are the durations of three stalled terms in milliseconds, with limits of 200, 200 and 350. Two more seeds agree within 6 ms.
 
@@ -125,4 +154,4 @@ The original workload gives the same result with and without the deadline, so it
 
 ## Not covered
 
-Committees above 100; dishonest validators, for which [false-deadlocks.md](false-deadlocks.md) records a miss in the simulator; packet loss; a carry-over among builds with different margins; secrets in memory; processors without IFMA; a node's per-address limits, which exempt loopback, and IPv6 prefixes; the TypeScript client in a browser; and the Solidity verifier.
+Committees above 100; several machines; successive primaries that are cut off, except by chance; dishonest validators, for which [false-deadlocks.md](false-deadlocks.md) records a miss in the simulator; packet loss; a carry-over among builds with different margins; secrets in memory; processors without IFMA; a node's per-address limits, which exempt loopback, and IPv6 prefixes; the TypeScript client in a browser; and the Solidity verifier.
