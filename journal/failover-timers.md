@@ -35,6 +35,34 @@ primaries in a row. Each cell has the number of seeds, of 24, with a height abov
 | all are silent | 5; 2.41 s | 4; 2.28 s | 0; 1.41 s | 0; 1.30 s |
 | all stall | 22; 5.36 s | 21; 3.54 s | 3; 2.33 s | 0; 1.65 s |
 
+## Silent primaries in a row
+
+In three regions at d4e2f34, cutting off 133 validators removed the primary and its next two successors. Each cost about
+0.6 s, and one height took 2.29 s ([full-scale-runs.md](full-scale-runs.md)). One such cut in 27 does that.
+
+The simulator reproduces it with 13 validators, 4 of them cut off, and delays of up to 120 ms. The slowest height of each of
+12 seeds, in seconds:
+
+| silent primaries in a row | d4e2f34 | a timeout also polls the backups, and their silence counts from then | also acknowledgements to the backups until the new primary is heard (15107c2) |
+| --- | --- | --- | --- |
+| 1 | 0.85–1.04 | 0.85–1.01 | 0.85–1.01 |
+| 2 | 1.19–1.32 | 1.07–1.25 | 0.90–1.05 |
+| 3 | 1.70–1.90 | 1.17–1.34 | 1.06–1.35 |
+| 4 | 2.28–2.89 | 1.73–1.94 | 1.73–1.94 |
+
+The survey above, at 15107c2:
+
+| primaries | with forks | without |
+| --- | --- | --- |
+| one announces, two are silent | 0; 1.63 s | 0; 1.44 s |
+| all are silent | 1; 2.07 s | 0; 0.80 s |
+| all stall | 18; 5.76 s | 0; 1.62 s |
+
+The last row's worst case rose: in two seeds the terms advanced until the same three were primaries again. The next slowest seed
+has 3.46 s. That row remains a miss.
+
+A lost poll is not repeated, so a working backup can lose its term at once, if `f + 1` polls were lost and no timely height followed.
+
 ## A wrong test
 
 The test of the first change was committed while it failed. Its first failure was the inherited backoff, and that was fixed in

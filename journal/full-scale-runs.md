@@ -61,6 +61,19 @@ handoffs by seconds, and the third began during Derive. Region A's client machin
 
 In the run at bc3c42a, with one host's disk capped, or one host missing from A or B, the median rose from 260 to between 400 and 680 ms, because the quorum then needs region C.
 
+### Repeats at d4e2f34
+
+The 30-minute run needs about 60 core-hours, and 18 were available.
+
+**Hosts with one core** would have fitted. The run failed P6 without any host fault, and was stopped after two minutes: heights took up to
+10.9 s in the first handoff, which carried over. With 17 or more validators on the core, the sampled host's load average was 18. The tunnel and
+the host's own services used about as much processor time as the validators. No older build ran on such hosts for comparison.
+
+**Hosts with four cores, for 330 s,** with each fault once, and each region's relay and clients on one core. P1 to P5 passed, both
+completed epochs changed the committee, and 440 disks had the last final height after the power cut. The latency verdict **failed**: p99
+was 861 ms, but 2,250 ms in the window in which 133 validators were cut off. [failover-timers.md](failover-timers.md) has the cause and the
+fix, which has not run on several machines.
+
 ## Two million subscribers
 
 | Layout | Result |
