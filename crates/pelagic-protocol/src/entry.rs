@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_dkg::{Complaint, Registration};
 
-use crate::bytes::{Bytes, Hash, PeerId};
+use crate::bytes::{Bytes, Hash, PeerId, encode_value};
 use crate::object::compute_entry_hash;
 use crate::report::CeremonyKind;
 
@@ -69,7 +69,7 @@ pub enum Entry {
 
 /// Returns whether `hash` is that of [`Entry::CarryOver`].
 pub fn is_carry_over(hash: &Hash) -> bool {
-    *hash == compute_entry_hash(&borsh::to_vec(&Entry::CarryOver).expect("a `Vec` accepts every write"))
+    *hash == compute_entry_hash(&encode_value(&Entry::CarryOver))
 }
 
 impl fmt::Display for CeremonyKey {
