@@ -7,26 +7,32 @@ use std::time::Duration;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::{PublicKey, UncheckedSignature, sign_message};
+use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::threshold::aggregate_signatures;
+use pelagic_dkg::PublicSharing;
 use zeroize::Zeroizing;
 
 use crate::context::Context;
-use crate::finality::Ledger;
+use crate::finality::{Epochs, Ledger};
 use crate::job::JobResult;
 use crate::reconfiguration::ControlLog;
 use crate::safety::Signer;
+use crate::types::entry::{Activation, Entry, Open, OpenHeader, ReceiverKey};
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, View};
 use crate::types::log_file::LogFile;
 use crate::types::message::{MemberSignature, Message};
+use crate::types::object::{Object, ObjectId};
 use crate::types::record::Record;
+use crate::types::sharing::{Sharing, Transcript, VersionedTranscript};
+use crate::types::sharing_with_open::SharingWithOpen;
 use crate::types::statement::{QuorumCertificate, Statement, Value, Vote, build_bitmap};
 use crate::types::verified::Verified;
 use crate::{
-    Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys, PeerId,
-    SecretName, Store,
+    Block, Bytes, CeremonyKind, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys,
+    PeerId, SecretName, Store,
 };
 
 /// The root of the sharing of epoch 0.
@@ -43,6 +49,72 @@ pub struct Fixture {
 pub struct MemoryStore {
     blobs: Mutex<BTreeMap<String, Vec<u8>>>,
     secrets: Mutex<BTreeMap<String, Zeroizing<Vec<u8>>>>,
+}
+
+/// The refreshes of epoch 0, each with one receiver.
+pub struct SharingHistory {
+    pub epochs: Epochs,
+    pub sharings: Vec<SharingWithOpen>,
+    fixture: Fixture,
+}
+
+impl SharingHistory {
+    pub fn new() -> Self {
+        let fixture = Fixture::new(4);
+        Self { epochs: fixture.create_epochs(), sharings: Vec::new(), fixture }
+    }
+
+    /// Decides an Open that names `key`.
+    pub fn open_ceremony(&mut self, key: Option<Bytes<48>>) -> Entry {
+        let header = OpenHeader {
+            kind: CeremonyKind::Refresh,
+            ceremony: self.epochs.get_head(),
+            dealers: Hash::ZERO,
+            receivers: Hash::ZERO,
+            source: Hash::ZERO,
+        };
+        let entry = Entry::Open(Open { header, keys: vec![ReceiverKey::Inherited(key)] });
+        self.epochs.record_entry(&entry);
+        entry
+    }
+
+    /// Decides an Open that names `key`, and its Activate. Returns the name of the share.
+    pub fn activate_refresh(&mut self, key: Option<Bytes<48>>) -> SecretName {
+        let (ceremony, open) = (self.epochs.get_head(), Arc::new(self.open_ceremony(key)));
+        let root = open.compute_hash();
+        let activation = Activation { transcript_root: root, group_key: Bytes([0; 96]) };
+        self.epochs.record_entry(&Entry::Activate {
+            activation,
+            dealers: Vec::new(),
+            complaints: Vec::new(),
+        });
+        self.epochs.activate_refresh(ceremony.log, root, Duration::ZERO);
+        let transcript = Transcript { open_hash: root, dealings: Vec::new(), bundle_digests: Vec::new() };
+        let sharing = Arc::new(Sharing {
+            ceremony,
+            transcript: VersionedTranscript::V2(transcript),
+            public: Arc::new(create_public_sharing()),
+        });
+        self.sharings.extend(SharingWithOpen::load_from(root, |id| match id {
+            ObjectId::Sharing(_) => Some(Object::Sharing(sharing.clone())),
+            _ => Some(Object::Entry(open.clone())),
+        }));
+        SecretName::Share { ceremony, root }
+    }
+
+    /// Makes a height final under the sharing `index`.
+    pub fn finalize_sharing(&mut self, index: usize) {
+        let mut body = self.fixture.create_final(1).into_inner().body;
+        body.transcript_root = self.sharings[index].get_root().0;
+        self.epochs.record_final(&body);
+    }
+}
+
+/// Returns a sharing of four members, whose points are all the generator.
+fn create_public_sharing() -> PublicSharing {
+    let group_key = PublicKey::from_secret(&SecretScalar::generate(&mut create_rng())).to_bytes();
+    let points = G1Affine::GENERATOR.to_compressed().repeat(3 + 4);
+    PublicSharing::decode_unchecked(&[&[1, 0, 4][..], &group_key, &points].concat()).unwrap()
 }
 
 pub fn create_rng() -> RandomGenerator {
@@ -112,12 +184,19 @@ impl Fixture {
         ledger
     }
 
+    /// Returns epoch 0 with the sharing [`SHARING`].
+    pub fn create_epochs(&self) -> Epochs {
+        let mut epochs = Epochs::default();
+        epochs.insert_epoch(ControlLogId(1), self.genesis.committee.clone(), SHARING, &self.get_peer(0));
+        epochs
+    }
+
     /// Returns the empty log of epoch 0.
     pub fn create_log(&self, context: &Context, store: &dyn Store) -> ControlLog {
         let file =
             LogFile { committee: self.genesis.committee.get_root(), sharing: SHARING, decisions: Vec::new() };
         file.write_to(store, ControlLogId(1)).unwrap();
-        ControlLog::read_from(context, store, ControlLogId(1)).unwrap()
+        ControlLog::read_from(context, store, ControlLogId(1)..=ControlLogId(1), None).unwrap()
     }
 
     /// Returns a recovered signer with the journal `records`, and an arbitrary share of [`SHARING`].

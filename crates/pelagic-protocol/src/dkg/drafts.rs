@@ -4,7 +4,6 @@ use pelagic_dkg::Ceremony;
 
 use super::registry::{Registry, verify_registrations};
 use super::session::Session;
-use super::shares::Provenance;
 use crate::context::Context;
 use crate::job::CheckedEntry;
 use crate::reconfiguration::{DraftChecker, OpenPlan, Preparation};
@@ -15,12 +14,13 @@ use crate::types::identifiers::PeerId;
 use crate::types::identity::PublicIdentity;
 use crate::types::object::EncodedObject;
 use crate::types::report::CeremonyKind;
+use crate::types::sharing_with_open::SharingWithOpen;
 
 /// The state from which drafts for the head follow.
 pub(super) struct Drafts<'a> {
     pub dealers: &'a Committee,
     /// The valid Open, with its source sharing unless it is the genesis.
-    pub opening: Option<(&'a OpenPlan, Option<Provenance>)>,
+    pub opening: Option<(&'a OpenPlan, Option<SharingWithOpen>)>,
     pub registry: &'a mut Registry,
     /// The session of the running ceremony.
     pub session: Option<&'a mut Session>,

@@ -27,7 +27,7 @@ use participation::Participation;
 use registry::Registry;
 use reminders::Reminders;
 pub(crate) use session::DealerObservations;
-use shares::{Provenance, Shares};
+use shares::Shares;
 pub(crate) use transcript::{DerivedSharing, read_archive};
 
 use crate::collector::rank_members;
@@ -222,7 +222,7 @@ impl Ceremonies {
         };
         let opening = plan.as_ref().and_then(|plan| match plan.header.source {
             Hash::ZERO => Some((plan, None)),
-            root => Some((plan, Some(Provenance::request_from(context, objects, root)?))),
+            root => Some((plan, Some(objects.request_sharing(context, root)?))),
         });
         let can_open =
             opening.is_some() && due_plan.is_some_and(|plan| self.registry.poll_readiness(context, plan));

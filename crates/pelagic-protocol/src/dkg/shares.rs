@@ -3,29 +3,21 @@
 //! The same steps serve a member that took part in the ceremony and one that returns after any absence.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use pelagic_dkg::ShareSources;
 
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue, JobResult};
 use crate::reconfiguration::ControlLog;
-use crate::safety::{Retention, Signer};
+use crate::safety::Signer;
 use crate::sync::Objects;
 use crate::types::bundle_file::BundleFile;
-use crate::types::bytes::{Bytes, Hash};
-use crate::types::entry::{Entry, compute_ceremony_hash};
+use crate::types::bytes::Hash;
+use crate::types::entry::compute_ceremony_hash;
 use crate::types::identifiers::LogPosition;
 use crate::types::object::{BUNDLE_PREFIX, Object, ObjectId};
 use crate::types::report::CeremonyKind;
-use crate::types::sharing::Sharing;
-
-/// A sharing with the entry that opened its ceremony.
-pub(super) struct Provenance {
-    sharing: Arc<Sharing>,
-    /// `None` for a sharing of version 0.1, whose decryption keys are erased.
-    open: Option<Arc<Entry>>,
-}
+use crate::types::sharing_with_open::SharingWithOpen;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Derivation {
@@ -36,27 +28,10 @@ enum Derivation {
 #[derive(Default)]
 pub(super) struct Shares {
     derivations: BTreeMap<Hash, Derivation>,
-    /// The head and live sharings when the other bundles were last deleted.
-    swept_state: (LogPosition, Vec<Hash>),
+    /// The head, the live sharings and whether all were final, at the last sweep of the bundles.
+    swept_state: (LogPosition, Vec<Hash>, bool),
     /// The stored bundles that are being fetched again, because absent receivers may need them.
     corrupt_bundles: Vec<ObjectId>,
-}
-
-impl Provenance {
-    pub fn request_from(context: &mut Context, objects: &mut Objects, root: Hash) -> Option<Self> {
-        let sharing = objects.request_object::<Sharing>(context, root, None)?;
-        let open = match sharing.get_transcript() {
-            Some(transcript) => Some(objects.request_object::<Entry>(context, transcript.open_hash, None)?),
-            None => None,
-        };
-        Some(Self { sharing, open })
-    }
-
-    /// Returns the key to which the sub-shares of `receiver` were encrypted.
-    pub fn find_encryption_key(&self, receiver: u16) -> Option<Bytes<48>> {
-        let Entry::Open(open) = &**self.open.as_ref()? else { return None };
-        open.keys[usize::from(receiver)].get_encryption_key()
-    }
 }
 
 impl Shares {
@@ -82,61 +57,46 @@ impl Shares {
         log: &ControlLog,
         objects: &mut Objects,
     ) {
-        let running = log.get_running();
-        let founder = context
-            .genesis
-            .committee
-            .get_members()
-            .iter()
-            .find(|member| member.transport_key == context.own_peer);
-        let mut retention = Retention {
-            genesis_key: founder
-                .and_then(|member| Some(Bytes(member.initial_key?.to_registration().encryption_key))),
-            head: log.get_head(),
-            running_ceremony: running.map(|running| running.header.ceremony),
-            ..Retention::default()
-        };
-        let mut named_keys = Vec::from_iter(running.and_then(|running| {
-            running.get_open()?.keys[usize::from(running.receivers.find_index(&context.own_peer)?)]
-                .get_encryption_key()
-        }));
-        let (mut sharings, mut lacks_share) = (Vec::new(), false);
+        let mut live = Vec::new();
         for (_, epoch) in log.iterate_epochs() {
-            for &root in epoch.get_live_sharings() {
-                retention.live_sharings.push(root);
-                retention.final_sharing =
-                    retention.final_sharing.or(epoch.has_finalized(&root).then_some(root));
-                let lacking_index = epoch.own_index.filter(|_| !signer.get_keys().has_share(&root));
-                lacks_share |= lacking_index.is_some();
-                let Some(provenance) = Provenance::request_from(context, objects, root) else { continue };
-                named_keys.extend(epoch.own_index.and_then(|index| provenance.find_encryption_key(index)));
-                if let Some(receiver) = lacking_index.filter(|_| !self.derivations.contains_key(&root)) {
-                    let derivation = derive_share(context, signer, objects, (root, &provenance), receiver);
-                    self.derivations.extend(derivation.map(|derivation| (root, derivation)));
-                }
-                sharings.push(provenance.sharing);
-            }
+            live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
         }
-        self.derivations.retain(|root, _| retention.live_sharings.contains(root));
+        self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
         self.corrupt_bundles.retain(|id| objects.request_by_id(context, *id, None).is_none());
-        if signer.can_sign() && sharings.len() == retention.live_sharings.len() {
-            retention.named_keys = Some(named_keys);
-            if running.is_none() && !lacks_share {
-                self.sweep_bundles(context, &retention, sharings);
+        let mut sharings: Vec<SharingWithOpen> = Vec::new();
+        for &(root, own_index) in &live {
+            let Some(sharing) = objects.request_sharing(context, root) else { continue };
+            // After a jump, the log activates the sharings that precede the certificate's once more.
+            let is_superseded = sharings.iter().any(|other| other.get_ceremony() > sharing.get_ceremony());
+            if let Some(receiver) = own_index
+                && !is_superseded
+                && !signer.get_keys().has_share(&root)
+                && !self.derivations.contains_key(&root)
+                && let Some(derivation) = derive_share(context, signer, objects, &sharing, receiver)
+            {
+                self.derivations.insert(root, derivation);
             }
+            sharings.push(sharing);
         }
-        if let Some(erasure) = signer.erase_superseded_secrets(&retention, lacks_share) {
+        if signer.can_sign() && sharings.len() == live.len() && log.get_running().is_none() {
+            self.sweep_bundles(context, log, &sharings);
+        }
+        if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
             context
                 .spawn_job(JobQueue::Storage, |store| erasure.apply_to(store).map(JobResult::SecretsErased));
         }
     }
 
-    /// Deletes the bundles that no `live` sharing names, and verifies the checksums of the others.
-    fn sweep_bundles(&mut self, context: &mut Context, retention: &Retention, live: Vec<Arc<Sharing>>) {
-        let state = (retention.head, retention.live_sharings.clone());
-        if std::mem::replace(&mut self.swept_state, state.clone()) == state {
+    /// Verifies the checksums of the bundles of the `live` sharings. Once a height is final under the newest, which
+    /// supersedes every earlier ceremony, it deletes the other bundles.
+    fn sweep_bundles(&mut self, context: &mut Context, log: &ControlLog, live: &[SharingWithOpen]) {
+        let is_newest_final = log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing());
+        let state = (log.get_head(), live.iter().map(SharingWithOpen::get_root).collect(), is_newest_final);
+        if self.swept_state == state {
             return;
         }
+        self.swept_state = state;
+        let live: Vec<_> = live.iter().map(|sharing| sharing.get_sharing().clone()).collect();
         // Endorsements write bundles on the same queue, so none of a later ceremony exists yet.
         context.spawn_job(JobQueue::Arithmetic, move |store| {
             let bundles = live
@@ -153,7 +113,7 @@ impl Shares {
                 needed.insert(id.get_blob_name());
             }
             // A common part may belong to a bundle that is being fetched again.
-            if corrupt.is_empty() {
+            if is_newest_final && corrupt.is_empty() {
                 stored.difference(&needed).try_for_each(|name| store.delete_blob(name))?;
             }
             Ok(CeremonyResult::BundlesSwept(corrupt))
@@ -166,18 +126,18 @@ fn derive_share(
     context: &mut Context,
     signer: &Signer,
     objects: &mut Objects,
-    (root, provenance): (Hash, &Provenance),
+    source: &SharingWithOpen,
     receiver: u16,
 ) -> Option<Derivation> {
-    let key =
-        provenance.find_encryption_key(receiver).and_then(|key| signer.get_keys().find_receiver_key(&key));
+    let key = source.find_encryption_key(receiver).and_then(|key| signer.get_keys().find_receiver_key(&key));
     let Some(key) = key else { return Some(Derivation::Impossible) };
-    let (sharing, transcript) = (provenance.sharing.clone(), provenance.sharing.get_transcript()?);
+    let (root, sharing) = (source.get_root(), source.get_sharing().clone());
+    let transcript = source.get_sharing().get_transcript()?;
     let bundle = match ObjectId::iterate_bundles(transcript).find(|(other, _)| *other == receiver) {
         Some((_, id)) => Some((id, objects.request_by_id(context, id, None)?)),
         None => None,
     };
-    let is_genesis = provenance.open.as_ref()?.get_open_header()?.kind == CeremonyKind::Genesis;
+    let is_genesis = source.get_open()?.header.kind == CeremonyKind::Genesis;
     let dealings: Vec<_> =
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
     let (ceremony_hash, acknowledged) =

@@ -237,6 +237,11 @@ impl Ledger {
         }
     }
 
+    /// Returns whether `height` is in the history, or in the result of the next [`Self::take_unstored`].
+    pub fn is_stored(&self, height: Height) -> bool {
+        height <= self.final_height && !self.missing.contains(&height.0)
+    }
+
     pub fn get_highest_missing(&self) -> Option<&RangeInclusive<u64>> {
         self.missing.last()
     }

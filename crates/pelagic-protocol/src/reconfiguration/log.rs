@@ -1,15 +1,17 @@
 //! The control log: takes in decisions, makes them durable, and applies them in order.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::CertificateBody;
 use pelagic_dkg::Complaint;
 
-use super::epochs::{Epoch, Epochs};
 use super::reports::Reports;
 use crate::context::Context;
+use crate::finality::{Epoch, Epochs};
 use crate::io::{Event, RosterError};
 use crate::job::{JobQueue, JobResult};
 use crate::sync::Objects;
@@ -61,6 +63,10 @@ pub(crate) struct ControlLog {
     id: ControlLogId,
     file: LogFile,
     head: Head,
+    /// The first position beyond all that were on the disk at the start. Replay may have ended below it.
+    stored_head: LogPosition,
+    /// The stored decisions that replay did not reach.
+    unapplied: BTreeMap<InstanceId, QuorumCertificate>,
     epochs: Epochs,
     running: Option<RunningCeremony>,
     /// The chain's newest roster, and the log that would seal it.
@@ -86,13 +92,23 @@ fn report_disqualifications(context: &mut Context, disqualifications: Vec<Disqua
 }
 
 impl ControlLog {
-    /// Replays the stored logs from `oldest_log`, or from the newest readable one before it. The replay ends at a
-    /// missing or corrupt blob, and the rest is then fetched like any missed entry.
-    pub fn read_from(context: &Context, store: &dyn Store, oldest_log: ControlLogId) -> io::Result<Self> {
+    /// Replays the stored logs from the start of `certified_logs`, or from the newest readable one before it.
+    ///
+    /// Final certificates close every log before the end of `certified_logs`, so only those may be left incomplete.
+    /// Otherwise the replay ends at a missing or corrupt blob, which is then fetched like any missed entry.
+    /// `journaled_decision` is the checkpoint's.
+    pub fn read_from(
+        context: &Context,
+        store: &dyn Store,
+        certified_logs: RangeInclusive<ControlLogId>,
+        journaled_decision: Option<&QuorumCertificate>,
+    ) -> io::Result<Self> {
         let mut log = Self {
             id: ControlLogId::GENESIS,
             file: LogFile { committee: Hash::ZERO, sharing: Hash::ZERO, decisions: Vec::new() },
             head: Head::Undecided(Vec::new()),
+            stored_head: LogPosition::default(),
+            unapplied: BTreeMap::new(),
             epochs: Epochs::default(),
             running: None,
             roster: None,
@@ -103,20 +119,18 @@ impl ControlLog {
         };
         log.start_log(context, ControlLogId::GENESIS, context.genesis.committee.clone(), Hash::ZERO);
         let stored = LogFile::list_logs(store)?;
-        let mut replay_log = |id: &ControlLogId| {
-            let is_complete =
-                tolerate_error(log.replay_log(context, store, *id), io::ErrorKind::NotFound)?.is_some();
-            io::Result::Ok((log.id >= *id, is_complete))
-        };
-        let (earlier, later) = stored.split_at(stored.partition_point(|id| *id <= oldest_log));
-        let (mut earlier, mut later, (mut has_started, mut is_complete)) =
-            (earlier.iter(), later.iter(), (false, true));
-        while let Some(id) = earlier.next_back().filter(|_| !has_started) {
-            (has_started, is_complete) = replay_log(id)?;
+        let (earlier, later) = stored.split_at(stored.partition_point(|id| id <= certified_logs.start()));
+        for &id in earlier.iter().rev() {
+            log.load_log(context, store, id, true)?;
+            if log.id >= id {
+                break;
+            }
         }
-        while let Some(id) = later.next().filter(|_| is_complete) {
-            (_, is_complete) = replay_log(id)?;
+        for &id in later {
+            log.load_log(context, store, id, id == log.id || id <= *certified_logs.end())?;
         }
+        log.keep_unapplied(journaled_decision.cloned());
+        log.resume_replay();
         // A log without entries would otherwise stay corrupt until its first decision.
         if stored.contains(&log.id) && LogFile::read_from(store, log.id)?.is_none() {
             log.file.write_to(store, log.id)?;
@@ -124,11 +138,49 @@ impl ControlLog {
         Ok(log)
     }
 
-    fn replay_log(&mut self, context: &Context, store: &dyn Store, id: ControlLogId) -> io::Result<()> {
+    /// Reads the decisions of the log `id`, and applies as many as it can if that `is_reachable`.
+    fn load_log(
+        &mut self,
+        context: &Context,
+        store: &dyn Store,
+        id: ControlLogId,
+        is_reachable: bool,
+    ) -> io::Result<()> {
+        let file = LogFile::read_from(store, id)?;
+        let index = file.as_ref().map_or(0, |file| file.decisions.len() as u32);
+        self.stored_head = self.stored_head.max(LogPosition { log: id, index });
+        let Some(file) = file else { return Ok(()) };
+        self.keep_unapplied(file.decisions.iter().cloned());
+        if is_reachable {
+            tolerate_error(self.replay_log(context, store, id, file), io::ErrorKind::NotFound)?;
+        }
+        Ok(())
+    }
+
+    fn keep_unapplied(&mut self, decisions: impl IntoIterator<Item = QuorumCertificate>) {
+        self.unapplied
+            .extend(decisions.into_iter().map(|decision| (decision.statement.get_instance(), decision)));
+    }
+
+    /// Decides the head if its decision is stored.
+    fn resume_replay(&mut self) {
+        let head = InstanceId::Entry(self.get_head());
+        self.unapplied = self.unapplied.split_off(&head);
+        if let Some(decision) = self.unapplied.remove(&head) {
+            self.head = Head::Decided(Verified::new_unchecked(decision), None);
+        }
+    }
+
+    fn replay_log(
+        &mut self,
+        context: &Context,
+        store: &dyn Store,
+        id: ControlLogId,
+        file: LogFile,
+    ) -> io::Result<()> {
         let read_committee = |log: &Self, root| {
             log.find_committee(root).map_or_else(|| Committee::read_from(store, root, Origin::OwnStore), Ok)
         };
-        let file = LogFile::read_from(store, id)?.ok_or(io::ErrorKind::NotFound)?;
         if id != self.id {
             self.start_log(context, id, read_committee(self, file.committee)?, file.sharing);
         }
@@ -145,7 +197,19 @@ impl ControlLog {
 
     /// Returns the first position that is not applied.
     pub fn get_head(&self) -> LogPosition {
-        LogPosition { log: self.id, index: self.file.decisions.len() as u32 }
+        self.epochs.get_head()
+    }
+
+    pub fn get_stored_head(&self) -> LogPosition {
+        self.stored_head
+    }
+
+    pub fn get_epochs(&self) -> &Epochs {
+        &self.epochs
+    }
+
+    pub fn get_last_decision(&self) -> Option<&QuorumCertificate> {
+        self.last_decision.as_ref()
     }
 
     /// Returns the endorsement quorums of the head, or `None` if it is decided.
@@ -288,7 +352,7 @@ impl ControlLog {
 
     /// Applies the change that has become durable. Returns whether it skipped entries.
     pub fn handle_written(&mut self, context: &mut Context) -> bool {
-        match std::mem::replace(&mut self.head, Head::Undecided(Vec::new())) {
+        let has_jumped = match std::mem::replace(&mut self.head, Head::Undecided(Vec::new())) {
             Head::Writing(Change::Decision { decision, entry, receivers }) => {
                 self.report_entry(context, &entry);
                 self.apply_decision(context, decision, entry, receivers);
@@ -300,7 +364,9 @@ impl ControlLog {
                 true
             }
             _ => unreachable!("only `write_change` starts the job"),
-        }
+        };
+        self.resume_replay();
+        has_jumped
     }
 
     /// Supersedes the sharings before that of the final certificate `body`.
@@ -404,6 +470,7 @@ impl ControlLog {
     ) {
         self.last_decision = Some(decision.clone());
         self.file.decisions.push(decision);
+        self.epochs.record_entry(&entry);
         self.reports.retain_newest(REPORTED_CEREMONY_COUNT);
         self.group_key = entry.get_activation().map(|activation| activation.group_key).or(self.group_key);
         if let Some((committee, sharing)) = self.find_successor(&entry) {
@@ -453,7 +520,11 @@ mod tests {
         log.handle_written(&mut context);
         assert_eq!((log.get_head(), log.has_carried_over()), (create_position(2, 0), true));
 
-        let replay_head = || ControlLog::read_from(&context, &store, ControlLogId(1)).unwrap().get_head();
+        let replay_head = || {
+            ControlLog::read_from(&context, &store, ControlLogId(1)..=ControlLogId(1), None)
+                .unwrap()
+                .get_head()
+        };
         assert_eq!(replay_head(), create_position(2, 0));
         store.write_blob(&id.get_blob_name(), &[9]).unwrap();
         assert_eq!(replay_head(), create_position(1, 0));

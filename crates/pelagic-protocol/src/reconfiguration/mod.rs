@@ -3,13 +3,11 @@
 mod agenda;
 mod candidate;
 mod endorsement;
-mod epochs;
 mod log;
 mod reports;
 
 pub(crate) use agenda::{OpenPlan, list_entry_candidates, poll_open_plan};
 pub(crate) use candidate::CandidateProposer;
 pub(crate) use endorsement::{DraftChecker, Endorser, Preparation};
-pub(crate) use epochs::Epoch;
 pub(crate) use log::{ControlLog, RunningCeremony};
 pub(crate) use reports::Reports;

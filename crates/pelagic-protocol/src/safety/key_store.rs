@@ -1,4 +1,4 @@
-//! The durable secrets, and the rule for their erasure (S10).
+//! The durable secrets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 
+use super::retention::Retention;
 use super::secrets::{DealerKey, NewSecret, ReceiverKey, Secret, SecretName, StoredSecret};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::entry::OpenHeader;
@@ -16,22 +17,6 @@ use crate::types::message::MAX_CLAIMED_SHARINGS;
 use crate::types::report::CeremonyKind;
 use crate::types::store::Store;
 
-/// What the durable control log and the final heights say about the use of secrets.
-#[derive(Default)]
-pub(crate) struct Retention {
-    /// The first undecided position. Nothing is known about the ceremonies from here on.
-    pub head: LogPosition,
-    pub running_ceremony: Option<CeremonyId>,
-    /// The activated sharings that no final height has superseded.
-    pub live_sharings: Vec<Hash>,
-    /// The live sharing under which a height is final.
-    pub final_sharing: Option<Hash>,
-    /// This validator's keys in the Opens of `live_sharings` and `running_ceremony`, once all those are known.
-    pub named_keys: Option<Vec<Bytes<48>>>,
-    /// This validator's initial key in the genesis file, which only the genesis Open can introduce.
-    pub genesis_key: Option<Bytes<48>>,
-}
-
 /// Secrets that are gone from the key store, and still on the disk.
 pub(crate) struct Erasure(Vec<SecretName>);
 
@@ -40,13 +25,6 @@ pub(crate) struct KeyStore {
     secrets: BTreeMap<SecretName, Secret>,
     /// The secrets that a job is writing or erasing.
     in_flight: BTreeSet<SecretName>,
-}
-
-impl Retention {
-    /// Returns whether `ceremony` may yet be activated.
-    pub(super) fn is_undetermined(&self, ceremony: CeremonyId) -> bool {
-        ceremony >= self.head || Some(ceremony) == self.running_ceremony
-    }
 }
 
 impl Erasure {
@@ -131,30 +109,24 @@ impl KeyStore {
         })
     }
 
-    /// Applies S10.
-    pub(super) fn take_superseded(&mut self, retention: &Retention) -> Option<Erasure> {
+    pub(super) fn has_share_of(&self, ceremony: CeremonyId) -> bool {
+        self.secrets
+            .keys()
+            .any(|name| matches!(name, SecretName::Share { ceremony: other, .. } if *other == ceremony))
+    }
+
+    /// Applies S10. `genesis_key` is this validator's initial key in the genesis file.
+    pub(super) fn take_obsolete(
+        &mut self,
+        retention: &Retention<'_>,
+        genesis_key: Option<Bytes<48>>,
+    ) -> Option<Erasure> {
         // The Open of a sharing that has signed names this validator's key from then on, and `recover_share` has
         // copied the initial key if it is that one.
-        let has_successor = retention.final_sharing.is_some_and(|root| self.has_share(&root));
-        let is_needed = |name: &SecretName, secret: &Secret| match (*name, secret) {
-            (SecretName::Share { ceremony, root }, _) => {
-                retention.live_sharings.contains(&root) || retention.is_undetermined(ceremony)
-            }
-            (SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony), Secret::Key(key)) => {
-                let encryption_key = Bytes(key.get_encryption_key());
-                retention.named_keys.as_ref().is_none_or(|keys| keys.contains(&encryption_key))
-                    || ceremony >= retention.head
-            }
-            (SecretName::DealerSeed(ceremony), _) => retention.is_undetermined(ceremony),
-            (SecretName::KeyV1(_), _) => false,
-            (_, Secret::Key(key)) => retention.named_keys.as_ref().is_none_or(|keys| {
-                let key = Bytes(key.get_encryption_key());
-                let has_expired = retention.final_sharing.is_some() && retention.genesis_key == Some(key);
-                !has_successor && (keys.contains(&key) || !has_expired)
-            }),
-            (_, Secret::Scalar(..)) => unreachable!("only shares and seeds are scalars"),
-        };
-        let superseded = self.secrets.extract_if(.., |name, secret| !is_needed(name, secret));
+        let has_successor = retention.get_final_root().is_some_and(|root| self.has_share(&root));
+        let is_spent = |key| has_successor || (genesis_key == Some(key) && retention.is_key_superseded(key));
+        let superseded =
+            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, is_spent));
         let names: Vec<SecretName> = superseded.map(|(name, _)| name).collect();
         self.in_flight.extend(&names);
         (!names.is_empty()).then_some(Erasure(names))
@@ -173,7 +145,7 @@ impl KeyStore {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::{Fixture, MemoryStore, create_position, create_rng};
+    use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
 
     fn create_key_store(names: &[SecretName]) -> KeyStore {
         let (store, identity, mut rng) =
@@ -185,61 +157,63 @@ mod tests {
         KeyStore::read_from(&store, identity).unwrap()
     }
 
-    fn list_erased(keys: &mut KeyStore, retention: &Retention) -> Vec<SecretName> {
-        keys.take_superseded(retention).map_or_else(Vec::new, |erasure| erasure.0)
+    fn list_erased(
+        keys: &mut KeyStore,
+        history: &SharingHistory,
+        genesis_key: Option<Bytes<48>>,
+    ) -> Vec<SecretName> {
+        let retention = Retention::new(&history.epochs, &history.sharings);
+        keys.take_obsolete(&retention, genesis_key).map_or_else(Vec::new, |erasure| erasure.0)
+    }
+
+    fn get_first_key(keys: &KeyStore) -> Option<Bytes<48>> {
+        keys.secrets.values().find_map(Secret::get_encryption_key)
     }
 
     #[test]
-    fn erases_only_superseded_and_abandoned_shares() {
-        let shares = [0, 1, 2, 3, 4].map(|index| SecretName::Share {
-            ceremony: create_position(1, index),
-            root: Bytes([index as u8; 32]),
-        });
-        let retention = Retention {
-            head: create_position(1, 4),
-            running_ceremony: Some(create_position(1, 3)),
-            live_sharings: vec![Bytes([1; 32])],
-            ..Retention::default()
-        };
-        assert_eq!(list_erased(&mut create_key_store(&shares), &retention), [shares[0], shares[2]]);
+    fn erases_a_share_only_after_a_final_height_under_a_later_sharing() {
+        let mut history = SharingHistory::new();
+        let shares = [(); 3].map(|()| history.activate_refresh(None));
+        let mut keys = create_key_store(&shares);
+        assert_eq!(list_erased(&mut keys, &SharingHistory::new(), None), []);
+        assert_eq!(list_erased(&mut keys, &history, None), []);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history, None), [shares[0]]);
     }
 
     #[test]
     fn keeps_named_and_pending_keys() {
-        let names = [0, 1, 2].map(|index| SecretName::FreshKey(create_position(1, index)));
-        let mut keys = create_key_store(&names);
-        let mut retention = Retention { head: create_position(1, 2), ..Retention::default() };
-        assert_eq!(list_erased(&mut keys, &retention), []);
-        let named_key = keys.find_fresh_key(create_position(1, 0)).unwrap().key.get_encryption_key();
-        retention.named_keys = Some(vec![Bytes(named_key)]);
-        assert_eq!(list_erased(&mut keys, &retention), [names[1]]);
+        let names = [0, 1, 2, 3, 5].map(|index| SecretName::FreshKey(create_position(1, index)));
+        let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
+        history.activate_refresh(get_first_key(&keys));
+        history.open_ceremony(None);
+        assert_eq!(list_erased(&mut keys, &history, None), [names[1]]);
+        history.activate_refresh(get_first_key(&keys));
+        assert_eq!(list_erased(&mut keys, &history, None), [names[2]]);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history, None), [names[3]]);
     }
 
     #[test]
     fn erases_genesis_key_of_a_member_that_never_held_a_share() {
         let initial = SecretName::InitialKey(Bytes([0; 8]));
-        let mut keys = create_key_store(&[initial]);
-        let key = Bytes(keys.iterate_receiver_keys().next().unwrap().key.get_encryption_key());
-        let create_retention = |genesis_key, named_keys| Retention {
-            final_sharing: Some(Hash::ZERO),
-            named_keys: Some(named_keys),
-            genesis_key,
-            ..Retention::default()
-        };
-        assert_eq!(list_erased(&mut keys, &create_retention(None, vec![])), []);
-        assert_eq!(list_erased(&mut keys, &create_retention(Some(key), vec![key])), []);
-        assert_eq!(list_erased(&mut keys, &create_retention(Some(key), vec![])), [initial]);
+        let (mut keys, mut history) = (create_key_store(&[initial]), SharingHistory::new());
+        let key = get_first_key(&keys);
+        history.activate_refresh(key);
+        history.activate_refresh(None);
+        history.finalize_sharing(0);
+        assert_eq!(list_erased(&mut keys, &history, key), []);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history, None), []);
+        assert_eq!(list_erased(&mut keys, &history, key), [initial]);
     }
 
     #[test]
     fn keeps_initial_key_until_a_held_sharing_has_signed() {
-        let (initial, root) = (SecretName::InitialKey(Bytes([0; 8])), Bytes([1; 32]));
-        let mut keys =
-            create_key_store(&[initial, SecretName::Share { ceremony: create_position(0, 0), root }]);
-        let mut retention =
-            Retention { live_sharings: vec![root], named_keys: Some(Vec::new()), ..Retention::default() };
-        assert_eq!(list_erased(&mut keys, &retention), []);
-        retention.final_sharing = Some(root);
-        assert_eq!(list_erased(&mut keys, &retention), [initial]);
+        let (initial, mut history) = (SecretName::InitialKey(Bytes([0; 8])), SharingHistory::new());
+        let mut keys = create_key_store(&[initial, history.activate_refresh(None)]);
+        assert_eq!(list_erased(&mut keys, &history, None), []);
+        history.finalize_sharing(0);
+        assert_eq!(list_erased(&mut keys, &history, None), [initial]);
     }
 }

@@ -13,15 +13,16 @@
 //! - S7: it signs no receipt of an epoch before the receipts of the preceding epoch are durable.
 //! - S8: it signs nothing in agreement between a start and the end of recovery, or after a conflict.
 //! - S9: it acknowledges one dealing per dealer and ceremony, and keeps its ciphertext until the share is stored.
-//! - S10: it erases a secret when it can no longer yield a share of a live sharing, and never before.
+//! - S10: it erases a secret on evidence that it can no longer yield a share of a live sharing, and never before.
+//! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 
 mod key_store;
+mod retention;
 pub mod rules;
 mod secrets;
 mod signer;
 mod wal;
 
-pub(crate) use key_store::Retention;
 pub(crate) use secrets::{Acknowledgement, DealerKey, StoredSecret};
 pub use secrets::{SecretName, register_initial_key};
 pub(crate) use signer::{Delivery, Signer, SigningRequest};

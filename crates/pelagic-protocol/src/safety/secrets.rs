@@ -120,6 +120,13 @@ impl Secret {
         Self::Scalar(Arc::new(scalar), public_key)
     }
 
+    pub fn get_encryption_key(&self) -> Option<Bytes<48>> {
+        match self {
+            Self::Key(key) => Some(Bytes(key.get_encryption_key())),
+            Self::Scalar(..) => None,
+        }
+    }
+
     pub fn from_bytes(name: SecretName, bytes: &[u8; 32]) -> Option<Self> {
         match name {
             SecretName::Share { .. } | SecretName::DealerSeed(_) => {

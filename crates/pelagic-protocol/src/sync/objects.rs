@@ -15,6 +15,7 @@ use crate::types::identifiers::PeerId;
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 use crate::types::object::{EncodedObject, Object, ObjectId, ObjectKind, Origin};
+use crate::types::sharing_with_open::SharingWithOpen;
 use crate::types::store::Store;
 
 const IDLE_LIFETIME: Duration = Duration::from_secs(20);
@@ -43,6 +44,11 @@ impl Objects {
         holder: Option<PeerId>,
     ) -> Option<Arc<T>> {
         self.request_by_id(context, T::build_id(hash), holder).as_ref().and_then(T::extract)
+    }
+
+    /// Like [`Self::request_object`], for the sharing `root` and its Open.
+    pub fn request_sharing(&mut self, context: &mut Context, root: Hash) -> Option<SharingWithOpen> {
+        SharingWithOpen::load_from(root, |id| self.request_by_id(context, id, None))
     }
 
     pub fn request_by_id(

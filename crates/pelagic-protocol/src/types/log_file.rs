@@ -37,7 +37,11 @@ impl LogFile {
         encoded.map(|encoded| borsh::from_slice(&encoded)).transpose()
     }
 
+    /// Stores this file as `log`, unless the stored one has at least its decisions.
     pub(crate) fn write_to(&self, store: &dyn Store, log: ControlLogId) -> io::Result<()> {
+        if Self::read_from(store, log)?.is_some_and(|stored| stored.decisions.len() >= self.decisions.len()) {
+            return Ok(());
+        }
         store.write_blob(&format!("{PREFIX}{log}"), &encode_value(self))
     }
 }

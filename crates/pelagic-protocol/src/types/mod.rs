@@ -18,6 +18,7 @@ pub mod object;
 pub mod record;
 pub mod report;
 pub mod sharing;
+pub(crate) mod sharing_with_open;
 pub mod statement;
 pub mod store;
 pub(crate) mod verified;

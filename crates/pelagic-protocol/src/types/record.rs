@@ -8,7 +8,7 @@ use pelagic_dkg::EncryptedSubShare;
 
 use super::block::Block;
 use super::bytes::Bytes;
-use super::identifiers::{CeremonyId, InstanceId, View};
+use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, View};
 use super::message::WireCertificate;
 use super::statement::{QuorumCertificate, Value};
 
@@ -34,6 +34,31 @@ pub enum Record {
     /// Whether the journal covers all that was signed in open instances. A journal without this record does,
     /// unless it is empty.
     Continuity { is_intact: bool },
+    /// The bound on the instances whose records may have left the journal. Every snapshot has one.
+    Checkpoint(Box<Checkpoint>),
+}
+
+/// The instances that are decided for good, with the newest evidence of that (S11).
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    /// A final height.
+    pub height: Height,
+    /// Every lower position of the control logs is decided.
+    pub head: LogPosition,
+    /// The highest final certificate.
+    pub certificate: Option<WireCertificate>,
+    /// The commit quorum of the newest applied entry.
+    pub last_decision: Option<QuorumCertificate>,
+}
+
+impl Checkpoint {
+    /// Returns whether `instance` is decided, so that nothing may be signed in it.
+    pub fn excludes_instance(&self, instance: &InstanceId) -> bool {
+        match *instance {
+            InstanceId::Block { height, .. } => height <= self.height,
+            InstanceId::Entry(position) => position < self.head,
+        }
+    }
 }
 
 /// The signing state of one instance.

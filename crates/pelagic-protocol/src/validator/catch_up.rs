@@ -99,7 +99,7 @@ impl CatchUp {
         replica: &mut Replica,
         fetcher: &mut Fetcher,
     ) -> bool {
-        let (Replica { ledger, log, objects, .. }, now) = (replica, context.now);
+        let (Replica { signer, ledger, log, objects, .. }, now) = (replica, context.now);
         self.history.fetch_missing(context, fetcher, ledger);
         let head = log.get_head();
         if let Some(certificate) = ledger.get_highest_final()
@@ -119,8 +119,8 @@ impl CatchUp {
         // The keys of a committee that is gone could sign anything.
         if self.recovery.as_ref().is_none_or(|recovery| recovery.has_quorum(committee, &context.own_peer)) {
             self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
-            let is_behind =
-                self.recovery.as_ref().is_some_and(|recovery| recovery.is_log_behind(committee, head));
+            let is_behind = head < signer.get_checkpoint().head
+                || self.recovery.as_ref().is_some_and(|recovery| recovery.is_log_behind(committee, head));
             if log.is_head_undecided() && (is_outdated || is_behind || self.claim.is_some()) {
                 fetcher.request_item(
                     context,
@@ -206,7 +206,8 @@ fn is_answered(recovery: &Recovery, replica: &Replica, own_peer: &PeerId) -> boo
     // Members that have all lost their journals would vouch for each other, and sign a final height again.
     let needs_witnesses = !signer.has_intact_journal()
         && (ledger.get_anchor().is_some() || !signer.get_keys().list_sharings().is_empty());
-    epochs.all(|(_, epoch)| recovery.has_quorum(&epoch.committee, own_peer))
+    log.get_head() >= signer.get_checkpoint().head
+        && epochs.all(|(_, epoch)| recovery.has_quorum(&epoch.committee, own_peer))
         && recovery.has_level_quorum(&log.get_current_epoch().committee, own_peer, log.get_head())
         && (!needs_witnesses || recovery.has_intact_witnesses(&replica.get_certifying_epoch().committee))
 }

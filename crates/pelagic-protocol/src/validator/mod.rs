@@ -39,7 +39,6 @@ use crate::types::record::{JournalWrite, Record};
 use crate::types::report::{MemberList, StatusReport};
 use crate::types::store::Store;
 
-const MIN_COMPACTION_SIZE: usize = 32 << 10;
 /// By how much the journal may outgrow its compaction size while a height is in progress.
 const BUSY_COMPACTION_FACTOR: usize = 3;
 
@@ -69,8 +68,9 @@ impl Validator {
         let mut context = Context::new(now, startup.config.clone(), genesis, own_peer, startup.seed);
         let ceremonies = Ceremonies::new(startup.retain_transcripts);
         let (replica, has_been_member) = restore_replica(&mut context, startup, store)?;
+        let min_compaction_size = context.config.min_compaction_size;
         let mut validator = Self {
-            compaction_size: MIN_COMPACTION_SIZE + context.rng.generate_u64() as usize % MIN_COMPACTION_SIZE,
+            compaction_size: min_compaction_size + context.rng.generate_u64() as usize % min_compaction_size,
             catch_up: CatchUp::new(&mut context),
             observer: Observer::new(&context),
             context,

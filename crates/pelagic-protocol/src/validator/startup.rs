@@ -15,7 +15,7 @@ use crate::sync::Objects;
 use crate::types::evidence::CONFLICT_PREFIX;
 use crate::types::genesis::Genesis;
 use crate::types::identifiers::{ControlLogId, Height, Position};
-use crate::types::record::Record;
+use crate::types::record::{Checkpoint, Record};
 use crate::types::store::Store;
 use crate::types::verified::Verified;
 
@@ -74,12 +74,19 @@ pub(super) fn restore_replica(
         ledger.set_anchor(anchor);
         oldest_log = schedule.compute_log(Position::Height(ledger.get_final_height()));
     }
+    let mut signer = Signer::new(genesis.clone(), keys, store, (&records, journal_size))?;
+    let Checkpoint { certificate: journaled_final, last_decision, .. } = signer.get_checkpoint().clone();
+    let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
+    let certified_height = stored_height.max(signer.get_checkpoint().height);
+    let certified_logs = oldest_log..=schedule.compute_log(Position::Height(certified_height));
+    let log = ControlLog::read_from(context, store, certified_logs, last_decision.as_ref())?;
+    signer.restore_checkpoint(stored_height, log.get_stored_head());
     let mut replica = Replica {
         schedule,
-        signer: Signer::new(genesis.clone(), keys, store, (&records, journal_size))?,
+        signer,
         ledger,
         blocks: Blocks::new(Height(schedule.first_height), &context.config),
-        log: ControlLog::read_from(context, store, oldest_log)?,
+        log,
         objects: Objects::default(),
     };
     adopt_group_key(context, &mut replica)?;
@@ -105,6 +112,9 @@ pub(super) fn restore_replica(
             }
             _ => {}
         }
+    }
+    if let Some(certificate) = journaled_final {
+        replica.ledger.insert_certificate(Verified::new_unchecked(certificate.0));
     }
     Ok((replica, has_been_member))
 }

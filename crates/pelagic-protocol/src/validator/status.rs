@@ -4,7 +4,8 @@ use crate::certification::Replica;
 use crate::collector::Collector;
 use crate::context::Context;
 use crate::dkg::Ceremonies;
-use crate::reconfiguration::{ControlLog, Epoch};
+use crate::finality::Epoch;
+use crate::reconfiguration::ControlLog;
 use crate::sync::{MAX_REPORTED_QUORUMS, Peers};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::identifiers::{ControlLogId, InstanceId, Position};
@@ -26,7 +27,7 @@ pub(super) fn build_peer_status(replica: &Replica, nonce: Bytes<16>) -> PeerStat
             .get_highest_certified()
             .map(|certificate| WireCertificate((**certificate).clone())),
         quorums: quorums.take(MAX_REPORTED_QUORUMS).collect(),
-        log_position: log.get_head(),
+        log_position: log.get_head().max(signer.get_checkpoint().head),
         has_intact_journal: signer.has_intact_journal(),
         sharings: signer.get_keys().list_sharings(),
     }

@@ -1,6 +1,7 @@
-//! The committees in use, and which of their sharings are live.
+//! What the applied control logs and the final certificates establish: the committees in use, which of their
+//! sharings are live, and which ceremonies were abandoned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,19 @@ use pelagic_certificate::CertificateBody;
 
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
-use crate::types::identifiers::{ControlLogId, PeerId};
+use crate::types::entry::Entry;
+use crate::types::identifiers::{ControlLogId, LogPosition, PeerId};
 
 /// The committee of one control log.
 pub(crate) struct Epoch {
     pub committee: Arc<Committee>,
     pub own_index: Option<u16>,
+    /// How many entries of the log are applied.
+    entry_count: u32,
+    /// The index of the Open whose ceremony is running.
+    running_index: Option<u32>,
+    /// The indices of the applied entries that did not open a ceremony, or whose ceremony was abandoned.
+    abandoned_indices: BTreeSet<u32>,
     /// The activated sharings, oldest first.
     activated: Vec<Hash>,
     /// The sharings under which a height of this epoch is final.
@@ -27,7 +35,7 @@ pub(crate) struct Epoch {
 }
 
 #[derive(Default)]
-pub(super) struct Epochs(BTreeMap<ControlLogId, Epoch>);
+pub(crate) struct Epochs(BTreeMap<ControlLogId, Epoch>);
 
 impl Epoch {
     /// Returns the sharings that no final height has superseded, oldest first.
@@ -57,6 +65,9 @@ impl Epochs {
         let epoch = Epoch {
             own_index: committee.find_index(own_peer),
             committee,
+            entry_count: 0,
+            running_index: None,
+            abandoned_indices: BTreeSet::new(),
             activated: Vec::from_iter((sharing != Hash::ZERO).then_some(sharing)),
             finalized: Vec::new(),
             is_superseded: false,
@@ -64,6 +75,39 @@ impl Epochs {
             is_refresh_settled: true,
         };
         self.0.insert(log, epoch);
+    }
+
+    /// Advances the head past the decided `entry`.
+    pub fn record_entry(&mut self, entry: &Entry) {
+        let Some(epoch) = self.0.values_mut().next_back() else { return };
+        let index = epoch.entry_count;
+        epoch.entry_count += 1;
+        if entry.get_open_header().is_some() {
+            epoch.abandoned_indices.extend(epoch.running_index.replace(index));
+            return;
+        }
+        epoch.abandoned_indices.insert(index);
+        if entry.get_activation().is_some() {
+            epoch.running_index = None;
+        } else if *entry == Entry::CarryOver {
+            epoch.abandoned_indices.extend(epoch.running_index.take());
+        }
+    }
+
+    /// Returns the first position that is not applied.
+    pub fn get_head(&self) -> LogPosition {
+        let newest = self.0.last_key_value();
+        newest.map(|(log, epoch)| LogPosition { log: *log, index: epoch.entry_count }).unwrap_or_default()
+    }
+
+    /// Returns whether an applied decision rules out a sharing from an Open at `position`.
+    pub fn is_abandoned(&self, position: LogPosition) -> bool {
+        self.find_epoch(position.log).is_some_and(|epoch| epoch.abandoned_indices.contains(&position.index))
+    }
+
+    /// Returns whether a height is final under the sharing `root`.
+    pub fn has_finalized(&self, root: &Hash) -> bool {
+        self.0.values().any(|epoch| epoch.has_finalized(root))
     }
 
     pub fn activate_refresh(&mut self, log: ControlLogId, root: Hash, now: Duration) {

@@ -1,0 +1,67 @@
+//! Decides which secrets can no longer yield a share of a live sharing (S10).
+//!
+//! Only positive evidence counts: a final certificate under a later sharing, or the decision that abandoned a
+//! ceremony. Both stay true for good, so a validator that knows less, as after a corrupt file, only erases later.
+
+use super::secrets::{Secret, SecretName};
+use crate::finality::Epochs;
+use crate::types::bytes::{Bytes, Hash};
+use crate::types::identifiers::{CeremonyId, ControlLogId};
+use crate::types::sharing_with_open::SharingWithOpen;
+
+pub(super) struct Retention<'a> {
+    epochs: &'a Epochs,
+    /// The newest sharing under which a height is final. Every later sharing descends from it, and inherits only the
+    /// keys that its Open names.
+    final_sharing: Option<&'a SharingWithOpen>,
+}
+
+impl<'a> Retention<'a> {
+    pub fn new(epochs: &'a Epochs, sharings: &'a [SharingWithOpen]) -> Self {
+        let finalized = sharings.iter().filter(|sharing| epochs.has_finalized(&sharing.get_root()));
+        Self { epochs, final_sharing: finalized.max_by_key(|sharing| sharing.get_ceremony()) }
+    }
+
+    pub fn get_final_root(&self) -> Option<Hash> {
+        self.final_sharing.map(SharingWithOpen::get_root)
+    }
+
+    /// Returns whether `ceremony` has no live sharing, and never will have.
+    pub fn is_ceremony_obsolete(&self, ceremony: CeremonyId) -> bool {
+        self.epochs.is_abandoned(ceremony)
+            || self.final_sharing.is_some_and(|sharing| ceremony < sharing.get_ceremony())
+    }
+
+    /// Returns whether the secret `name` is obsolete. `is_spent` says whether no further Open can introduce an
+    /// initial key.
+    pub fn is_obsolete(
+        &self,
+        name: SecretName,
+        secret: &Secret,
+        is_spent: impl Fn(Bytes<48>) -> bool,
+    ) -> bool {
+        let key = secret.get_encryption_key();
+        let is_unnamed = |sharing: &SharingWithOpen| key.is_some_and(|key| !sharing.names_key(key));
+        match name {
+            SecretName::Share { ceremony, root } => self
+                .final_sharing
+                .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && root != sharing.get_root()),
+            SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony) => {
+                self.epochs.is_abandoned(ceremony)
+                    || self
+                        .final_sharing
+                        .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && is_unnamed(sharing))
+            }
+            SecretName::InitialKey(_) => key.is_some_and(is_spent),
+            SecretName::DealerSeed(ceremony) => {
+                self.epochs.is_abandoned(ceremony) || self.epochs.get_head().log > ControlLogId::GENESIS
+            }
+            SecretName::KeyV1(_) => true,
+        }
+    }
+
+    /// Returns whether a height is final under a sharing whose Open does not name `key`.
+    pub fn is_key_superseded(&self, key: Bytes<48>) -> bool {
+        self.final_sharing.is_some_and(|sharing| !sharing.names_key(key))
+    }
+}
