@@ -1,15 +1,29 @@
+# The scrape jobs must be named pelagic-adapter and pelagic-relayer.
 groups:
   - name: pelagic-ethereum
     rules:
+      - alert: PelagicAdapterDown
+        expr: up{job="pelagic-adapter"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Adapter {{ $labels.instance }} does not answer scrapes."
+      - alert: PelagicRelayerDown
+        expr: up{job="pelagic-relayer"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Relayer {{ $labels.instance }} does not answer scrapes."
+      # With the label, each change of the code would restart `for`.
       - alert: PelagicAdapterProblem
-        expr: pelagic_adapter_problem == 1
+        expr: max without (code) (pelagic_adapter_problem) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Adapter {{ $labels.instance }} reports {{ $labels.code }}; /readyz has the cause."
+          summary: "Adapter {{ $labels.instance }} has a problem; /readyz has the cause."
       - alert: PelagicRelayerProblem
-        expr: pelagic_relayer_problem == 1
+        expr: max without (code) (pelagic_relayer_problem) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Relayer {{ $labels.instance }} reports {{ $labels.code }}; /readyz has the cause."
+          summary: "Relayer {{ $labels.instance }} has a problem; /readyz has the cause."

@@ -2,17 +2,32 @@ rule_files: [../alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - { series: 'pelagic_adapter_problem{instance="a", code="chain_diverged"}', values: 1 1 }
+      - { series: 'pelagic_adapter_problem{instance="a", code="rpc_failed"}', values: 1 stale }
+      - { series: 'pelagic_adapter_problem{instance="a", code="chain_behind"}', values: _ 1 }
       - { series: 'pelagic_adapter_problem{instance="b", code="rpc_failed"}', values: 1 stale }
-      - { series: 'pelagic_relayer_problem{instance="c", code="no_certificates"}', values: 1 1 }
+      - { series: 'pelagic_relayer_problem{instance="c", code="rpc_failed"}', values: 1 stale }
+      - { series: 'pelagic_relayer_problem{instance="c", code="no_certificates"}', values: _ 1 }
+      - { series: 'up{instance="a", job="pelagic-adapter"}', values: 1 1 }
+      - { series: 'up{instance="d", job="pelagic-adapter"}', values: 0 0 }
+      - { series: 'up{instance="e", job="pelagic-relayer"}', values: 0 0 }
     alert_rule_test:
       - alertname: PelagicAdapterProblem
         eval_time: 1m
         exp_alerts:
-          - exp_labels: { instance: a, code: chain_diverged, severity: critical }
-            exp_annotations: { summary: Adapter a reports chain_diverged; /readyz has the cause. }
+          - exp_labels: { instance: a, severity: critical }
+            exp_annotations: { summary: Adapter a has a problem; /readyz has the cause. }
       - alertname: PelagicRelayerProblem
         eval_time: 1m
         exp_alerts:
-          - exp_labels: { instance: c, code: no_certificates, severity: critical }
-            exp_annotations: { summary: Relayer c reports no_certificates; /readyz has the cause. }
+          - exp_labels: { instance: c, severity: critical }
+            exp_annotations: { summary: Relayer c has a problem; /readyz has the cause. }
+      - alertname: PelagicAdapterDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: d, job: pelagic-adapter, severity: critical }
+            exp_annotations: { summary: Adapter d does not answer scrapes. }
+      - alertname: PelagicRelayerDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: e, job: pelagic-relayer, severity: critical }
+            exp_annotations: { summary: Relayer e does not answer scrapes. }
