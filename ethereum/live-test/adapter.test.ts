@@ -65,7 +65,8 @@ async function finalizeThrough(offset: number, indices: readonly number[]): Prom
   for (const operator of indices.map(getOperator)) {
     await operator.waitForValidator(
       `a certificate at offset ${offset}`,
-      async (client) => (await client.getCertifiedHash(FIRST_HEIGHT + offset)) === expectedHash,
+      async (client) =>
+        (await client.getCertifiedBlock(FIRST_HEIGHT + offset))?.block_hash === expectedHash,
     );
   }
 }

@@ -2,10 +2,12 @@
 import { Command } from "commander";
 import { addAdapterCommand } from "./adapter/command.ts";
 import { describeError } from "./problem.ts";
+import { redactUsageError } from "./redaction.ts";
 import { addDeployCommand, addRelayerCommand } from "./relayer/commands.ts";
 
 const program = new Command("pelagic-ethereum")
   .description("Connects Pelagic to EVM chains")
+  .configureOutput({ outputError: (message, write) => write(redactUsageError(message)) })
   .exitOverride(({ exitCode }) => process.exit(exitCode === 0 ? 0 : 2));
 addAdapterCommand(program);
 addDeployCommand(program);

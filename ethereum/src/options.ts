@@ -2,10 +2,18 @@
 import { readFileSync } from "node:fs";
 import { InvalidArgumentError, Option } from "commander";
 import { type Address, isAddress } from "viem";
+import { Endpoint } from "./endpoint.ts";
+import { registerSecret } from "./redaction.ts";
+import { DEFAULT_RPC_TIMEOUT_MS } from "./rpc.ts";
 
 export interface ListenAddress {
   readonly host: string;
   readonly port: number;
+}
+
+export interface RpcOptions {
+  readonly rpcUrl: Endpoint;
+  readonly rpcTimeoutMs: number;
 }
 
 export function createRpcUrlOption(description: string): Option {
@@ -15,14 +23,20 @@ export function createRpcUrlOption(description: string): Option {
     .makeOptionMandatory();
 }
 
+export function createRpcTimeoutOption(): Option {
+  return new Option("--rpc-timeout-ms <MS>", "the timeout of one JSON-RPC request")
+    .argParser(createIntegerParser(1, 600_000))
+    .default(DEFAULT_RPC_TIMEOUT_MS);
+}
+
 export function createListenOption(defaultAddress: string): Option {
   return new Option("--listen <HOST:PORT>", "the address of this service's HTTP API")
     .argParser(parseListenAddress)
     .default(parseListenAddress(defaultAddress), defaultAddress);
 }
 
-export function parseHttpUrl(text: string): string {
-  if (/^https?:\/\//i.test(text) && URL.canParse(text)) return text;
+export function parseHttpUrl(text: string): Endpoint {
+  if (/^https?:\/\//i.test(text) && URL.canParse(text)) return new Endpoint(text);
   throw new InvalidArgumentError("Expected an http or https URL.");
 }
 
@@ -52,6 +66,7 @@ export function createFileParser<Value>(
 }
 
 export const readTokenFile = createFileParser((token): string => {
+  registerSecret(token);
   if (/^[!-~]{16,}$/.test(token)) return token;
   throw new Error("Expected a token of at least 16 ASCII characters, without spaces.");
 });

@@ -1,4 +1,8 @@
 import { BaseError } from "viem";
+import { redactSecrets } from "./redaction.ts";
+
+/** A server's error page can have any length. */
+const MAX_MESSAGE_LENGTH = 1000;
 
 export type ProblemCode =
   | "starting"
@@ -8,6 +12,9 @@ export type ProblemCode =
   | "validator_refused"
   | "chain_behind"
   | "chain_diverged"
+  | "block_conflict"
+  | "round_mismatch"
+  | "round_drift"
   | "roster_mismatch"
   | "identity_check_failed"
   | "no_certificates"
@@ -19,7 +26,7 @@ export class Problem extends Error {
   readonly code: ProblemCode;
 
   constructor(code: ProblemCode, message: string) {
-    super(message);
+    super(sanitizeMessage(message));
     this.code = code;
   }
 
@@ -34,13 +41,22 @@ export class Problem extends Error {
   }
 }
 
-/** Omits the request that viem appends to a message, since an RPC URL often holds an API key. */
+/** Returns the message of `error` and of its causes, in a form that can be logged and served. */
 export function describeError(error: unknown): string {
+  return sanitizeMessage(joinMessages(error));
+}
+
+function sanitizeMessage(message: string): string {
+  return redactSecrets(message.slice(0, 2 * MAX_MESSAGE_LENGTH)).slice(0, MAX_MESSAGE_LENGTH);
+}
+
+/** Omits the request that viem appends to a message. */
+function joinMessages(error: unknown): string {
   if (error instanceof BaseError) {
     const rootCause = error.walk();
     const details = rootCause instanceof BaseError ? rootCause.details : rootCause.message;
     return [error.shortMessage, details].filter(Boolean).join(" ");
   }
   if (!(error instanceof Error)) return String(error);
-  return error.cause ? `${error.message}: ${describeError(error.cause)}` : error.message;
+  return error.cause ? `${error.message}: ${joinMessages(error.cause)}` : error.message;
 }

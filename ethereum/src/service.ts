@@ -8,6 +8,7 @@ import { destination, type Logger, pino } from "pino";
 import { Gauge, Registry } from "prom-client";
 import type { ListenAddress } from "./options.ts";
 import { Problem } from "./problem.ts";
+import { redactSecrets } from "./redaction.ts";
 
 const RETRY_DELAY_MS = 500;
 const WARNING_INTERVAL_MS = 60_000;
@@ -76,7 +77,7 @@ export class Service {
     const [key, nowMs] = [JSON.stringify(fields), performance.now()];
     if (nowMs - (this.#warningTimesMs.get(key) ?? -Infinity) < WARNING_INTERVAL_MS) return false;
     this.#warningTimesMs.set(key, nowMs);
-    this.logger.warn(fields, message);
+    this.logger.warn(fields, redactSecrets(message));
     return true;
   }
 }

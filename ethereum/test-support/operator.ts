@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
 import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
+import { Endpoint } from "../src/endpoint.ts";
 import { TestProcess } from "./process.ts";
 import { formatOptions, type Options, ServiceProcess } from "./service.ts";
 
@@ -27,8 +28,8 @@ export class Operator {
     [this.#scope, this.#directory, this.#port] = [scope, directory, port];
     this.identity = JSON.parse(runPelagic("keygen", { directory, address: this.#getAddress(0) }));
     this.client = new ValidatorClient({
-      clientUrl: `http://${this.#getAddress(1)}`,
-      chainUrl: `http://${this.#getAddress(2)}`,
+      clientUrl: new Endpoint(`http://${this.#getAddress(1)}`),
+      chainUrl: new Endpoint(`http://${this.#getAddress(2)}`),
       token: readFileSync(this.getPath("chain-token"), "utf8").trim(),
     });
   }

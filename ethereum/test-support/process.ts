@@ -6,6 +6,7 @@ import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
 export class TestProcess {
   /** Standard output and standard error. */
   output = "";
+  standardOutput = "";
   readonly #child: ChildProcess;
   readonly #closed: Promise<unknown[]>;
 
@@ -18,6 +19,9 @@ export class TestProcess {
         this.output += chunk;
       });
     }
+    this.#child.stdout?.on("data", (chunk) => {
+      this.standardOutput += chunk;
+    });
     scope.after(() => this.stopProcess());
   }
 

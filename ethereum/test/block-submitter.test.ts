@@ -1,8 +1,14 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
-import { BlockSubmitter, WINDOW_SIZE } from "../src/adapter/block-submitter.ts";
+import {
+  BATCH_LAG_TIMEOUT_MS,
+  BlockSubmitter,
+  WINDOW_SIZE,
+} from "../src/adapter/block-submitter.ts";
 import { Chain, type Confirmations } from "../src/adapter/chain.ts";
+import { type RoundClock, RoundSchedule } from "../src/adapter/rounds.ts";
 import {
   type Block,
   type HeldBlocks,
@@ -10,34 +16,47 @@ import {
   type Schedule,
   ValidatorClient,
 } from "../src/adapter/validator-client.ts";
+import { Endpoint } from "../src/endpoint.ts";
+import { Problem } from "../src/problem.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { startAnvil } from "../test-support/anvil.ts";
+import {
+  createRateLimit,
+  createRotation,
+  FAULTS,
+  forwardRequest,
+  startProvider,
+} from "../test-support/provider.ts";
+
+const CLOCK: RoundClock = { genesisTimeMs: 1e6, roundIntervalMs: 4000, firstHeight: 0 };
 
 class MockValidator extends ValidatorClient {
   blocks: Block[] = [];
   capacity = Infinity;
   /** From height 1. */
-  certifiedHashes: string[] = [];
+  certified: Block[] = [];
 
   override async getSchedule(): Promise<Schedule> {
     return { first_height: 1, epoch_length: 100 };
   }
 
   override async listBlocks(): Promise<HeldBlocks> {
-    return { final_height: this.certifiedHashes.length || null, blocks: [...this.blocks] };
+    return { final_height: this.certified.length || null, blocks: [...this.blocks] };
   }
 
-  override async getCertifiedHash(height: number): Promise<string | undefined> {
-    return this.certifiedHashes[height - 1];
+  override async getCertifiedBlock(height: number): Promise<Block | undefined> {
+    return this.certified[height - 1];
   }
 
   override async submitBlock(block: Block): Promise<void> {
     if (this.blocks.length >= this.capacity) throw new ResponseError("POST", 429, "");
+    const isHeld = this.blocks.some(({ block_hash }) => block_hash === block.block_hash);
+    if (isHeld) throw new ResponseError("POST", 409, "");
     this.blocks.push(block);
   }
 
   finalizeBlocks(): void {
-    this.certifiedHashes.push(...this.blocks.splice(0).map((block) => block.block_hash));
+    this.certified.push(...this.blocks.splice(0));
   }
 }
 
@@ -45,6 +64,7 @@ async function createFixture(
   context: TestContext,
   blockCount: number,
   confirmations: Confirmations = 0,
+  rpcTimeoutMs?: number,
 ) {
   // Without a base fee, a block's hash depends only on its parent and its timestamp.
   const { url, client } = await startAnvil(context, {
@@ -54,16 +74,28 @@ async function createFixture(
   });
   await client.setBlockTimestampInterval({ interval: 12 });
   await client.mine({ blocks: blockCount });
-  const chain = new Chain(createRpcClient(url), { genesisTimeMs: 1e6, roundIntervalMs: 4000 });
-  const validator = new MockValidator({ clientUrl: "", chainUrl: "", token: "" });
-  const submitter = new BlockSubmitter(chain, validator, confirmations);
+  const provider = await startProvider(context, url);
+  const endpoint = new Endpoint(provider.url);
+  const chain = new Chain(createRpcClient(endpoint, rpcTimeoutMs));
+  const validator = new MockValidator({ clientUrl: endpoint, chainUrl: endpoint, token: "" });
+  const createSubmitter = (...clocks: RoundClock[]): BlockSubmitter =>
+    new BlockSubmitter(chain, validator, confirmations, new RoundSchedule(clocks));
+  const defaultSubmitter = createSubmitter(CLOCK);
   /** Runs one step, and returns the heights that it submitted. */
-  const runStep = async (): Promise<number[]> => {
+  const runStep = async (submitter = defaultSubmitter): Promise<number[]> => {
     const heldCount = validator.blocks.length;
     await submitter.submitMissingBlocks();
     return validator.blocks.slice(heldCount).map(({ height }) => height);
   };
-  return { client, chain, validator, runStep };
+  /** Mines a block after each of `intervals`, in seconds. */
+  const mineBlocks = async (intervals: readonly number[]): Promise<void> => {
+    for (const interval of intervals) {
+      const { timestamp } = await client.getBlock();
+      await client.setNextBlockTimestamp({ timestamp: timestamp + BigInt(interval) });
+      await client.request({ method: "evm_mine", params: undefined });
+    }
+  };
+  return { client, chain, createSubmitter, mineBlocks, provider, validator, runStep };
 }
 
 test("submits a backlog window by window, and again what the validator refused or lost", async (context) => {
@@ -93,13 +125,14 @@ test("follows a reorganization to a shorter chain, and reports one below a certi
   assert.deepEqual(await runStep(), listIntegers(1, 9));
   await mineFork(3, 16);
   assert.deepEqual(await runStep(), [5, 6, 7]);
-  assert.deepEqual(validator.blocks.at(-1), await chain.getHead(0));
+  const { timeMs, ...head } = await chain.getHead(0);
+  assert.deepEqual(validator.blocks.at(-1), { ...head, round: (timeMs - 1e6) / 4000 });
   validator.blocks.splice(4, 5);
   validator.finalizeBlocks();
   for (const blockCount of [1, 3, 20]) {
     await mineFork(blockCount, 20);
     const { block_hash } = await chain.getBlockByHeight(5);
-    const message = new RegExp(`height 5:.*${block_hash}.*${validator.certifiedHashes[4]}`);
+    const message = new RegExp(`height 5:.*${block_hash}.*${validator.certified[4]?.block_hash}`);
     await assert.rejects(runStep(), { code: "chain_diverged", message });
   }
   await mineFork(4, 16);
@@ -117,3 +150,108 @@ for (const [confirmations, expectedCount] of [
     assert.deepEqual(await runStep(), listIntegers(1, expectedCount));
   });
 }
+
+test("fetches no header again after a step fails", async (context) => {
+  const { provider, runStep } = await createFixture(context, 30);
+  provider.behavior = (exchange) =>
+    (provider.requests.length > 20 ? FAULTS.rateLimit : forwardRequest)(exchange);
+  await assert.rejects(runStep(), /request limit reached/);
+  provider.requests.length = 0;
+  assert.deepEqual(await runStep(), listIntegers(1, 30));
+  assert.equal(provider.requests.length, 11);
+});
+
+for (const [name, behavior] of [
+  ["25 requests per second", createRateLimit(25)],
+  [
+    "every provider fault",
+    createRotation([...Object.values(FAULTS), ...Array(40).fill(forwardRequest)]),
+  ],
+] as const) {
+  test(`catches up with 100 blocks through ${name}`, async (context) => {
+    const { client, provider, validator, runStep } = await createFixture(context, 100, 0, 1000);
+    provider.behavior = behavior;
+    await waitUntil("height 100", async () => {
+      await runStep().catch((error) => assert.equal(Problem.fromError(error).code, "rpc_failed"));
+      validator.finalizeBlocks();
+      return validator.certified.length === 100;
+    });
+    for (const [index, { block_hash, round }] of validator.certified.entries()) {
+      const { hash } = await client.getBlock({ blockNumber: BigInt(index + 1) });
+      assert.deepEqual([`0x${block_hash}`, round], [hash, 3 * (index + 1)]);
+    }
+  });
+}
+
+test("gives the blocks of one second consecutive rounds, wherever an adapter starts", async (context) => {
+  const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 1);
+  await mineBlocks([0, 0, 4, 20, 0]);
+  for (const finalHeight of listIntegers(0, 7)) {
+    validator.certified.length = finalHeight;
+    await runStep(createSubmitter(CLOCK));
+    validator.finalizeBlocks();
+    assert.deepEqual(
+      validator.certified.map(({ round }) => round),
+      [3, 4, 5, 6, 9, 10],
+    );
+  }
+});
+
+test("reports rounds that run ahead of the clock, until a faster clock applies", async (context) => {
+  const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 1);
+  await mineBlocks([0, 0, 0, 0]);
+  await runStep();
+  validator.finalizeBlocks();
+  await mineBlocks([0]);
+  await assert.rejects(runStep(), { code: "round_drift", message: /round 7 is due 16000 ms/ });
+  validator.finalizeBlocks();
+  await mineBlocks([0]);
+  const submitter = createSubmitter(CLOCK, { ...CLOCK, roundIntervalMs: 100, firstHeight: 7 });
+  await assert.rejects(runStep(submitter), { code: "round_drift" });
+  validator.finalizeBlocks();
+  await runStep(submitter);
+  assert.deepEqual(
+    validator.certified.slice(5).map(({ round }) => round),
+    [8, 120],
+  );
+});
+
+test("submits nothing with another clock than the certificates have", async (context) => {
+  const { client, createSubmitter, validator, runStep } = await createFixture(context, 3);
+  await runStep();
+  validator.finalizeBlocks();
+  await client.mine({ blocks: 5 });
+  const otherClocks = [1000, 8000].map((roundIntervalMs) => [{ ...CLOCK, roundIntervalMs }]);
+  for (const clocks of [[], ...otherClocks]) {
+    const expected = { code: "round_mismatch", message: /height 3 is certified with round 9,/ };
+    await assert.rejects(runStep(createSubmitter(...clocks)), expected);
+  }
+  assert.deepEqual(await runStep(), listIntegers(4, 5));
+});
+
+test("reports a held block with another round or parent, and submits the others", async (context) => {
+  const { validator, runStep } = await createFixture(context, 3);
+  await runStep();
+  const block = validator.blocks[0] as Block;
+  for (const [change, message] of [
+    [{ round: 1 }, /height 1 with round 1 .* instead of round 3/],
+    [{ parent_hash: "ab".repeat(32) }, /parent 0x(ab){32}, instead/],
+  ] as const) {
+    validator.blocks = [{ ...block, ...change }];
+    await assert.rejects(runStep(), { code: "block_conflict", message });
+    assert.equal(validator.blocks.length, 3);
+  }
+});
+
+test("tolerates a chain node that is one batch behind, until a timeout", async (context) => {
+  const { client, validator, runStep } = await createFixture(context, 8, "finalized");
+  const id = await client.snapshot();
+  await client.mine({ blocks: 32 });
+  await runStep();
+  validator.finalizeBlocks();
+  await client.revert({ id });
+  assert.deepEqual(await runStep(), []);
+  const laterMs = performance.now() + BATCH_LAG_TIMEOUT_MS + 1;
+  context.mock.method(performance, "now", () => laterMs);
+  await assert.rejects(runStep(), { code: "chain_behind" });
+});

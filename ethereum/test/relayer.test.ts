@@ -1,65 +1,28 @@
 import assert from "node:assert/strict";
-import type { ServerResponse } from "node:http";
-import { type TestContext, test } from "node:test";
+import { test } from "node:test";
+import { encodeConstructorArguments, TrustAnchor } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
-import { type Address, parseGwei } from "viem";
+import { parseGwei, zeroHash } from "viem";
+import { privateKeyToAddress } from "viem/accounts";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
+import { sendJson } from "../../clients/test-support/mock-server.ts";
+import { listIntegers, TestChain } from "../../clients/test-support/test-chain.ts";
+import { FUNDED_KEY } from "../test-support/anvil.ts";
 import {
-  createChainHandler,
-  formatEvent,
-  startServer,
-} from "../../clients/test-support/mock-server.ts";
-import { TestChain } from "../../clients/test-support/test-chain.ts";
-import { FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
-import { type Options, ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
+  createRotation,
+  FAULTS,
+  forwardRequest,
+  listTransactions,
+} from "../test-support/provider.ts";
+import { createRelayerFixture } from "../test-support/relayer-fixture.ts";
+import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
 
 const TOKEN = "0123456789abcdef";
-const chain = new TestChain();
-
-/** Deploys a light client, and starts a relay at height 5. */
-async function createFixture(context: TestContext) {
-  const { url: rpcUrl, client } = await startAnvil(context);
-  const destination = {
-    anchor: writeTemporaryFile(context, JSON.stringify(chain.anchor)),
-    "rpc-url": rpcUrl,
-    "private-key-file": writeTemporaryFile(context, FUNDED_KEY),
-  };
-  const deployContract = async (options: Options = {}): Promise<Address> => {
-    const deployment = new ServiceProcess(context, "deploy", { ...destination, ...options });
-    assert.equal(await deployment.waitForExitCode(), 0, deployment.output);
-    return deployment.output.trim() as Address;
-  };
-  const contract = { abi: PelagicLightClient.abi, address: await deployContract() };
-  let finalHeight = 5;
-  const streams: ServerResponse[] = [];
-  const url = await startServer(context, (requestUrl, response) => {
-    if (requestUrl.pathname.endsWith("stream")) streams.push(response);
-    createChainHandler(chain, finalHeight)(requestUrl, response);
-  });
-  const getHeight = () => client.readContract({ ...contract, functionName: "latestHeight" });
-  return {
-    client,
-    contract,
-    deployContract,
-    getHeight,
-    waitForHeight: (height: bigint) =>
-      waitUntil(`height ${height}`, async () => (await getHeight()) === height),
-    finalizeHeight: (): void => {
-      const event = formatEvent(chain.getEncoded(++finalHeight));
-      for (const stream of streams) stream.write(event);
-    },
-    startRelayer: (options: Options = {}) =>
-      new ServiceProcess(context, "relayer", {
-        ...destination,
-        url,
-        "light-client": contract.address,
-        ...options,
-      }),
-  };
-}
+const SENDER = { address: privateKeyToAddress(FUNDED_KEY) };
 
 test("proves older heights on request, and names the cause of each refusal", async (context) => {
-  const { client, contract, getHeight, startRelayer, waitForHeight } = await createFixture(context);
+  const { client, contract, getHeight, startRelayer, waitForHeight } =
+    await createRelayerFixture(context);
   const relayer = startRelayer({ "proof-token-file": writeTemporaryFile(context, TOKEN) });
   await waitForHeight(5n);
   const requestProof = async (height: string, token = TOKEN) => {
@@ -91,7 +54,7 @@ test("proves older heights on request, and names the cause of each refusal", asy
 });
 
 test("submits again after a reorganization, and reports a stall", async (context) => {
-  const { client, startRelayer, waitForHeight } = await createFixture(context);
+  const { client, startRelayer, waitForHeight } = await createRelayerFixture(context);
   const id = await client.snapshot();
   const relayer = startRelayer({ "stall-timeout-ms": 500 });
   await relayer.waitForOutput(/(recorded a height)/);
@@ -102,25 +65,113 @@ test("submits again after a reorganization, and reports a stall", async (context
 });
 
 test("replaces a stuck transaction of an earlier process with the newest height", async (context) => {
-  const { client, finalizeHeight, getHeight, startRelayer } = await createFixture(context);
+  const { client, finalizeHeight, getHeight, startRelayer } = await createRelayerFixture(context);
   await client.setAutomine(false);
   const relayer = startRelayer({ "inclusion-timeout-ms": 100, "max-fee-gwei": 4 });
+  const listPending = async () =>
+    Object.values((await client.getTxpoolContent()).pending).flatMap(Object.values);
   await waitUntil("the maximum fee", async () => {
-    const pending = Object.values((await client.getTxpoolContent()).pending).flatMap(Object.values);
+    const pending = await listPending();
     assert.ok(pending.length <= 1 && BigInt(pending[0]?.maxFeePerGas ?? 0) <= parseGwei("4"));
     return BigInt(pending[0]?.maxFeePerGas ?? 0) > parseGwei("3");
   });
   assert.match(relayer.output, /transaction_failed.*not included within 100 ms/);
   await relayer.stopProcess("SIGKILL");
   finalizeHeight();
+  const [stuck] = await listPending();
   await startRelayer({ "inclusion-timeout-ms": 100 }).waitForProblem("transaction_failed");
+  await waitUntil("a replacement", async () => (await listPending())[0].input !== stuck.input);
   await client.mine({ blocks: 1 });
   assert.equal(await getHeight(), 6n);
   assert.equal((await client.getBlock()).transactions.length, 1);
 });
 
+test("keeps its fees while receipt and nonce queries fail", async (context) => {
+  const { client, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  let [errorCount, isMined] = [0, false];
+  provider.behavior = (exchange) => {
+    const { method, params } = exchange.request;
+    const isPoll = method === "eth_getTransactionCount" && params?.[1] === "latest" && !isMined;
+    if (!isPoll && method !== "eth_getTransactionReceipt") return forwardRequest(exchange);
+    errorCount++;
+    return FAULTS.indexingError(exchange);
+  };
+  const baseFee = (await client.getBlock()).baseFeePerGas as bigint;
+  const relayer = startRelayer();
+  await waitUntil("several failed polls", () => errorCount > 8);
+  assert.deepEqual(
+    listTransactions(provider).map((sent) => [sent.maxPriorityFeePerGas, sent.maxFeePerGas]),
+    [[parseGwei("1"), parseGwei("1") + 2n * baseFee]],
+  );
+  await client.mine({ blocks: 1 });
+  isMined = true;
+  await relayer.waitForOutput(/(recorded a height)/);
+  assert.doesNotMatch(relayer.output, /"level":"warn"/);
+});
+
+test("succeeds when the transaction that it has replaced is included", async (context) => {
+  const { client, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  // The block producer includes the first transaction just after the provider accepts the second.
+  provider.behavior = async (exchange) => {
+    const isSend = exchange.request.method === "eth_sendRawTransaction";
+    if (!isSend || listTransactions(provider).length === 1) return forwardRequest(exchange);
+    await client.mine({ blocks: 1 });
+    sendJson(exchange.response, { result: zeroHash });
+  };
+  const relayer = startRelayer({ "inclusion-timeout-ms": 100 });
+  await relayer.waitForOutput(/(recorded a height)/);
+});
+
+test("deploys one contract while receipts are not indexed", async (context) => {
+  const { client, contract, deployContract, provider } = await createRelayerFixture(context);
+  provider.behavior = (exchange) =>
+    (/Receipt/.test(exchange.request.method) ? FAULTS.indexingError : forwardRequest)(exchange);
+  const address = await deployContract();
+  assert.notEqual(address, contract.address);
+  assert.equal(await client.getCode({ address }), await client.getCode(contract));
+  assert.equal(await client.getTransactionCount(SENDER), 2);
+});
+
+test("does not print the address of another anchor's pending deployment", async (context) => {
+  const { client, contract, deployContract, provider } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  await client.deployContract({
+    ...PelagicLightClient,
+    args: encodeConstructorArguments(new TrustAnchor(new TestChain(2).anchor)),
+    account: SENDER.address,
+    maxFeePerGas: parseGwei("60"),
+    maxPriorityFeePerGas: parseGwei("50"),
+  });
+  const deployment = deployContract();
+  await waitUntil("an underpriced transaction", () => listTransactions(provider).length === 1);
+  await client.mine({ blocks: 1 });
+  await client.setIntervalMining({ interval: 1 });
+  assert.equal(await client.getCode({ address: await deployment }), await client.getCode(contract));
+});
+
+test("pays once per operation, at the market's fee, through every provider fault", async (context) => {
+  const { client, deployContract, finalizeHeight, provider, startRelayer, waitForHeight } =
+    await createRelayerFixture(context);
+  const faults = Object.values(FAULTS);
+  provider.behavior = createRotation(faults.flatMap((fault) => [fault, forwardRequest]));
+  await deployContract({ "rpc-timeout-ms": 1000 });
+  const relayer = startRelayer({ "rpc-timeout-ms": 1000 });
+  await waitForHeight(5n);
+  for (const height of listIntegers(6, faults.length)) {
+    finalizeHeight();
+    await waitForHeight(BigInt(height));
+  }
+  assert.equal(await client.getTransactionCount(SENDER), 3 + faults.length);
+  const priorityFees = listTransactions(provider).map((sent) => sent.maxPriorityFeePerGas);
+  assert.deepEqual(new Set(priorityFees), new Set([parseGwei("1")]));
+  assert.doesNotMatch(relayer.output, /internal_error|transaction_failed|anchor_mismatch/);
+});
+
 test("sends no second update within the minimum interval", async (context) => {
-  const { finalizeHeight, getHeight, startRelayer, waitForHeight } = await createFixture(context);
+  const { finalizeHeight, getHeight, startRelayer, waitForHeight } =
+    await createRelayerFixture(context);
   const relayer = startRelayer({ "min-interval-ms": 3_600_000, "stall-timeout-ms": 1000 });
   await waitForHeight(5n);
   finalizeHeight();
@@ -130,7 +181,7 @@ test("sends no second update within the minimum interval", async (context) => {
 });
 
 test("reports a light client with another trust anchor", async (context) => {
-  const { deployContract, startRelayer } = await createFixture(context);
+  const { deployContract, startRelayer } = await createRelayerFixture(context);
   const anchor = writeTemporaryFile(context, JSON.stringify(new TestChain(2).anchor));
   const relayer = startRelayer({ "light-client": await deployContract({ anchor }) });
   assert.match(await relayer.waitForProblem("anchor_mismatch"), /InvalidSignature/);

@@ -6,6 +6,7 @@ import { privateKeyToAddress } from "viem/accounts";
 import { collectItems } from "../../clients/test-support/helpers.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { PAGE_SIZE, StakingContract } from "../src/adapter/staking.ts";
+import { Endpoint } from "../src/endpoint.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
 
@@ -73,7 +74,7 @@ test("ranks the candidates of a past height across pages", async (context) => {
   const joinHeight = Number(await client.getBlockNumber());
   await callFunction("deregisterIdentity");
   // `true` accepts every identity.
-  const staking = new StakingContract(createRpcClient(url), contract.address, "true");
+  const staking = new StakingContract(createRpcClient(new Endpoint(url)), contract.address, "true");
   const headHash = (await client.getBlock()).hash.slice(2);
   for (const [offset, ...expectedIds] of [
     [-1, 0, 1, 2],

@@ -11,6 +11,7 @@ import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { type FinalCertificate, PelagicClient } from "pelagic-client";
 import { type Block, ValidatorClient } from "../../ethereum/src/adapter/validator-client.ts";
+import { Endpoint } from "../../ethereum/src/endpoint.ts";
 import { Problem } from "../../ethereum/src/problem.ts";
 
 /** Every this many heights, the validators receive two competing blocks. */
@@ -34,8 +35,8 @@ const endpoints = manifest.nodes.map((node) => node.client_url);
 const validators = manifest.nodes.map(
   (node) =>
     new ValidatorClient({
-      clientUrl: node.client_url,
-      chainUrl: node.chain_url,
+      clientUrl: new Endpoint(node.client_url),
+      chainUrl: new Endpoint(node.chain_url),
       token: node.chain_token,
     }),
 );

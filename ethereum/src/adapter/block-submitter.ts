@@ -5,14 +5,17 @@
  * restart and a lost disk therefore need no handling of their own.
  */
 import { Problem } from "../problem.ts";
-import type { Chain, Confirmations } from "./chain.ts";
+import type { Chain, Confirmations, Header } from "./chain.ts";
 import { checkCertified } from "./divergence.ts";
+import type { RoundSchedule } from "./rounds.ts";
 import { type Block, ignoreStatuses, type ValidatorClient } from "./validator-client.ts";
 
 /** How many heights above the final one are submitted. It exceeds the validators' pipeline depth. */
 export const WINDOW_SIZE = 64;
 /** The quorum's chain nodes may be ahead of this one by this many heights without a problem. */
 const MAX_CHAIN_LAG = 8;
+/** A tag advances by a batch of blocks, so they may be up to a window ahead for this long. */
+export const BATCH_LAG_TIMEOUT_MS = 30_000;
 
 export interface Heights {
   readonly chainHeight: number;
@@ -23,13 +26,22 @@ export class BlockSubmitter {
   readonly #chain: Chain;
   readonly #validator: ValidatorClient;
   readonly #confirmations: Confirmations;
-  /** The last step's blocks, by hash. */
-  #cache = new Map<string, Block>();
+  readonly #rounds: RoundSchedule;
+  /** The window's headers, by hash. A step that fails leaves what it has fetched for the next. */
+  readonly #headers = new Map<string, Header>();
+  /** Since when the chain node has lagged by more than `MAX_CHAIN_LAG`. */
+  #lagStartMs: number | undefined;
 
-  constructor(chain: Chain, validator: ValidatorClient, confirmations: Confirmations) {
+  constructor(
+    chain: Chain,
+    validator: ValidatorClient,
+    confirmations: Confirmations,
+    rounds: RoundSchedule,
+  ) {
     this.#chain = chain;
     this.#validator = validator;
     this.#confirmations = confirmations;
+    this.#rounds = rounds;
   }
 
   async submitMissingBlocks(): Promise<Heights> {
@@ -38,38 +50,93 @@ export class BlockSubmitter {
       validator.listBlocks(),
       chain.getHead(this.#confirmations),
     ]);
-    const finalHeight = held.final_height ?? (await validator.getSchedule()).first_height - 1;
-    const branch = await this.#fetchBranch(head, finalHeight);
-    if (held.final_height !== null) {
-      const chainHash = branch[0]?.parent_hash ?? head.block_hash;
-      await checkCertified(chain, validator, Math.min(head.height, finalHeight), chainHash);
+    const final = await this.#getFinalBlock(held.final_height);
+    const finalHeight = final?.height ?? (await validator.getSchedule()).first_height - 1;
+    if (head.height <= finalHeight) {
+      const certified = await validator.getCertifiedBlock(head.height);
+      if (certified) await this.#checkCertificate(certified, head);
     }
-    if (head.height < finalHeight - MAX_CHAIN_LAG) {
-      throw new Problem(
-        "chain_behind",
-        `the chain node has confirmed height ${head.height}, and the validator needs height ${finalHeight + 1}`,
+    this.#checkLag(head.height, finalHeight);
+
+    const branch = await this.#fetchBranch(head, finalHeight);
+    if (branch[0]) {
+      if (final) await this.#checkCertificate(final, await this.#getHeader(branch[0].parent_hash));
+      const blocks = this.#rounds.assignRounds(branch, final?.round ?? -1);
+      const heldBlocks = new Map(held.blocks.map((block) => [formatBlockId(block), block]));
+      await Promise.all(
+        blocks.map((block) => this.#submitBlock(block, heldBlocks.get(formatBlockId(block)))),
       );
     }
-    const heldHashes = new Set(held.blocks.map((block) => block.block_hash));
-    const missingBlocks = branch.filter((block) => !heldHashes.has(block.block_hash));
-    // A block that gets 429 is still missing at the next step.
-    await Promise.all(
-      missingBlocks.map((block) => validator.submitBlock(block).catch(ignoreStatuses(429))),
-    );
+    if (final && head.height >= finalHeight) {
+      this.#rounds.checkDrift(await this.#getHeader(final.block_hash), final.round);
+    }
     return { chainHeight: head.height, finalHeight };
   }
 
-  /** Returns the window's blocks, lowest first. Following parent hashes keeps them on one fork. */
-  async #fetchBranch(head: Block, finalHeight: number): Promise<Block[]> {
-    if (head.height <= finalHeight) return [];
-    let block = await this.#chain.limitHeight(head, finalHeight + WINDOW_SIZE);
-    const branch = [block];
-    for (let height = block.height - 1; height > finalHeight; height--) {
-      const hash = block.parent_hash;
-      block = this.#cache.get(hash) ?? (await this.#chain.getBlockByHash(hash));
-      branch.unshift(block);
+  async #getFinalBlock(height: number | null): Promise<Block | undefined> {
+    if (height === null) return undefined;
+    // The validator serves a final certificate only once that is durable.
+    const validator = this.#validator;
+    return (await validator.getCertifiedBlock(height)) ?? validator.getLatestBlock(height);
+  }
+
+  /** Compares the hash and the round of `header` with the certificate of its height. */
+  async #checkCertificate(certified: Block, header: Header): Promise<void> {
+    await checkCertified(this.#chain, this.#validator, certified, header.block_hash);
+    const getParentRound = async (): Promise<number | undefined> =>
+      (await this.#validator.getCertifiedBlock(header.height - 1))?.round;
+    await this.#rounds.checkCertifiedRound(header, certified.round, getParentRound);
+  }
+
+  #checkLag(chainHeight: number, finalHeight: number): void {
+    const [lag, nowMs] = [finalHeight - chainHeight, performance.now()];
+    this.#lagStartMs = lag > MAX_CHAIN_LAG ? (this.#lagStartMs ?? nowMs) : undefined;
+    if (lag > WINDOW_SIZE || nowMs - (this.#lagStartMs ?? nowMs) > BATCH_LAG_TIMEOUT_MS) {
+      throw new Problem(
+        "chain_behind",
+        `the chain node has confirmed height ${chainHeight}, and the validator needs height ${finalHeight + 1}`,
+      );
     }
-    this.#cache = new Map(branch.map((entry) => [entry.block_hash, entry]));
+  }
+
+  /** Submits `block` unless it equals `held`, the validator's block with its height and hash. */
+  async #submitBlock(block: Block, held: Block | undefined): Promise<void> {
+    // A block that gets 429 is still missing at the next step.
+    if (held === undefined) return this.#validator.submitBlock(block).catch(ignoreStatuses(429));
+    if (held.round === block.round && held.parent_hash === block.parent_hash) return;
+    // If the validator replaces its block, the problem ends at the next step.
+    await this.#validator.submitBlock(block).catch(ignoreStatuses(409, 429));
+    throw new Problem(
+      "block_conflict",
+      `the validator holds block 0x${block.block_hash} of height ${block.height} with round ` +
+        `${held.round} and parent 0x${held.parent_hash}, instead of round ${block.round} and ` +
+        `parent 0x${block.parent_hash}`,
+    );
+  }
+
+  /** Returns the window's blocks, lowest first. Following parent hashes keeps them on one fork. */
+  async #fetchBranch(head: Header, finalHeight: number): Promise<Header[]> {
+    for (const [hash, { height }] of this.#headers) {
+      if (height < finalHeight) this.#headers.delete(hash);
+    }
+    if (head.height <= finalHeight) return [];
+    let header = await this.#chain.limitHeight(head, finalHeight + WINDOW_SIZE);
+    this.#headers.set(header.block_hash, header);
+    const branch = [header];
+    for (let height = header.height - 1; height > finalHeight; height--) {
+      header = await this.#getHeader(header.parent_hash);
+      branch.unshift(header);
+    }
     return branch;
   }
+
+  async #getHeader(hash: string): Promise<Header> {
+    const header = this.#headers.get(hash) ?? (await this.#chain.getBlockByHash(hash));
+    this.#headers.set(hash, header);
+    return header;
+  }
+}
+
+function formatBlockId({ height, block_hash }: Block): string {
+  return `${height}:${block_hash}`;
 }

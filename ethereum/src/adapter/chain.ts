@@ -1,63 +1,73 @@
-/** Reads blocks over Ethereum JSON-RPC, in the form of the chain API. */
-import type { Hash, PublicClient } from "viem";
+/** Reads block headers over Ethereum JSON-RPC. */
+import { type Hash, isHash, type PublicClient } from "viem";
+import { Problem } from "../problem.ts";
 import type { Block } from "./validator-client.ts";
 
 /** How many blocks must be built on a block before it is submitted, or a JSON-RPC block tag. */
 export type Confirmations = number | "safe" | "finalized";
 
-/** Round `r` is due at `genesisTimeMs + r * roundIntervalMs`. */
-export interface RoundClock {
-  readonly genesisTimeMs: number;
-  readonly roundIntervalMs: number;
+export interface Header extends Omit<Block, "round"> {
+  /** The block's timestamp. */
+  readonly timeMs: number;
 }
+
+type Query =
+  | { readonly blockTag: "latest" | "safe" | "finalized" }
+  | { readonly blockNumber: bigint }
+  | { readonly blockHash: Hash };
 
 export class Chain {
   readonly #rpc: PublicClient;
-  readonly #clock: RoundClock | undefined;
+  /** The last result of `getHead`, so that a poll without a new block costs one request. */
+  #confirmed: { readonly latestHash: string; readonly header: Header } | undefined;
 
-  /** Without `clock`, a block's round is its height. */
-  constructor(rpc: PublicClient, clock?: RoundClock) {
+  constructor(rpc: PublicClient) {
     this.#rpc = rpc;
-    this.#clock = clock;
   }
 
   /** Returns the highest canonical block that has `confirmations`. */
-  async getHead(confirmations: Confirmations): Promise<Block> {
+  async getHead(confirmations: Confirmations): Promise<Header> {
     const isTag = typeof confirmations === "string";
-    const head = await this.#rpc.getBlock({ blockTag: isTag ? confirmations : "latest" });
-    if (isTag || confirmations === 0) return this.#convertHeader(head);
-    return this.getBlockByHeight(Math.max(Number(head.number) - confirmations, 0));
+    const head = await this.#fetchHeader({ blockTag: isTag ? confirmations : "latest" });
+    if (isTag || confirmations === 0) return head;
+    const [latestHash, height] = [head.block_hash, Math.max(head.height - confirmations, 0)];
+    if (this.#confirmed?.latestHash !== latestHash || this.#confirmed.header.height !== height) {
+      this.#confirmed = { latestHash, header: await this.getBlockByHeight(height) };
+    }
+    return this.#confirmed.header;
   }
 
   /** Returns `head`, or the canonical block at `maxHeight` if that is lower. */
-  async limitHeight(head: Block, maxHeight: number): Promise<Block> {
+  async limitHeight(head: Header, maxHeight: number): Promise<Header> {
     return head.height <= maxHeight ? head : this.getBlockByHeight(maxHeight);
   }
 
-  async getBlockByHeight(height: number): Promise<Block> {
-    return this.#convertHeader(await this.#rpc.getBlock({ blockNumber: BigInt(height) }));
+  getBlockByHeight(height: number): Promise<Header> {
+    return this.#fetchHeader({ blockNumber: BigInt(height) });
   }
 
-  async getBlockByHash(hash: string): Promise<Block> {
-    return this.#convertHeader(await this.#rpc.getBlock({ blockHash: `0x${hash}` }));
+  getBlockByHash(hash: string): Promise<Header> {
+    return this.#fetchHeader({ blockHash: `0x${hash}` });
   }
 
-  #convertHeader(header: {
-    number: bigint;
-    timestamp: bigint;
-    hash: Hash;
-    parentHash: Hash;
-  }): Block {
-    const [height, timeMs, clock] = [
-      Number(header.number),
-      Number(header.timestamp) * 1000,
-      this.#clock,
-    ];
+  async #fetchHeader(query: Query): Promise<Header> {
+    const { number, timestamp, hash, parentHash } = await this.#rpc.getBlock(query);
+    const isValid =
+      [number, timestamp].every((value) => typeof value === "bigint") &&
+      [hash, parentHash].every(isHash) &&
+      (!("blockNumber" in query) || query.blockNumber === number) &&
+      (!("blockHash" in query) || query.blockHash === hash);
+    if (!isValid) {
+      throw new Problem(
+        "rpc_failed",
+        `the reply for block ${Object.values(query)} is incomplete, or is another block`,
+      );
+    }
     return {
-      height,
-      round: clock ? Math.floor((timeMs - clock.genesisTimeMs) / clock.roundIntervalMs) : height,
-      block_hash: header.hash.slice(2),
-      parent_hash: header.parentHash.slice(2),
+      height: Number(number),
+      timeMs: Number(timestamp) * 1000,
+      block_hash: hash.slice(2),
+      parent_hash: parentHash.slice(2),
     };
   }
 }

@@ -1,34 +1,37 @@
-import { type Command, InvalidArgumentError } from "commander";
+import { type Command, InvalidArgumentError, Option } from "commander";
 import type { Address } from "viem";
+import type { Endpoint } from "../endpoint.ts";
 import {
   createIntegerParser,
   createListenOption,
+  createRpcTimeoutOption,
   createRpcUrlOption,
   type ListenAddress,
   parseContractAddress,
   parseHttpUrl,
+  type RpcOptions,
   readTokenFile,
 } from "../options.ts";
 import { createRpcClient } from "../rpc.ts";
 import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
-import { Chain, type Confirmations, type RoundClock } from "./chain.ts";
+import { Chain, type Confirmations } from "./chain.ts";
 import { RosterSubmitter } from "./roster-submitter.ts";
+import { type RoundClock, RoundSchedule } from "./rounds.ts";
 import { StakingContract } from "./staking.ts";
 import { ValidatorClient } from "./validator-client.ts";
 
 const ROSTER_INTERVAL_MS = 1000;
 
-interface AdapterOptions {
-  readonly rpcUrl: string;
+interface AdapterOptions extends RpcOptions {
   readonly confirmations: Confirmations;
   /** The file's content. */
   readonly chainTokenFile: string;
-  readonly chainUrl: string;
-  readonly clientUrl: string;
+  readonly chainUrl: Endpoint;
+  readonly clientUrl: Endpoint;
   readonly stakingContract?: Address;
   readonly pelagicBinary: string;
-  readonly roundClock?: RoundClock;
+  readonly roundClock?: readonly RoundClock[];
   readonly pollIntervalMs: number;
   readonly listen: ListenAddress;
 }
@@ -38,14 +41,15 @@ export function addAdapterCommand(program: Command): void {
     .command("adapter")
     .description("submit an EVM chain's blocks and rosters to one validator")
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of your own chain node"))
+    .addOption(createRpcTimeoutOption())
     .requiredOption(
       "--confirmations <COUNT|safe|finalized>",
       "submit a block once it has this many descendants, or this tag",
       parseConfirmations,
     )
     .requiredOption("--chain-token-file <FILE>", "the validator's chain-token", readTokenFile)
-    .option("--chain-url <URL>", "the validator's chain API", parseHttpUrl, "http://127.0.0.1:7402")
-    .option("--client-url <URL>", "its client API", parseHttpUrl, "http://127.0.0.1:7401")
+    .addOption(createApiOption("chain", "http://127.0.0.1:7402", parseChainUrl))
+    .addOption(createApiOption("client", "http://127.0.0.1:7401", parseHttpUrl))
     .option(
       "--staking-contract <ADDRESS>",
       "the source of rosters; without it, the members stay",
@@ -53,9 +57,9 @@ export function addAdapterCommand(program: Command): void {
     )
     .option("--pelagic-binary <FILE>", "the executable that validates identities", "pelagic")
     .option(
-      "--round-clock <GENESIS_TIME_MS:ROUND_INTERVAL_MS>",
-      "derive rounds from block timestamps; without it, the round is the height",
-      parseRoundClock,
+      "--round-clock <GENESIS_TIME_MS:ROUND_INTERVAL_MS[@HEIGHT]>",
+      "derive rounds from block timestamps, from HEIGHT on (repeatable); without it, the round is the height",
+      appendRoundClock,
     )
     .option(
       "--poll-interval-ms <MS>",
@@ -69,13 +73,14 @@ export function addAdapterCommand(program: Command): void {
 
 async function runAdapter(options: AdapterOptions): Promise<void> {
   const { chainUrl, clientUrl, chainTokenFile: token, stakingContract } = options;
-  const rpc = createRpcClient(options.rpcUrl);
-  const chain = new Chain(rpc, options.roundClock);
+  const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
+  const chain = new Chain(rpc);
   const validator = new ValidatorClient({ chainUrl, clientUrl, token });
   const service = new Service("adapter");
   await service.startListening(options.listen);
 
-  const blocks = new BlockSubmitter(chain, validator, options.confirmations);
+  const rounds = new RoundSchedule(options.roundClock ?? []);
+  const blocks = new BlockSubmitter(chain, validator, options.confirmations, rounds);
   const chainGauge = service.createGauge("chain_height", "The highest confirmed height.");
   const finalGauge = service.createGauge("final_height", "The validator's final height.");
   void service.repeatTask("blocks", options.pollIntervalMs, async () => {
@@ -94,14 +99,41 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   });
 }
 
+function createApiOption(
+  name: string,
+  defaultUrl: string,
+  parseUrl: (text: string) => Endpoint,
+): Option {
+  return new Option(`--${name}-url <URL>`, `the validator's ${name} API`)
+    .argParser(parseUrl)
+    .default(parseUrl(defaultUrl), defaultUrl);
+}
+
+function parseChainUrl(text: string): Endpoint {
+  const endpoint = parseHttpUrl(text);
+  if (!endpoint.hasUserInformation) return endpoint;
+  throw new InvalidArgumentError(
+    "Expected no user name or password, since the Authorization header carries the chain token.",
+  );
+}
+
 function parseConfirmations(text: string): Confirmations {
   if (text === "safe" || text === "finalized") return text;
   if (/^\d{1,9}$/.test(text)) return Number(text);
   throw new InvalidArgumentError("Expected a number of blocks, safe or finalized.");
 }
 
-function parseRoundClock(text: string): RoundClock {
-  const match = /^(\d{1,15}):([1-9]\d{0,8})$/.exec(text);
-  if (match) return { genesisTimeMs: Number(match[1]), roundIntervalMs: Number(match[2]) };
-  throw new InvalidArgumentError("Expected a Unix time and a positive interval, in milliseconds.");
+function appendRoundClock(text: string, clocks: RoundClock[] = []): RoundClock[] {
+  const match = /^(\d{1,15}):([1-9]\d{0,8})(?:@(\d{1,15}))?$/.exec(text);
+  if (!match) {
+    throw new InvalidArgumentError(
+      "Expected a Unix time and a positive interval, in milliseconds, and optionally @HEIGHT.",
+    );
+  }
+  const firstHeight = Number(match[3] ?? 0);
+  if (clocks.some((clock) => clock.firstHeight >= firstHeight)) {
+    throw new InvalidArgumentError("Expected a HEIGHT above that of the preceding clock.");
+  }
+  const [genesisTimeMs, roundIntervalMs] = [Number(match[1]), Number(match[2])];
+  return [...clocks, { genesisTimeMs, roundIntervalMs, firstHeight }];
 }

@@ -58,9 +58,9 @@ export class RosterSubmitter {
     const snapshotHeight = schedule.first_height + sealedEpoch * schedule.epoch_length;
     const ancestor = await chain.limitHeight(head, finalHeight);
     if (ancestor.height < snapshotHeight) return undefined;
-    if (!(await checkCertified(chain, validator, ancestor.height, ancestor.block_hash))) {
-      return undefined;
-    }
+    const certified = await validator.getCertifiedBlock(ancestor.height);
+    if (certified === undefined) return undefined;
+    await checkCertified(chain, validator, certified, ancestor.block_hash);
 
     const logger = this.#logger.child({ epoch: sealedEpoch + 1 });
     const onSkip: SkipHandler = (id, reason) =>

@@ -1,4 +1,6 @@
 /** The requests that a chain node makes to its own validator, whose answers it trusts. */
+import { withTimeout } from "viem";
+import type { Endpoint } from "../endpoint.ts";
 import { describeError, Problem } from "../problem.ts";
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -33,8 +35,8 @@ export interface HeldBlocks {
 }
 
 export interface ValidatorAddress {
-  readonly clientUrl: string;
-  readonly chainUrl: string;
+  readonly clientUrl: Endpoint;
+  readonly chainUrl: Endpoint;
   readonly token: string;
 }
 
@@ -45,7 +47,7 @@ export class ResponseError extends Problem {
   constructor(request: string, status: number, body: string) {
     super(
       RETRYABLE_STATUSES.includes(status) ? "validator_unavailable" : "validator_refused",
-      `${request} returned ${status}: ${body.slice(0, 500)}`,
+      `${request} returned ${status}: ${body}`,
     );
     this.status = status;
   }
@@ -82,9 +84,13 @@ export class ValidatorClient {
   }
 
   /** Returns undefined if the validator has not stored the certificate of `height` yet. */
-  getCertifiedHash(height: number): Promise<string | undefined> {
-    const request = this.#callClientApi<Block>(`/v1/certificates/${height}`);
-    return request.then((block) => block.block_hash, ignoreStatuses(404, 503));
+  getCertifiedBlock(height: number): Promise<Block | undefined> {
+    return this.#callClientApi<Block>(`/v1/certificates/${height}`).catch(ignoreStatuses(404, 503));
+  }
+
+  /** Returns the highest final block. The validator waits briefly for it to reach `minHeight`. */
+  getLatestBlock(minHeight: number): Promise<Block> {
+    return this.#callClientApi(`/v1/certificates/latest?min_height=${minHeight}`);
   }
 
   listBlocks(): Promise<HeldBlocks> {
@@ -112,13 +118,21 @@ export class ValidatorClient {
   }
 }
 
-async function sendRequest<Body>(baseUrl: string, path: string, init: RequestInit): Promise<Body> {
-  const url = baseUrl.replace(/\/+$/, "") + path;
-  const request = `${init.method} ${url}`;
+async function sendRequest<Body>(
+  endpoint: Endpoint,
+  path: string,
+  init: RequestInit,
+): Promise<Body> {
+  const request = `${init.method} ${path} at ${endpoint.origin}`;
   try {
-    const response = await fetch(url, { ...init, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (response.ok) return (await response.json()) as Body;
-    throw new ResponseError(request, response.status, await response.text());
+    return await withTimeout(
+      async ({ signal }) => {
+        const response = await endpoint.sendRequest(path, { ...init, signal });
+        if (response.ok) return (await response.json()) as Body;
+        throw new ResponseError(request, response.status, await response.text());
+      },
+      { timeout: REQUEST_TIMEOUT_MS, signal: true },
+    );
   } catch (error) {
     if (error instanceof ResponseError) throw error;
     throw new Problem("validator_unavailable", `${request} failed: ${describeError(error)}`);

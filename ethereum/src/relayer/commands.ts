@@ -1,4 +1,4 @@
-import { type Command, InvalidArgumentError } from "commander";
+import { type Command, InvalidArgumentError, Option } from "commander";
 import { encodeConstructorArguments, TrustAnchor } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
 import {
@@ -9,28 +9,32 @@ import {
   parseGwei,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
+import type { Endpoint } from "../endpoint.ts";
 import {
   createFileParser,
   createIntegerParser,
   createListenOption,
+  createRpcTimeoutOption,
   createRpcUrlOption,
   parseContractAddress,
   parseHttpUrl,
+  type RpcOptions,
   readTokenFile,
 } from "../options.ts";
 import { createRpcClient } from "../rpc.ts";
+import { deployContract } from "./deployment.ts";
 import { LightClient } from "./light-client.ts";
 import { type RelayerOptions, runRelayer } from "./relayer.ts";
 import { TransactionSender } from "./transaction-sender.ts";
 
 const MAX_DURATION_MS = 86_400_000;
 
-interface DestinationOptions {
+interface DestinationOptions extends RpcOptions {
   readonly anchor: TrustAnchor;
-  readonly rpcUrl: string;
   /** The account of the key in the file. */
   readonly privateKeyFile: LocalAccount;
   readonly maxFeeGwei: string;
+  readonly maxPriorityFeeGwei?: string;
   readonly inclusionTimeoutMs: number;
 }
 
@@ -40,8 +44,8 @@ export function addDeployCommand(program: Command): void {
     .action(async (options: DestinationOptions) => {
       const args = encodeConstructorArguments(options.anchor);
       const data = encodeDeployData({ ...PelagicLightClient, args });
-      const sender = createSender(createRpcClient(options.rpcUrl), options);
-      console.log((await sender.sendTransaction({ data })).contractAddress);
+      const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
+      console.log((await deployContract(rpc, createSender(rpc, options), data)).toLowerCase());
     });
 }
 
@@ -49,10 +53,11 @@ export function addRelayerCommand(program: Command): void {
   addDestinationOptions(program.command("relayer"))
     .description("keep a PelagicLightClient current, and prove older heights on request")
     .requiredOption("--light-client <ADDRESS>", "the contract's address", parseContractAddress)
-    .requiredOption(
-      "--url <URL>",
-      "a Pelagic relay; repeat it for each one",
-      (url, urls: string[] = []) => [...urls, parseHttpUrl(url)],
+    .addOption(
+      new Option("--url <URL>", "a Pelagic relay; repeat it for each one")
+        .env("PELAGIC_RELAY_URLS")
+        .argParser(appendRelayUrls)
+        .makeOptionMandatory(),
     )
     .option(
       "--min-interval-ms <MS>",
@@ -73,7 +78,7 @@ export function addRelayerCommand(program: Command): void {
     )
     .addOption(createListenOption("127.0.0.1:7404"))
     .action((options: DestinationOptions & RelayerOptions & { lightClient: Address }) => {
-      const rpc = createRpcClient(options.rpcUrl);
+      const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
       const sender = createSender(rpc, options);
       return runRelayer(new LightClient(rpc, options.lightClient, sender), options);
     });
@@ -84,12 +89,18 @@ function addDestinationOptions(command: Command): Command {
   return command
     .requiredOption("--anchor <FILE>", "the trust anchor", readAnchorFile)
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of the light client's chain"))
+    .addOption(createRpcTimeoutOption())
     .requiredOption(
       "--private-key-file <FILE>",
       "the hex key of a funded account that nothing else uses",
       createFileParser(parsePrivateKey),
     )
     .option("--max-fee-gwei <GWEI>", "the highest fee per gas to offer", validateFee, "100")
+    .option(
+      "--max-priority-fee-gwei <GWEI>",
+      "the highest priority fee per gas (default: 5, or twice the endpoint's suggestion if higher)",
+      validateFee,
+    )
     .option(
       "--inclusion-timeout-ms <MS>",
       "how long a transaction may be pending before it is replaced",
@@ -99,11 +110,20 @@ function addDestinationOptions(command: Command): Command {
 }
 
 function createSender(rpc: PublicClient, options: DestinationOptions): TransactionSender {
+  const { maxFeeGwei, maxPriorityFeeGwei } = options;
   return new TransactionSender(rpc, {
     account: options.privateKeyFile,
-    maxFeePerGas: parseGwei(options.maxFeeGwei),
+    feeLimits: {
+      maxFee: parseGwei(maxFeeGwei),
+      maxPriorityFee: maxPriorityFeeGwei ? parseGwei(maxPriorityFeeGwei) : undefined,
+    },
     inclusionTimeoutMs: options.inclusionTimeoutMs,
   });
+}
+
+/** `text` has one URL, or several that white space separates. */
+function appendRelayUrls(text: string, relays: Endpoint[] = []): Endpoint[] {
+  return [...relays, ...text.trim().split(/\s+/).map(parseHttpUrl)];
 }
 
 function parsePrivateKey(text: string): LocalAccount {

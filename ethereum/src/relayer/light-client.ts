@@ -33,17 +33,18 @@ export class LightClient {
     return this.#rpc.readContract({ abi, address: this.#address, functionName: "latestHeight" });
   }
 
-  /** Returns the hash of the included transaction, or null if the height was already recorded. */
+  /** Returns once the height is recorded, with the result of `TransactionSender.applyOperation`. */
   recordCertificate({ height, encoded }: FinalCertificate): Promise<Hash | null> {
     return this.#runExclusively(async () => {
       const address = this.#address;
       const query = { abi, address, functionName: "isCertified", args: [height] } as const;
-      if (await this.#rpc.readContract(query)) return null;
       const args = encodeCertificateArguments(encoded);
       const call = { abi, functionName: "submitCertificate", args } as const;
       try {
-        const data = encodeFunctionData(call);
-        return (await this.#sender.sendTransaction({ to: address, data })).transactionHash;
+        return await this.#sender.applyOperation({
+          call: { to: address, data: encodeFunctionData(call) },
+          isApplied: ({ blockNumber }) => this.#rpc.readContract({ ...query, blockNumber }),
+        });
       } catch (error) {
         const cause = error instanceof BaseError && getContractError(error, call).cause;
         if (!(cause instanceof ContractFunctionRevertedError && cause.data)) throw error;

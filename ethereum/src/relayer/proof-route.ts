@@ -3,6 +3,7 @@ import { createHash, timingSafeEqual } from "node:crypto";
 import pLimit from "p-limit";
 import { type ErrorCode, type PelagicClient, PelagicError } from "pelagic-client";
 import { Problem } from "../problem.ts";
+import { redactSecrets } from "../redaction.ts";
 import type { Service } from "../service.ts";
 import type { LightClient } from "./light-client.ts";
 
@@ -23,7 +24,7 @@ export function addProofRoute(
   let requestCount = 0;
   app.put("/v1/proofs/:height", async (request, response) => {
     const sendError = (status: number, code: string, message: string): unknown =>
-      response.status(status).json({ error: { code, message } });
+      response.status(status).json({ error: { code, message: redactSecrets(message) } });
     if (!isAuthorized(request.headers.authorization, token)) {
       response.header("www-authenticate", "Bearer");
       return sendError(401, "unauthorized", "expected the bearer token in --proof-token-file");

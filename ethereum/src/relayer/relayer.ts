@@ -1,12 +1,14 @@
 /** Keeps a light client at the newest certificate. It stores nothing, so a restart loses nothing. */
 import { setTimeout } from "node:timers/promises";
-import { PelagicClient, type TrustAnchor } from "pelagic-client";
+import type { TrustAnchor } from "pelagic-client";
+import type { Endpoint } from "../endpoint.ts";
 import type { ListenAddress } from "../options.ts";
 import { Problem } from "../problem.ts";
 import { Service } from "../service.ts";
 import { CertificateFollower } from "./certificate-follower.ts";
 import type { LightClient } from "./light-client.ts";
 import { addProofRoute } from "./proof-route.ts";
+import { createRelayClient } from "./relay-client.ts";
 
 /** How often an idle relayer reads the contract, which a reorganization may have rolled back. */
 const CONTRACT_POLL_INTERVAL_MS = 1000;
@@ -14,7 +16,7 @@ const STALL_CHECK_INTERVAL_MS = 100;
 
 export interface RelayerOptions {
   readonly anchor: TrustAnchor;
-  readonly url: readonly string[];
+  readonly url: readonly Endpoint[];
   readonly minIntervalMs: number;
   readonly stallTimeoutMs: number;
   /** The file's content. */
@@ -24,12 +26,7 @@ export interface RelayerOptions {
 
 export async function runRelayer(lightClient: LightClient, options: RelayerOptions): Promise<void> {
   const service = new Service("relayer");
-  const client = new PelagicClient({
-    anchor: options.anchor,
-    endpoints: options.url,
-    onEndpointFailure: ({ endpoint, error }) =>
-      service.logWarning({ endpoint, code: error.code }, error.message),
-  });
+  const client = createRelayClient(service, options.anchor, options.url);
   const follower = new CertificateFollower();
   addProofRoute(service, client, lightClient, options.proofTokenFile);
   await service.startListening(options.listen);

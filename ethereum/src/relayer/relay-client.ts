@@ -1,0 +1,22 @@
+import { PelagicClient, type TrustAnchor } from "pelagic-client";
+import type { Endpoint } from "../endpoint.ts";
+import { redactSecrets } from "../redaction.ts";
+import type { Service } from "../service.ts";
+
+/** Returns a client that knows relay `N` only as `ORIGIN/[url-N]`, and logs its failures. */
+export function createRelayClient(
+  service: Service,
+  anchor: TrustAnchor,
+  relays: readonly Endpoint[],
+): PelagicClient {
+  return new PelagicClient({
+    anchor,
+    endpoints: relays.map(({ origin }, index) => `${origin}/[url-${index + 1}]`),
+    fetch: (url, init) => {
+      const [, number, target = ""] = /\/\[url-(\d+)\](.*)/.exec(String(url)) ?? [];
+      return (relays[Number(number) - 1] as Endpoint).sendRequest(target, init);
+    },
+    onEndpointFailure: ({ endpoint, error }) =>
+      service.logWarning({ endpoint: redactSecrets(endpoint), code: error.code }, error.message),
+  });
+}
