@@ -43,6 +43,9 @@ pub struct NodeConfig {
     /// `host:port` addresses to dial instead of those in the genesis file and rosters, by transport key.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<PeerId, String>,
+    /// If set, its `identity.json` and `chain-token` replace `identity_file` and `chain_token_file`. It is not a key.
+    #[serde(skip)]
+    pub credentials_directory: Option<PathBuf>,
     /// The file that SIGHUP reloads. It is not a key.
     #[serde(skip)]
     pub source_file: Option<PathBuf>,
@@ -69,6 +72,7 @@ impl Default for NodeConfig {
             upgrade_height: None,
             upgrade_binary: None,
             peer_addresses: BTreeMap::new(),
+            credentials_directory: None,
             source_file: None,
             wire_version: WIRE_VERSION,
         }
@@ -110,6 +114,14 @@ impl NodeConfig {
     /// If a path is not valid UTF-8.
     pub fn encode_toml(&self) -> String {
         toml::to_string(self).expect("the paths of a NodeConfig are UTF-8")
+    }
+
+    /// Returns the paths from which the node reads its identity keys and its chain token.
+    pub(crate) fn locate_credentials(&self) -> [PathBuf; 2] {
+        match &self.credentials_directory {
+            Some(directory) => Self::default().locate_credentials().map(|name| directory.join(name)),
+            None => [self.identity_file.clone(), self.chain_token_file.clone()],
+        }
     }
 
     /// Returns `relays` as endpoints.

@@ -62,8 +62,9 @@ pub fn run_node_with<M: StateMachine>(
     upgrade.iter().try_for_each(|upgrade| upgrade.check_record(&config.data_directory))?;
 
     let name_key = NodeError::attribute_to_key;
-    let keys = Arc::new(read_identity_file(&config.identity_file).map_err(name_key("identity_file"))?);
-    let token = ChainToken::read_file(&config.chain_token_file).map_err(name_key("chain_token_file"))?;
+    let [identity_path, token_path] = config.locate_credentials();
+    let keys = Arc::new(read_identity_file(&identity_path).map_err(name_key("identity_file"))?);
+    let token = ChainToken::read_file(&token_path).map_err(name_key("chain_token_file"))?;
     let validated_hash = DataDirectory::find_genesis_hash(&config.data_directory);
     let genesis = restore_genesis_file(&config.genesis_file, validated_hash);
     let genesis = Arc::new(genesis.map_err(name_key("genesis_file"))?);

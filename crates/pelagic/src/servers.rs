@@ -18,6 +18,9 @@ pub struct NodeArguments {
     /// The validator's TOML configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Read identity.json and chain-token from this directory, such as systemd's $CREDENTIALS_DIRECTORY
+    #[arg(long, value_name = "DIR")]
+    credentials_directory: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -30,7 +33,8 @@ pub struct RelayArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    let config = NodeConfig::load(&arguments.config).mark_usage_error()?;
+    let mut config = NodeConfig::load(&arguments.config).mark_usage_error()?;
+    config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
     // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
     #[cfg(target_os = "linux")]
