@@ -37,14 +37,18 @@ pub struct AuditArguments {
 }
 
 /// Checks that certificates, given by ascending height, form one chain, and lists them.
-struct ChainChecker<'a> {
+pub struct ChainChecker<'a> {
     anchor: &'a TrustAnchor,
     listing: Option<&'a mut dyn Write>,
     last_body: Option<CertificateBody>,
 }
 
-impl ChainChecker<'_> {
-    fn check_body(&mut self, body: &CertificateBody) -> Result<()> {
+impl<'a> ChainChecker<'a> {
+    pub fn new(anchor: &'a TrustAnchor, listing: Option<&'a mut dyn Write>) -> Self {
+        Self { anchor, listing, last_body: None }
+    }
+
+    pub fn check_body(&mut self, body: &CertificateBody) -> Result<()> {
         if let Some(last_body) = &self.last_body {
             let height = body.height;
             if height == last_body.height {
@@ -107,7 +111,7 @@ fn audit_node<'a>(
         acknowledged.insert((body.height, body.encode()), body);
     }
 
-    let mut checker = ChainChecker { anchor, listing, last_body: None };
+    let mut checker = ChainChecker::new(anchor, listing);
     let (mut final_count, mut acknowledged_count) = (0u64, 0u64);
     let ranges = node.get_history().map(History::get_ranges).unwrap_or_default();
     if let Some(history) = node.get_history() {
@@ -149,7 +153,7 @@ fn audit_node<'a>(
     Ok(summary + &format!(", and {acknowledged_count} acknowledged certificates without a receipt"))
 }
 
-fn split_range(
+pub fn split_range(
     range: &RangeInclusive<u64>,
     size: usize,
 ) -> impl Iterator<Item = RangeInclusive<u64>> + use<> {
@@ -160,7 +164,7 @@ fn split_range(
         .map(move |start| start..=last_height.min(start.saturating_add(size as u64 - 1)))
 }
 
-fn verify_heights(
+pub fn verify_heights(
     history: &History,
     anchor: &TrustAnchor,
     heights: &RangeInclusive<u64>,

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bench;
+mod checkpoint;
 mod client;
 mod devnet;
 mod evidence;
@@ -69,6 +70,10 @@ enum Command {
     Evidence(evidence::EvidenceArguments),
     /// Verify the history that a stopped node has stored
     Audit(audit::AuditArguments),
+    /// Commit to a stored history by hashes, so that it stays verifiable without the group key
+    Checkpoint(checkpoint::CheckpointArguments),
+    /// Verify offline that a certificate of a retired trust anchor is in its checkpoint
+    VerifyCheckpoint(checkpoint::VerifyCheckpointArguments),
     /// Turn a hosts file into one directory of keys and configuration per host
     Provision(hosts::ProvisionArguments),
     /// Run the validators of one provisioned host
@@ -112,6 +117,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Evidence(arguments) => evidence::run_evidence(&arguments),
         Command::VerifyEvidence(arguments) => evidence::run_verify_evidence(&arguments),
         Command::Audit(arguments) => audit::run_audit(&arguments),
+        Command::Checkpoint(arguments) => checkpoint::run_checkpoint(&arguments),
+        Command::VerifyCheckpoint(arguments) => checkpoint::run_verify_checkpoint(&arguments),
         Command::Provision(arguments) => hosts::run_provision(arguments),
         Command::Host(arguments) => hosts::run_host(&arguments),
         Command::Bench(arguments) => bench::run_bench(&arguments),

@@ -47,15 +47,21 @@ pub struct TranscriptArguments {
 impl CertificateArguments {
     fn verify_certificate(&self) -> Result<(TrustAnchor, VerifiedCertificate)> {
         let anchor = read_anchor_file(&self.anchor).mark_usage_error()?;
-        let contents = read_argument(&self.certificate).mark_usage_error()?;
-        ensure!(
-            contents.len() as u64 <= MAX_CERTIFICATE_FILE_SIZE,
-            "invalid certificate: the input is larger than {MAX_CERTIFICATE_FILE_SIZE} bytes"
-        );
-        let certificate =
-            Certificate::parse(&contents, &anchor).and_then(|certificate| certificate.verify(&anchor));
-        Ok((anchor, certificate.context("invalid certificate")?))
+        let certificate = verify_argument(&self.certificate, &anchor)?;
+        Ok((anchor, certificate))
     }
+}
+
+/// Verifies the certificate that `argument` names or is.
+pub fn verify_argument(argument: &Path, anchor: &TrustAnchor) -> Result<VerifiedCertificate> {
+    let contents = read_argument(argument).mark_usage_error()?;
+    ensure!(
+        contents.len() as u64 <= MAX_CERTIFICATE_FILE_SIZE,
+        "invalid certificate: the input is larger than {MAX_CERTIFICATE_FILE_SIZE} bytes"
+    );
+    let certificate =
+        Certificate::parse(&contents, anchor).and_then(|certificate| certificate.verify(anchor));
+    certificate.context("invalid certificate")
 }
 
 /// Returns the contents that `argument` names or is, cut just past the size limit.

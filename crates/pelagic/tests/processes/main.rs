@@ -6,6 +6,7 @@ mod clients;
 mod commands;
 mod deployment;
 mod diagnostics;
+mod disaster_recovery;
 mod erasure;
 mod evidence;
 mod forks;

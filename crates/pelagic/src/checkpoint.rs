@@ -1,0 +1,179 @@
+//! `pelagic checkpoint` and `pelagic verify-checkpoint`: the history of a retired trust anchor, verifiable by hashes
+//! alone. `docs/disaster-recovery.md` has the format.
+
+use std::io::{Write, stdout};
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use pelagic_certificate::{CertificateBody, TrustAnchor, decode_hex_array, encode_hex};
+use pelagic_crypto::sha256::compute_sha256;
+use pelagic_history::History;
+use pelagic_node::files::{
+    create_directory, read_anchor_file, read_json_file, read_text_file, replace_file, write_json,
+};
+use pelagic_protocol::{Bytes, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::audit::{ChainChecker, split_range, verify_heights};
+use crate::exit::UsageContext;
+use crate::verify::verify_argument;
+
+const FORMAT_VERSION: u32 = 1;
+const CHECKPOINT_FILE: &str = "checkpoint.json";
+/// Heights per page. A page has about 2.4 MB, and a year at two heights per second has 3,850 pages.
+const PAGE_SIZE: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+
+#[derive(Args)]
+pub struct CheckpointArguments {
+    /// The data directory of a stopped node or relay
+    #[arg(long, value_name = "DIR")]
+    data_directory: PathBuf,
+    /// The highest height that stays final
+    #[arg(long, value_name = "HEIGHT")]
+    last_height: u64,
+    /// The hash of the block at --last-height, as your chain node reports it
+    #[arg(long, value_name = "HEX", value_parser = decode_hex_array::<32>)]
+    last_block_hash: [u8; 32],
+    /// Receives checkpoint.json and its pages
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+}
+
+#[derive(Args)]
+pub struct VerifyCheckpointArguments {
+    /// A checkpoint.json that you trust. The page of the certificate's height must be beside it
+    #[arg(long, value_name = "FILE")]
+    checkpoint: PathBuf,
+    /// Hex; a file of hex, JSON or bytes; or - for standard input
+    certificate: PathBuf,
+}
+
+/// Commits to the block of every height from the first of `anchor` to `last_height`.
+#[derive(Serialize, Deserialize)]
+#[serde(expecting = "the checkpoint.json that `pelagic checkpoint` writes")]
+struct Checkpoint {
+    version: u32,
+    anchor: TrustAnchor,
+    last_height: u64,
+    last_block_hash: Hash,
+    page_size: NonZeroUsize,
+    page_hashes: Vec<Hash>,
+}
+
+/// Returns a page's line for `body`. It omits the fields in which the certificates of one block can differ, so that
+/// every history yields the same pages.
+fn format_line(body: &CertificateBody) -> String {
+    let [block_hash, parent_hash] = [body.block_hash, body.parent_hash].map(|hash| encode_hex(&hash));
+    format!("{} {} {block_hash} {parent_hash}", body.height, body.round)
+}
+
+fn encode_page(lines: impl Iterator<Item: AsRef<str>>) -> Vec<u8> {
+    lines.flat_map(|line| [line.as_ref().as_bytes(), b"\n"].concat()).collect()
+}
+
+fn locate_page(checkpoint_path: &Path, page_index: usize) -> PathBuf {
+    checkpoint_path.with_file_name(format!("page-{page_index}.txt"))
+}
+
+pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<()> {
+    let path = arguments.output_directory.join(CHECKPOINT_FILE);
+    ensure!(!path.exists(), "{} exists; choose another --output-directory", path.display());
+    let history_directory = arguments.data_directory.join("history");
+    let anchor = read_anchor_file(&history_directory.join("anchor.json"))
+        .context("--data-directory has no history")
+        .mark_usage_error()?;
+    let history = History::open(history_directory, &anchor)?;
+    let (last_height, last_block_hash) = (arguments.last_height, Bytes(arguments.last_block_hash));
+    check_history(&history, last_height, last_block_hash)?;
+
+    create_directory(&arguments.output_directory)?;
+    let first_height = anchor.get_first_height();
+    let page_hashes = write_pages(&history, &(first_height..=last_height), &path)?;
+    let (version, page_size) = (FORMAT_VERSION, PAGE_SIZE);
+    write_json(&path, &Checkpoint { version, anchor, last_height, last_block_hash, page_size, page_hashes })?;
+    Ok(writeln!(stdout(), "{} covers heights {first_height} to {last_height}", path.display())?)
+}
+
+/// Checks that `history` has every height up to `last_height`, and there `last_block_hash`.
+fn check_history(history: &History, last_height: u64, last_block_hash: Hash) -> Result<()> {
+    let certificate = history.read_certificate(last_height)?.with_context(|| {
+        format!(
+            "the history lacks --last-height {last_height}; it has the heights {:?}",
+            history.get_ranges()
+        )
+    })?;
+    let certified_hash = Bytes(certificate.body.block_hash);
+    ensure!(
+        certified_hash == last_block_hash,
+        "height {last_height} certifies block {certified_hash}, not --last-block-hash {last_block_hash}; \
+         choose a --last-height at which the chain and the certificates agree"
+    );
+    if let Some(gap) = history.get_gaps(last_height).first() {
+        bail!("the history lacks heights {} to {}; use another --data-directory", gap.start(), gap.end());
+    }
+    Ok(())
+}
+
+/// Verifies the certificates of `heights`, writes their pages beside `checkpoint_path`, and returns the pages' hashes.
+fn write_pages(
+    history: &History,
+    heights: &RangeInclusive<u64>,
+    checkpoint_path: &Path,
+) -> Result<Vec<Hash>> {
+    let mut checker = ChainChecker::new(history.get_anchor(), None);
+    let mut page_hashes = Vec::new();
+    for page_heights in split_range(heights, PAGE_SIZE.get()) {
+        let certificates = verify_heights(history, history.get_anchor(), &page_heights)?;
+        for certificate in &certificates {
+            checker.check_body(&certificate.body)?;
+        }
+        let page = encode_page(certificates.iter().map(|certificate| format_line(&certificate.body)));
+        replace_file(&locate_page(checkpoint_path, page_hashes.len()), &page)?;
+        page_hashes.push(Bytes(compute_sha256(&page)));
+    }
+    Ok(page_hashes)
+}
+
+fn read_checkpoint(path: &Path) -> Result<Checkpoint> {
+    let checkpoint: Checkpoint = read_json_file(path)?;
+    let version = checkpoint.version;
+    ensure!(version == FORMAT_VERSION, "{} has version {version}; expected {FORMAT_VERSION}", path.display());
+    Ok(checkpoint)
+}
+
+pub fn run_verify_checkpoint(arguments: &VerifyCheckpointArguments) -> Result<()> {
+    let Checkpoint { anchor, last_height, page_size, page_hashes, .. } =
+        read_checkpoint(&arguments.checkpoint).mark_usage_error()?;
+    let body = verify_argument(&arguments.certificate, &anchor)?.into_inner().body;
+    let height = body.height;
+    ensure!(
+        height <= last_height,
+        "invalid certificate: height {height} exceeds the checkpoint's last_height {last_height}"
+    );
+
+    let offset = usize::try_from(height - anchor.get_first_height())?;
+    let (page_index, line_index) = (offset / page_size, offset % page_size);
+    let page_path = locate_page(&arguments.checkpoint, page_index);
+    let page = read_text_file(&page_path).mark_usage_error()?;
+    let mut lines = page.trim_end().lines();
+    ensure!(
+        page_hashes.get(page_index) == Some(&Bytes(compute_sha256(&encode_page(lines.clone())))),
+        "{} does not have the checkpoint's hash; get it from another source",
+        page_path.display()
+    );
+    let expected_line = lines.nth(line_index).unwrap_or_default();
+    ensure!(
+        format_line(&body) == expected_line,
+        "invalid certificate: it contradicts the checkpoint, whose height, round, block_hash and parent_hash are \
+         {expected_line}"
+    );
+    let block_hash = encode_hex(&body.block_hash);
+    Ok(writeln!(
+        stdout(),
+        "valid, in the checkpoint: height {height}, round {}, block {block_hash}",
+        body.round
+    )?)
+}
