@@ -41,7 +41,9 @@ pub async fn has_state(endpoint: &Endpoint, state: State) -> bool {
 
 /// Returns each of `leavers`, and whether it reports that it has erased its secrets.
 pub async fn poll_retirements(leavers: Vec<(u32, Endpoint)>) -> Vec<(u32, bool)> {
-    let poll_leaver = async |(validator, endpoint)| (validator, has_state(&endpoint, State::Retired).await);
+    // An async closure here can crash an incremental build of rustc 1.95.
+    let poll_leaver =
+        |(validator, endpoint)| async move { (validator, has_state(&endpoint, State::Retired).await) };
     join_all(leavers.into_iter().map(poll_leaver)).await
 }
 
