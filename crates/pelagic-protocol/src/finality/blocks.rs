@@ -1,7 +1,9 @@
 //! The blocks that the chain node has submitted and that can still become final.
 //!
-//! A finalization removes the branches that it has ruled out. At the lowest height, a lower `(round, hash)` evicts
-//! a higher one. So no set of other blocks keeps a viable one out for good, and all members converge on the lowest.
+//! No earlier submission keeps a valid block out for good:
+//! - A finalization removes the branches and the rounds that it has ruled out.
+//! - A submission replaces the block with the same height and hash.
+//! - At the lowest height, a new block evicts the highest `(round, hash)`. The lowest stays, so all members converge.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,6 +16,12 @@ use crate::types::statement::Value;
 
 /// How many tips of orphaned branches are remembered.
 const ORPHAN_COUNT: usize = 256;
+
+/// The values of this validator's votes and locks at one height.
+pub(crate) struct SignedValues {
+    pub votes: Vec<Value>,
+    pub locks: Vec<Value>,
+}
 
 pub(crate) struct Blocks {
     first_height: Height,
@@ -36,12 +44,12 @@ impl Blocks {
         }
     }
 
-    /// Adds `block`, and returns `None` if it is new. Eviction spares the blocks for which `is_locked` holds.
+    /// Adds `block`, and returns `None` if it is new. `signed` is for the height of `block`.
     pub fn submit_block(
         &mut self,
         ledger: &Ledger,
         block: Block,
-        is_locked: impl Fn(&Value) -> bool,
+        signed: &SignedValues,
     ) -> Result<Option<Submission>, BlockError> {
         let height = Height(block.height);
         if height < self.first_height {
@@ -57,45 +65,25 @@ impl Blocks {
         if height <= ledger.get_final_height() {
             return Ok(Some(Submission::Historical));
         }
-        if siblings.iter().any(|sibling| sibling.block_hash == block.block_hash) {
-            return Err(BlockError::Conflict { height: height.0, block_hash: block.block_hash });
-        }
-        let submitted_parents = self.get_blocks(height - 1).iter().map(Value::from_block);
-        let mut parents = ledger.find_certified_value(height - 1).into_iter().chain(submitted_parents);
-        if let Some(parent) = parents.find(|parent| parent.hash == block.parent_hash)
-            && parent.round >= block.round
-        {
-            return Err(BlockError::RoundNotIncreasing { round: block.round, parent_round: parent.round });
-        }
-        if self.by_height.len() >= self.max_pending_heights && !ledger.is_in_window(height) {
-            return Err(BlockError::BacklogFull { limit: self.max_pending_heights });
-        }
-        if siblings.len() >= self.max_blocks_per_height {
-            let get_order = |block: &Block| (block.round, block.block_hash);
-            let unlocked = siblings.iter().filter(|sibling| !is_locked(&Value::from_block(sibling)));
-            let evicted = unlocked
-                .map(get_order)
-                .max()
-                .filter(|highest| height == ledger.get_final_height() + 1 && get_order(&block) < *highest)
-                .ok_or(BlockError::TooManyCandidates {
-                    height: height.0,
-                    limit: self.max_blocks_per_height,
-                })?;
-            self.by_height.entry(height).or_default().retain(|sibling| get_order(sibling) != evicted);
+        self.check_round(ledger, &block)?;
+        self.check_parent_is_unique(&block, signed)?;
+        if siblings.iter().all(|sibling| sibling.block_hash != block.block_hash) {
+            self.reserve_capacity(ledger, &block, signed)?;
         }
         self.insert_block(block);
         Ok(None)
     }
 
-    /// Adds `block` without any limit, as when it was accepted before a restart.
+    /// Adds `block` without any check, as when it was accepted before a restart. It replaces a block with its hash.
     pub fn insert_block(&mut self, block: Block) {
         let siblings = self.by_height.entry(Height(block.height)).or_insert_with(|| Vec::with_capacity(1));
-        if !siblings.contains(&block) {
-            siblings.push(block);
+        match siblings.iter_mut().find(|sibling| sibling.block_hash == block.block_hash) {
+            Some(sibling) => *sibling = block,
+            None => siblings.push(block),
         }
     }
 
-    /// Removes the blocks at final heights, and the branches that those have ruled out.
+    /// Removes the blocks at final heights, and the branches and rounds that those have ruled out.
     pub fn prune_blocks(&mut self, ledger: &Ledger) {
         let (next_height, mut height) = (ledger.get_final_height() + 1, Height(0));
         while let Some(found_height) = self.by_height.range(height..).next().map(|(height, _)| *height) {
@@ -109,6 +97,11 @@ impl Blocks {
             }
             height = found_height + 1;
         }
+        self.by_height.retain(|height, blocks| {
+            let min_round = compute_min_round(ledger, *height);
+            blocks.retain(|block| block.round >= min_round);
+            !blocks.is_empty()
+        });
     }
 
     /// Returns the blocks of `instance` whose round exceeds `parent_round`, in order of submission.
@@ -125,6 +118,66 @@ impl Blocks {
 
     fn get_blocks(&self, height: Height) -> &[Block] {
         self.by_height.get(&height).map_or(&[], Vec::as_slice)
+    }
+
+    fn check_round(&self, ledger: &Ledger, block: &Block) -> Result<(), BlockError> {
+        let (height, round) = (Height(block.height), block.round);
+        let submitted_parents = self.get_blocks(height - 1).iter().map(Value::from_block);
+        let mut parents = ledger.find_certified_value(height - 1).into_iter().chain(submitted_parents);
+        if let Some(parent) = parents.find(|parent| parent.hash == block.parent_hash)
+            && parent.round >= round
+        {
+            return Err(BlockError::RoundNotIncreasing { round, parent_round: parent.round });
+        }
+        let min_round = compute_min_round(ledger, height);
+        if round < min_round {
+            return Err(BlockError::RoundTooLow { height: height.0, round, min_round });
+        }
+        Ok(())
+    }
+
+    /// Refuses a hash for which this validator may have voted under another parent. S4 finds a parent by its hash, so
+    /// with vote quorums under two parents, the locks of both instances would count toward one child's certificate.
+    fn check_parent_is_unique(&self, block: &Block, signed: &SignedValues) -> Result<(), BlockError> {
+        let height = Height(block.height);
+        let replaced = self.get_blocks(height).iter().find(|sibling| sibling.block_hash == block.block_hash);
+        let is_conflicting = |value: &Value| {
+            value.parent != block.parent_hash
+                && (value.hash == block.block_hash
+                    || replaced.is_some_and(|replaced| replaced.parent_hash == value.parent))
+        };
+        // The first height has one instance for all parents.
+        if height > self.first_height && signed.votes.iter().chain(&signed.locks).any(is_conflicting) {
+            return Err(BlockError::Conflict { height: height.0, block_hash: block.block_hash });
+        }
+        Ok(())
+    }
+
+    /// Applies the limits to the new `block`, for which it may evict one that is not locked.
+    fn reserve_capacity(
+        &mut self,
+        ledger: &Ledger,
+        block: &Block,
+        signed: &SignedValues,
+    ) -> Result<(), BlockError> {
+        let height = Height(block.height);
+        if self.by_height.len() >= self.max_pending_heights && !ledger.is_in_window(height) {
+            return Err(BlockError::BacklogFull { limit: self.max_pending_heights });
+        }
+        let siblings = self.get_blocks(height);
+        if siblings.len() < self.max_blocks_per_height {
+            return Ok(());
+        }
+        let get_order = |block: &Block| (block.round, block.block_hash);
+        let lowest = siblings.iter().map(get_order).fold(get_order(block), Ord::min);
+        let unlocked = siblings.iter().filter(|sibling| !signed.locks.contains(&Value::from_block(sibling)));
+        let evicted = unlocked
+            .map(get_order)
+            .max()
+            .filter(|highest| height == ledger.get_final_height() + 1 && *highest > lowest)
+            .ok_or(BlockError::TooManyCandidates { height: height.0, limit: self.max_blocks_per_height })?;
+        self.by_height.entry(height).or_default().retain(|sibling| get_order(sibling) != evicted);
+        Ok(())
     }
 
     /// Returns why `block` cannot become final, and remembers that for its children.
@@ -148,38 +201,106 @@ impl Blocks {
     }
 }
 
+/// Returns the lowest round that a descendant of the final block can have at `height`.
+fn compute_min_round(ledger: &Ledger, height: Height) -> u64 {
+    let final_height = ledger.get_final_height();
+    let distance = height.0.saturating_sub(final_height.0);
+    ledger.find_final(final_height).map_or(0, |certificate| certificate.body.round.saturating_add(distance))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
+
+    const UNSIGNED: &SignedValues = &SignedValues { votes: Vec::new(), locks: Vec::new() };
 
     #[test]
     fn children_of_a_lost_fork_do_not_keep_a_viable_block_out() {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         for branch in 1..=16 {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(2, branch, 1), |_| false), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(2, branch, 1), UNSIGNED), Ok(None));
         }
         let viable = fixture.create_block(2, 0, 0);
         let overflow = BlockError::TooManyCandidates { height: 2, limit: 16 };
-        assert_eq!(blocks.submit_block(&ledger, viable, |_| false), Err(overflow));
+        assert_eq!(blocks.submit_block(&ledger, viable, UNSIGNED), Err(overflow));
         ledger.insert_certificate(fixture.create_final(1));
         blocks.prune_blocks(&ledger);
-        assert_eq!(blocks.submit_block(&ledger, viable, |_| false), Ok(None));
+        assert_eq!(blocks.submit_block(&ledger, viable, UNSIGNED), Ok(None));
         assert_eq!(blocks.iterate_blocks().count(), 1);
     }
 
     #[test]
-    fn lower_block_evicts_highest_unlocked_one_on_the_final_parent() {
+    fn new_block_evicts_highest_unlocked_one_on_the_final_parent() {
         let fixture = Fixture::new(4);
         let (ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         let create_block = |branch| fixture.create_block(1, branch, 0);
         (1..=16).for_each(|branch| blocks.insert_block(create_block(branch)));
-        let is_locked = |value: &Value| value.hash == create_block(16).block_hash;
-        assert!(blocks.submit_block(&ledger, create_block(17), is_locked).is_err());
-        assert_eq!(blocks.submit_block(&ledger, create_block(0), is_locked), Ok(None));
-        let is_held = |branch| blocks.iterate_blocks().any(|block| *block == create_block(branch));
-        assert_eq!([0, 14, 15, 16].map(is_held), [true, true, false, true]);
+        let signed = SignedValues { votes: Vec::new(), locks: vec![Value::from_block(&create_block(16))] };
+        for (branch, expected) in
+            [(17, [false, true, false, true, true]), (0, [true, true, false, true, false])]
+        {
+            assert_eq!(blocks.submit_block(&ledger, create_block(branch), &signed), Ok(None));
+            let is_held = |branch| blocks.iterate_blocks().any(|block| *block == create_block(branch));
+            assert_eq!([0, 14, 15, 16, 17].map(is_held), expected);
+        }
+    }
+
+    #[test]
+    fn lowest_block_is_never_evicted() {
+        let (fixture, config) = (Fixture::new(4), Config::default());
+        let mut blocks = Blocks { max_blocks_per_height: 1, ..Blocks::new(Height(1), &config) };
+        let results = [2, 1, 3].map(|branch| {
+            blocks.submit_block(&fixture.create_ledger(), fixture.create_block(1, branch, 0), UNSIGNED)
+        });
+        assert_eq!(results, [Ok(None), Ok(None), Err(BlockError::TooManyCandidates { height: 1, limit: 1 })]);
+    }
+
+    #[test]
+    fn refuses_and_prunes_rounds_that_the_final_block_rules_out() {
+        let fixture = Fixture::new(4);
+        let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
+        let (next, valid) = (fixture.create_block(2, 0, 0), fixture.create_block(9, 0, 0));
+        let invalid = Block { round: 8, ..fixture.create_block(9, 1, 0) };
+        [next, invalid, valid].into_iter().for_each(|block| blocks.insert_block(block));
+        ledger.insert_certificate(fixture.create_final(1));
+        blocks.prune_blocks(&ledger);
+        assert!(blocks.iterate_blocks().eq([&next, &valid]));
+        let expected = BlockError::RoundTooLow { height: 9, round: 8, min_round: 9 };
+        assert_eq!(blocks.submit_block(&ledger, invalid, UNSIGNED), Err(expected));
+    }
+
+    #[test]
+    fn corrected_block_replaces_its_predecessor_at_a_full_height() {
+        let fixture = Fixture::new(4);
+        let (ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
+        (1..16).for_each(|branch| blocks.insert_block(fixture.create_block(3, branch, 0)));
+        let correct = fixture.create_block(3, 0, 0);
+        for block in [Block { round: u64::MAX, ..correct }, fixture.create_block(3, 0, 7), correct] {
+            assert_eq!(blocks.submit_block(&ledger, block, UNSIGNED), Ok(None));
+            assert!(blocks.iterate_blocks().filter(|held| held.block_hash == block.block_hash).eq([&block]));
+        }
+    }
+
+    #[test]
+    fn vote_fixes_the_parent_of_a_hash_but_not_its_round() {
+        let fixture = Fixture::new(4);
+        let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
+        let (voted, moved) = (fixture.create_block(2, 0, 1), fixture.create_block(2, 0, 0));
+        let create_signed =
+            |block| SignedValues { votes: vec![Value::from_block(&block)], locks: Vec::new() };
+        let expected = Err(BlockError::Conflict { height: 2, block_hash: voted.block_hash });
+        blocks.insert_block(voted);
+        assert_eq!(
+            blocks.submit_block(&ledger, Block { round: 7, ..voted }, &create_signed(voted)),
+            Ok(None)
+        );
+        let later_vote = create_signed(fixture.create_block(2, 5, 1));
+        assert_eq!(blocks.submit_block(&ledger, moved, &later_vote), expected);
+        ledger.insert_certificate(fixture.create_final(1));
+        blocks.prune_blocks(&ledger);
+        assert_eq!(blocks.submit_block(&ledger, moved, &create_signed(voted)), expected);
     }
 
     #[test]
@@ -189,7 +310,7 @@ mod tests {
         ledger.insert_certificate(fixture.create_final(1));
         let final_block_hash = fixture.create_block(1, 0, 0).block_hash;
         for height in 1..1000 {
-            let submission = blocks.submit_block(&ledger, fixture.create_block(height, 1, 1), |_| false);
+            let submission = blocks.submit_block(&ledger, fixture.create_block(height, 1, 1), UNSIGNED);
             assert_eq!(submission, Ok(Some(Submission::Orphaned { final_height: 1, final_block_hash })));
         }
     }
@@ -199,9 +320,9 @@ mod tests {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         ledger.insert_certificate(fixture.create_final(1));
-        assert!(blocks.submit_block(&ledger, fixture.create_block(2, 0, 1), |_| false).unwrap().is_some());
+        assert!(blocks.submit_block(&ledger, fixture.create_block(2, 0, 1), UNSIGNED).unwrap().is_some());
         for height in [2, 3] {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(height, 0, 0), |_| false), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(height, 0, 0), UNSIGNED), Ok(None));
         }
     }
 }

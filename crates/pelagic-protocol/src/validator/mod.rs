@@ -21,7 +21,7 @@ use status::{build_peer_status, build_status_report, count_share_holders, find_s
 use crate::certification::{Certifier, Replica};
 use crate::context::Context;
 use crate::dkg::Ceremonies;
-use crate::finality::Novelty;
+use crate::finality::{Novelty, SignedValues};
 use crate::io::{Effect, Event, Input, RosterError, StartError, Startup};
 use crate::job::{JobQueue, JobResult};
 use crate::state_machine::StateMachine;
@@ -31,7 +31,7 @@ use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::evidence::EvidenceId;
-use crate::types::identifiers::{LogPosition, PeerId, Position};
+use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
 use crate::types::message::{AgreementMessage, CeremonyMessage, Lane, Message, Outcome, PeerStatus, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::object::ObjectId;
@@ -502,12 +502,14 @@ impl StateMachine for Validator {
     fn submit_block(&mut self, now: Duration, block: Block) -> Result<Submission, BlockError> {
         self.context.now = now;
         let Replica { signer, ledger, blocks, .. } = &mut self.replica;
-        let is_locked = |value: &_| {
-            signer
-                .iterate_states()
-                .any(|(_, state)| state.rules.get_lock().is_some_and(|(_, locked)| locked == *value))
-        };
-        match blocks.submit_block(ledger, block, is_locked)? {
+        let position = Position::Height(Height(block.height));
+        let mut signed = SignedValues { votes: Vec::new(), locks: Vec::new() };
+        for (_, state) in signer.iterate_states().filter(|(instance, _)| instance.get_position() == position)
+        {
+            signed.votes.extend(state.rules.get_vote().map(|(_, value)| value));
+            signed.locks.extend(state.rules.get_lock().map(|(_, value)| value));
+        }
+        match blocks.submit_block(ledger, block, &signed)? {
             None => signer.append_record(&Record::Block(block)),
             Some(Submission::Accepted { .. }) => {}
             Some(submission) => return Ok(submission),

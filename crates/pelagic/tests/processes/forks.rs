@@ -54,19 +54,36 @@ fn full_heights_of_a_losing_fork_do_not_keep_out_the_winning_one() {
 }
 
 #[test]
-fn lower_block_evicts_another_on_the_final_parent_and_a_higher_one_gets_429() {
+fn full_height_evicts_a_block_on_the_final_parent_and_answers_429_above_it() {
     let mut network = Network::start(4);
     network.finalize_height(1);
     network.kill_nodes([3]);
-    let (node, lowest) = (&network.nodes[0], derive_main_block(2));
+    let (node, lowest, child) = (&network.nodes[0], derive_main_block(2), derive_main_block(3));
     for round in (10..).take(MAX_BLOCKS_PER_HEIGHT as usize) {
-        node.submit_block(&derive_sibling(&lowest, round));
+        [lowest, child].iter().for_each(|block| node.submit_block(&derive_sibling(block, round)));
     }
-    let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &derive_sibling(&lowest, 99));
+    let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &child);
     assert_eq!((status, &reply["error"]["code"]), (429, &json!("too_many_candidates")), "{reply}");
     assert_eq!(node.call_chain_api("POST", "/v1/blocks", &lowest).0, 200);
     network.finalize_height(2);
     assert_eq!(network.fetch_chain(0, 2)[1].block_hash, lowest.block_hash);
+}
+
+#[test]
+fn journal_yields_only_the_corrected_and_possible_blocks() {
+    let mut network = Network::start(4);
+    let (corrected, impossible) = (derive_main_block(3), Block { round: 0, ..derive_main_block(5) });
+    for block in [Block { parent_hash: impossible.block_hash, ..corrected }, corrected, impossible] {
+        network.nodes[0].submit_block(&block);
+    }
+    network.finalize_height(1);
+    network.kill_nodes(0..4);
+    network.start_nodes([0]);
+    let node = &network.nodes[0];
+    node.submit_block(&derive_main_block(1));
+    assert_eq!(json!(node.list_blocks()), json!([corrected]));
+    let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &impossible);
+    assert_eq!((status, &reply["error"]["code"]), (422, &json!("invalid_block")), "{reply}");
 }
 
 #[test]
