@@ -44,6 +44,10 @@ pub enum NodeError {
     /// The caller must replace the process with `binary`.
     #[error("upgrade_height {height} is final, so upgrade_binary {} must run instead", binary.display())]
     UpgradeRequired { height: u64, binary: PathBuf },
+    #[error(
+        "neither this node nor a peer has a final certificate at or above upgrade_height {height}, so data_directory is not converted; restart the preceding release, which switches again once that height is final"
+    )]
+    UpgradeUnconfirmed { height: u64 },
     #[error("cannot {operation}: {cause}")]
     System { operation: &'static str, cause: io::Error },
 }

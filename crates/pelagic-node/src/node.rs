@@ -32,8 +32,8 @@ use crate::runtime::duplicates::{FIRST_CHECK_TIMEOUT, detect_duplicate};
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
 use crate::runtime::threads::{JobThreads, Priority, RuntimeThread, create_runtime};
-use crate::runtime::upgrade::{Upgrade, Upgrader};
-use crate::storage::{DataDirectory, Owner};
+use crate::runtime::upgrade::{Confirmation, Upgrade, Upgrader};
+use crate::storage::{DataDirectory, Owner, UpgradeRecord};
 use crate::telemetry::metrics::Metrics;
 use crate::transport::{ChainState, Credentials, KeyPair, Runtimes, Transport, TransportConfig, Version};
 use crate::{NodeConfig, NodeError, StateMachine, create_random_generator};
@@ -55,11 +55,11 @@ pub fn run_node_with<M: StateMachine>(
     config.validate().map_err(NodeError::Config)?;
     let start_error = NodeError::attribute_to_operation("start the node's threads");
     let listener = RuntimeThread::spawn("listener", Priority::Normal).map_err(&start_error)?;
-    let (driver_handle, commands) = DriverHandle::create_channel();
+    let (driver_handle, mut commands) = DriverHandle::create_channel();
     let hangups = handle_signals(&listener, &driver_handle)
         .map_err(NodeError::attribute_to_operation("handle signals"))?;
     let upgrade = listener.handle.block_on(Upgrade::load(&config))?;
-    upgrade.iter().try_for_each(|upgrade| upgrade.check_record(&config.data_directory))?;
+    upgrade.iter().try_for_each(|upgrade| upgrade.check_record(&config))?;
 
     let name_key = NodeError::attribute_to_key;
     let [identity_path, token_path] = config.locate_credentials();
@@ -80,6 +80,20 @@ pub fn run_node_with<M: StateMachine>(
     let client_listener = open_listener("client_listen", config.client_listen)?;
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
     let anchor = load_anchor(&config, &directory, &genesis)?;
+    if directory.has_outdated_format()? {
+        let confirmation = Confirmation {
+            config: &config,
+            has_pending_upgrade: upgrade.is_some(),
+            directory: &directory,
+            genesis: &genesis,
+            keys: &keys,
+            client_listener: &client_listener,
+        };
+        if !listener.handle.block_on(confirmation.confirm_switch(&mut commands))? {
+            return Ok(());
+        }
+        directory.write_format(owner)?;
+    }
     import_initial_key(&config.identity_file, &*directory)?;
     let (journal, journal_records) = directory.open_journal()?;
     let (schedule, genesis_committee) = (genesis.schedule, genesis.committee.clone());
@@ -121,8 +135,8 @@ pub fn run_node_with<M: StateMachine>(
     };
     let (transport, inbox) = Transport::new(transport_config, &runtimes, &metrics);
     let monitor = transport.get_monitor().clone();
-    let final_height =
-        watch::Sender::new(directory.get_history().and_then(|history| history.get_highest_height()));
+    let stored_height = directory.get_history().and_then(|history| history.get_highest_height());
+    let (final_height, overdue_upgrade) = (watch::Sender::new(stored_height), watch::Sender::new(None));
     let upgrader = Upgrader {
         config: config.clone(),
         upgrade,
@@ -132,6 +146,9 @@ pub fn run_node_with<M: StateMachine>(
         credentials: credentials.clone(),
         monitor: monitor.clone(),
         directory: directory.clone(),
+        quorum: genesis.committee.get_quorum(),
+        scheduled_at: stored_height,
+        overdue: overdue_upgrade.clone(),
     };
     listener.handle.spawn(upgrader.run(driver_handle.clone()));
 
@@ -274,6 +291,10 @@ impl ChainState for DataDirectory {
 
     fn read_highest_certificate(&self) -> Option<Vec<u8>> {
         let history = self.get_history()?;
-        history.read_range(history.get_highest_height()?, 1).ok()?.pop()
+        let stored = history.get_highest_height().and_then(|height| history.read_certificate(height).ok()?);
+        let record = UpgradeRecord::read_from(self.get_path()).ok().flatten();
+        let recorded = record.and_then(|record| record.decode_certificate());
+        let certificates = recorded.iter().chain(stored.as_deref());
+        certificates.max_by_key(|certificate| certificate.body.height).map(|certificate| certificate.encode())
     }
 }

@@ -40,6 +40,7 @@ mod sync;
 mod test_support;
 mod timer;
 pub mod types;
+mod upgrade;
 mod validator;
 
 pub use collector::{rank_collectors, rank_members};
@@ -67,4 +68,5 @@ pub use types::report::{
     Phase, RosterMismatch, State, StatusReport, Symptoms,
 };
 pub use types::store::Store;
+pub use upgrade::{OverdueUpgrade, UpgradeSchedule};
 pub use validator::{Validator, check_anchor};

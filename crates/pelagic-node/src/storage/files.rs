@@ -1,7 +1,7 @@
 //! The files that an operator supplies or receives.
 
 use std::fs::{DirBuilder, File};
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -30,7 +30,10 @@ pub fn read_text(source: impl Read, size_hint: u64, path: &Path) -> Result<Zeroi
     let size = size_hint.min(MAX_TEXT_FILE_SIZE);
     // The exact capacity avoids reallocations, which would leave copies of secret keys in freed memory.
     let mut text = Zeroizing::new(String::with_capacity(size as usize + 1));
-    source.take(MAX_TEXT_FILE_SIZE + 1).read_to_string(&mut text).add_context("read", path)?;
+    match source.take(MAX_TEXT_FILE_SIZE + 1).read_to_string(&mut text) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => return Err(FileError::invalid(path, error)),
+        result => result.add_context("read", path)?,
+    };
     if text.len() as u64 > MAX_TEXT_FILE_SIZE {
         return Err(FileError::invalid(path, format!("it is larger than {MAX_TEXT_FILE_SIZE} bytes")));
     }

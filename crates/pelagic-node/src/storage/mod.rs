@@ -7,6 +7,7 @@
 //! | `blobs/`, `secrets/` | the files of the protocol's [`Store`] |
 //! | `rosters/` | the rosters that the chain node has submitted |
 //! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
+//! | `upgrade-v1.json` | the last scheduled upgrade; see [`upgrade_record`] |
 //!
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 
@@ -15,6 +16,7 @@ pub mod files;
 pub mod identity_file;
 pub mod initial_key;
 mod journal;
+mod upgrade_record;
 
 use std::fs::{File, TryLockError};
 use std::io;
@@ -29,6 +31,7 @@ use zeroize::Zeroizing;
 
 pub(crate) use self::blobs::BlobDirectory;
 pub(crate) use self::journal::Journal;
+pub(crate) use self::upgrade_record::UpgradeRecord;
 use crate::NodeError;
 use crate::files::{
     FileError, IoContext, allow_missing, create_directory, read_anchor_file, read_json_file, replace_file,
@@ -36,7 +39,7 @@ use crate::files::{
 };
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 const FORMAT_FILE: &str = "format.json";
 const ANCHOR_FILE: &str = "anchor.json";
@@ -82,19 +85,23 @@ impl DataDirectory {
             Some((_, stored)) if stored.transport_key != owner.transport_key => {
                 return Err(create_error("identity_file"));
             }
-            Some((version, _)) => {
-                directory.recover_files()?;
-                if version < FORMAT_VERSION {
-                    directory.write_format(owner)?;
-                }
-            }
+            Some(_) => directory.recover_files()?,
         }
         Ok(directory)
+    }
+
+    /// Returns whether a preceding release can still open the directory, which [`Self::write_format`] ends.
+    pub(crate) fn has_outdated_format(&self) -> Result<bool, FileError> {
+        Ok(self.read_format()?.is_some_and(|(version, _)| version < FORMAT_VERSION))
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.
     pub(crate) fn find_genesis_hash(path: &Path) -> Option<Hash> {
         Some(read_json_file::<FormatFile>(&path.join(FORMAT_FILE)).ok()?.owner?.genesis_hash)
+    }
+
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.path
     }
 
     pub(crate) fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
@@ -168,7 +175,8 @@ impl DataDirectory {
         self.write_format(owner)
     }
 
-    fn write_format(&self, owner: Owner) -> Result<(), FileError> {
+    /// Marks the directory with [`FORMAT_VERSION`]. It must precede every write that a preceding release cannot read.
+    pub(crate) fn write_format(&self, owner: Owner) -> Result<(), FileError> {
         let format = FormatFile {
             version: FORMAT_VERSION,
             software_version: Some(SOFTWARE_VERSION.into()),

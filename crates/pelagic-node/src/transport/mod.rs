@@ -15,6 +15,7 @@
 mod address;
 mod announcement;
 mod backoff;
+mod certificate_probe;
 mod connection;
 mod dialer;
 mod error;
@@ -45,6 +46,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 pub use self::announcement::Version;
+pub(crate) use self::certificate_probe::fetch_announced_certificate;
 pub(crate) use self::handshake::{ChainState, Credentials};
 use self::lane::LaneContext;
 use self::limits::{RateLimiter, get_limits};

@@ -16,4 +16,5 @@ mod operation;
 mod shares;
 mod stored_bundles;
 mod stored_data;
+mod stored_switch;
 mod support;

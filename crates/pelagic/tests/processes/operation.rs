@@ -23,6 +23,8 @@ fn validators_switch_wire_version_at_a_reloaded_height() {
     });
     nodes[3].wait_for_height(1);
     devnet.kill_node(&nodes[3]);
+    // No height becomes final until node 0 has read `upgrade_height`.
+    send_signal(nodes[2].pid, Signal::STOP);
     let upgrade_height = nodes[0].wait_for_height(1) + 20;
     for (index, node) in nodes.iter().enumerate() {
         let config = NodeConfig { upgrade_height: Some(upgrade_height), ..node.load_config() };
@@ -31,6 +33,11 @@ fn validators_switch_wire_version_at_a_reloaded_height() {
             send_signal(node.pid, Signal::HUP);
         }
     }
+    wait_until("node 0 has reloaded", TIMEOUT, || {
+        let log = fs::read_to_string(nodes[0].data_directory.with_file_name("node.log")).unwrap();
+        log.contains("reloaded the configuration").then_some(())
+    });
+    send_signal(nodes[2].pid, Signal::CONT);
     devnet.fetch_chain(&nodes[0], 1..=upgrade_height + 10);
 
     let mut restarted = nodes[3].restart();

@@ -1,36 +1,33 @@
 //! Stops the node for a binary with a higher wire version, once `upgrade_height` is final.
 //!
-//! The evidence is the node's own final height, or a final certificate from the handshake of a peer that has
-//! switched. It is recorded in the data directory, so that every later start of this binary switches at once.
+//! [`UpgradeSchedule`] has the rule. An [`UpgradeRecord`] stores its certificate before the switch, so that every
+//! later start of this binary switches at once, and the successor can make its peers follow.
+
+mod confirmation;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, TrustAnchor};
-use serde::{Deserialize, Serialize};
+use pelagic_certificate::FinalCertificate;
+use pelagic_protocol::{OverdueUpgrade, UpgradeSchedule};
 use tokio::process::Command;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::confirmation::Confirmation;
 use super::commands::DriverHandle;
-use crate::files::{allow_missing, read_json_file, replace_file};
-use crate::storage::DataDirectory;
-use crate::transport::{Credentials, PeerMonitor, Version};
+use crate::storage::{DataDirectory, UpgradeRecord};
+use crate::transport::{ChainState, Credentials, PeerMonitor, Version};
 use crate::{NodeConfig, NodeError};
 
-const RECORD_FILE: &str = "upgrade-v1.json";
 const VERSION_TIMEOUT: Duration = Duration::from_secs(30);
 const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_secs(60);
-
-/// The content of [`RECORD_FILE`].
-#[derive(Serialize, Deserialize)]
-struct UpgradeRecord {
-    final_height: u64,
-}
+/// How often an overdue upgrade counts the prepared peers again.
+const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A configured upgrade whose binary has a higher wire version than this one.
 pub(crate) struct Upgrade {
@@ -57,13 +54,13 @@ impl Upgrade {
         Ok(Some(Self { height, binary }))
     }
 
-    /// Fails with [`NodeError::UpgradeRequired`] if an earlier process found the height final. This reads nothing else
-    /// in `data_directory`, whose format may have changed since.
-    pub(crate) fn check_record(&self, data_directory: &Path) -> Result<(), NodeError> {
-        match allow_missing(read_json_file(&data_directory.join(RECORD_FILE)))? {
-            Some(UpgradeRecord { final_height }) if final_height >= self.height => Err(self.create_error()),
-            _ => Ok(()),
-        }
+    /// Fails with [`NodeError::UpgradeRequired`] if an earlier process of this wire version has switched. This reads
+    /// nothing else in the data directory, whose format may have changed since.
+    pub(crate) fn check_record(&self, config: &NodeConfig) -> Result<(), NodeError> {
+        let has_switched = UpgradeRecord::read_from(&config.data_directory)?.is_some_and(|record| {
+            record.final_height >= self.height && record.get_wire_version() >= config.wire_version
+        });
+        if has_switched { Err(self.create_error()) } else { Ok(()) }
     }
 
     fn create_error(&self) -> NodeError {
@@ -92,36 +89,41 @@ pub(crate) struct Upgrader {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) monitor: Arc<PeerMonitor>,
     pub(crate) directory: Arc<DataDirectory>,
+    pub(crate) quorum: usize,
+    /// The highest final height when `upgrade` got its height.
+    pub(crate) scheduled_at: Option<u64>,
+    pub(crate) overdue: watch::Sender<Option<OverdueUpgrade>>,
 }
 
 impl Upgrader {
-    /// Stops `driver` with [`NodeError::UpgradeRequired`] once the height is final.
+    /// Stops `driver` with [`NodeError::UpgradeRequired`] once a certificate justifies the switch.
     pub(crate) async fn run(mut self, driver: DriverHandle) {
-        let upgrade = self.wait_for_upgrade().await;
-        let path = self.config.data_directory.join(RECORD_FILE);
+        let (error, certificate) = self.wait_for_certificate().await;
         spawn_blocking(move || {
-            let record = serde_json::to_vec(&UpgradeRecord { final_height: upgrade.height })
-                .expect("a number serializes");
-            let result = replace_file(&path, &record).map_err(NodeError::from);
-            driver.stop_node(result.and(Err(upgrade.create_error())));
+            let record = UpgradeRecord::new(self.config.wire_version, &certificate);
+            let result = record.write_to(&self.config.data_directory).map_err(NodeError::from);
+            driver.stop_node(result.and(Err(error)));
         });
     }
 
-    async fn wait_for_upgrade(&mut self) -> Upgrade {
-        let (mut announcements, mut announced_height) = (JoinSet::new(), None);
+    async fn wait_for_certificate(&mut self) -> (NodeError, FinalCertificate) {
+        let (mut announcements, mut announced) = (JoinSet::new(), None);
         loop {
-            let final_height = announced_height.max(*self.final_height.borrow_and_update());
-            if let Some(upgrade) = self.upgrade.take_if(|upgrade| final_height >= Some(upgrade.height)) {
-                return upgrade;
+            let result = self.find_certificate(announced.take()).await;
+            let is_overdue = result.is_err();
+            self.overdue.send_replace(result.as_ref().err().copied());
+            if let (Some(upgrade), Ok(Some(certificate))) = (&self.upgrade, result) {
+                return (upgrade.create_error(), certificate);
             }
             tokio::select! {
-                Ok(()) = self.final_height.changed(), if self.upgrade.is_some() => {}
+                Ok(()) = self.final_height.changed(), if self.upgrade.is_some() && !is_overdue => {}
+                () = sleep(OVERDUE_CHECK_INTERVAL), if is_overdue => {}
                 Some(encoded) = self.announced_certificates.recv(), if self.upgrade.is_some() => {
-                    let history = self.directory.get_history();
-                    announced_height = history.and_then(|history| verify_final_height(&encoded, history.get_anchor()));
+                    announced = Some(encoded);
                 }
                 _ = self.hangups.recv() => match self.reload_upgrade().await {
                     Ok(true) => {
+                        self.scheduled_at = *self.final_height.borrow();
                         announcements.shutdown().await;
                         announcements.spawn(announce_to_peers(self.monitor.clone()));
                     }
@@ -130,6 +132,27 @@ impl Upgrader {
                 },
             }
         }
+    }
+
+    /// Returns the certificate on which to switch: the `announced` one, or the highest own.
+    async fn find_certificate(
+        &mut self,
+        announced: Option<Vec<u8>>,
+    ) -> Result<Option<FinalCertificate>, OverdueUpgrade> {
+        let final_height = *self.final_height.borrow_and_update();
+        let (Some(upgrade), Some(history)) = (&self.upgrade, self.directory.get_history()) else {
+            return Ok(None);
+        };
+        let schedule = UpgradeSchedule { height: upgrade.height, scheduled_at: self.scheduled_at };
+        let verify = |encoded: Vec<u8>| schedule.verify_certificate(&encoded, history.get_anchor());
+        let certificate = announced.and_then(verify);
+        if certificate.is_some() || final_height < Some(schedule.height) {
+            return Ok(certificate);
+        }
+        let peers = self.monitor.list_peers().await.into_iter();
+        let peer_heights = Vec::from_iter(peers.map(|peer| peer.announcement?.upgrade_height));
+        schedule.check_first_switch(self.quorum, &peer_heights)?;
+        Ok(self.directory.read_highest_certificate().and_then(verify))
     }
 
     /// Returns whether the upgrade height changed.
@@ -149,11 +172,6 @@ impl Upgrader {
         tracing::info!(upgrade_height = height, "reloaded the configuration");
         Ok(std::mem::replace(&mut *self.credentials.upgrade_height.lock(), height) != height)
     }
-}
-
-fn verify_final_height(encoded: &[u8], anchor: &TrustAnchor) -> Option<u64> {
-    let certificate = Certificate::decode(encoded).ok()?.verify(anchor).ok()?;
-    certificate.receipt.is_some().then_some(certificate.body.height)
 }
 
 /// Repeats the handshake with every peer. A disconnected peer is not retried: its next connection informs it.

@@ -1,0 +1,73 @@
+//! The file that makes a binary hand over to its successor at every start, and the certificate that justifies it.
+
+use std::path::{Path, PathBuf};
+
+use pelagic_certificate::{Certificate, FinalCertificate, decode_hex, encode_hex};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, IoContext, allow_missing, read_json_file, sync_parent_directory, write_json};
+
+const FILE_NAME: &str = "upgrade-v1.json";
+/// The wire version of release 0.2, whose record has only `final_height`.
+const LEGACY_WIRE_VERSION: u32 = 3;
+
+/// Earlier releases read this file, so fields may only be added.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UpgradeRecord {
+    pub(crate) final_height: u64,
+    /// The wire version that the node has left.
+    wire_version: Option<u32>,
+    /// The final certificate of `final_height`, in hexadecimal.
+    certificate: Option<String>,
+}
+
+impl UpgradeRecord {
+    pub(crate) fn new(wire_version: u32, certificate: &FinalCertificate) -> Self {
+        Self {
+            final_height: certificate.body.height,
+            wire_version: Some(wire_version),
+            certificate: Some(encode_hex(&certificate.encode())),
+        }
+    }
+
+    /// Returns `None` if the record is missing or corrupt. The old binary then refuses converted data by its version.
+    pub(crate) fn read_from(data_directory: &Path) -> Result<Option<Self>, FileError> {
+        let path = get_path(data_directory);
+        let check_height = |record: Self| {
+            let height = record.decode_certificate().map(|certificate| certificate.body.height);
+            if record.certificate.is_some() && height != Some(record.final_height) {
+                return Err(FileError::invalid(&path, "certificate is not that of final_height"));
+            }
+            Ok(record)
+        };
+        match allow_missing(read_json_file(&path).and_then(check_height)) {
+            Err(error @ FileError::Invalid { .. }) => {
+                tracing::warn!(%error, "ignoring the corrupt record of the last upgrade");
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn write_to(&self, data_directory: &Path) -> Result<(), FileError> {
+        write_json(&get_path(data_directory), self)
+    }
+
+    pub(crate) fn delete_from(data_directory: &Path) -> Result<(), FileError> {
+        let path = get_path(data_directory);
+        allow_missing(std::fs::remove_file(&path).add_context("delete", &path))?;
+        sync_parent_directory(&path)
+    }
+
+    pub(crate) fn get_wire_version(&self) -> u32 {
+        self.wire_version.unwrap_or(LEGACY_WIRE_VERSION)
+    }
+
+    pub(crate) fn decode_certificate(&self) -> Option<Certificate> {
+        Certificate::decode(&decode_hex(self.certificate.as_ref()?).ok()?).ok()
+    }
+}
+
+fn get_path(data_directory: &Path) -> PathBuf {
+    data_directory.join(FILE_NAME)
+}
