@@ -81,7 +81,8 @@ pub fn allow_missing<T>(result: Result<T, FileError>) -> Result<Option<T>, FileE
 
 /// Durably creates `path` with mode 0600. Fails if it exists.
 pub fn create_secret_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_synced(create_options(0o600).create_new(true), path, [content])?;
+    let file = write_parts(create_options(0o600).create_new(true), path, [content])?;
+    sync_file(&file, path, File::sync_all)?;
     sync_parent_directory(path)
 }
 
@@ -92,35 +93,49 @@ pub fn replace_file(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Like [`replace_file`], for the concatenation of `parts` and the permission bits `mode`.
 pub fn replace_file_with_mode(path: &Path, parts: &[&[u8]], mode: u32) -> Result<(), FileError> {
-    replace_through_temporary_file(path, TEMPORARY_SUFFIX, parts, mode)
+    replace_through_temporary_files([(path.to_owned(), parts)], TEMPORARY_SUFFIX, mode)
 }
 
-/// Like [`replace_file_with_mode`], and calls for one `path` may overlap: each has its own temporary file.
-pub fn replace_file_concurrently(
-    path: &Path,
-    parts: impl IntoIterator<Item: AsRef<[u8]>>,
+/// Like [`replace_file_with_mode`] for each path and its parts. The paths differ, and are in one directory; they become
+/// durable in any order. Calls for one path may overlap: each has its own temporary file.
+pub fn replace_files(
+    files: impl IntoIterator<Item = (PathBuf, impl IntoIterator<Item: AsRef<[u8]>>)>,
     mode: u32,
 ) -> Result<(), FileError> {
-    replace_through_temporary_file(path, &create_unique_suffix(), parts, mode)
-}
-
-/// Returns a suffix for temporary files that no other call in this process returns.
-pub fn create_unique_suffix() -> String {
     static CALL_COUNT: AtomicU64 = AtomicU64::new(0);
-    format!(".{}{TEMPORARY_SUFFIX}", CALL_COUNT.fetch_add(1, Ordering::Relaxed))
+    let suffix = format!(".{}{TEMPORARY_SUFFIX}", CALL_COUNT.fetch_add(1, Ordering::Relaxed));
+    replace_through_temporary_files(files, &suffix, mode)
 }
 
-fn replace_through_temporary_file(
-    path: &Path,
+/// Writes all `files` before it syncs any, so that they share the disk's round trips. At most two are open at a time.
+fn replace_through_temporary_files(
+    files: impl IntoIterator<Item = (PathBuf, impl IntoIterator<Item: AsRef<[u8]>>)>,
     suffix: &str,
-    parts: impl IntoIterator<Item: AsRef<[u8]>>,
     mode: u32,
 ) -> Result<(), FileError> {
-    let mut temporary_path = path.as_os_str().to_owned();
-    temporary_path.push(suffix);
-    write_synced(create_options(mode).create(true).truncate(true), temporary_path.as_ref(), parts)?;
-    fs::rename(&temporary_path, path).add_context("replace", path)?;
-    sync_parent_directory(path)
+    let (mut renames, mut last_file) = (Vec::<(PathBuf, PathBuf)>::new(), None);
+    for (path, parts) in files {
+        let mut temporary_path = path.clone();
+        temporary_path.as_mut_os_string().push(suffix);
+        let file = write_parts(create_options(mode).create(true).truncate(true), &temporary_path, parts)?;
+        if let Some(preceding_file) = last_file.replace(file) {
+            start_writeback(&preceding_file);
+        }
+        renames.push((temporary_path, path));
+    }
+    for (temporary_path, _) in renames.iter().rev() {
+        let file = last_file.take().map_or_else(|| File::open(temporary_path), Ok);
+        sync_file(&file.add_context("open", temporary_path)?, temporary_path, File::sync_all)?;
+    }
+    for (temporary_path, path) in &renames {
+        fs::rename(temporary_path, path).add_context("replace", path)?;
+    }
+    renames.last().map_or(Ok(()), |(_, path)| sync_parent_directory(path))
+}
+
+/// Deletes `path` if it exists. It may reappear after a power loss.
+pub fn delete_file(path: &Path) -> Result<(), FileError> {
+    allow_missing(fs::remove_file(path).add_context("delete", path)).map(drop)
 }
 
 /// Durably creates the directory `path` and its ancestors, if it is missing.
@@ -150,20 +165,28 @@ pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+#[cfg_attr(not(target_os = "linux"), allow(unused))]
+fn start_writeback(file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
 #[cfg_attr(not(unix), allow(unused))]
 fn create_options(mode: u32) -> OpenOptions {
     let mut options = OpenOptions::new();
+    options.write(true);
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, mode);
     options
 }
 
-fn write_synced(
+/// Returns the file, whose last chunk is not synced yet.
+fn write_parts(
     options: &mut OpenOptions,
     path: &Path,
     parts: impl IntoIterator<Item: AsRef<[u8]>>,
-) -> Result<(), FileError> {
-    let mut file = options.write(true).open(path).add_context("create", path)?;
+) -> Result<File, FileError> {
+    let mut file = options.open(path).add_context("create", path)?;
     let mut unsynced_size = 0;
     for part in parts {
         if unsynced_size >= SYNC_INTERVAL_BYTES {
@@ -173,7 +196,7 @@ fn write_synced(
         file.write_all(part.as_ref()).add_context("write", path)?;
         unsynced_size += part.as_ref().len();
     }
-    sync_file(&file, path, File::sync_all)
+    Ok(file)
 }
 
 #[cfg(test)]
@@ -186,8 +209,8 @@ mod tests {
         let path = directory.path().join("blob");
         let parts = [b"out", b"er!"]
             .into_iter()
-            .inspect(|_| replace_file_concurrently(&path, [b"inner"], 0o600).unwrap());
-        replace_file_concurrently(&path, parts, 0o600).unwrap();
+            .inspect(|_| replace_files([(path.clone(), [b"inner"])], 0o600).unwrap());
+        replace_files([(path.clone(), parts)], 0o600).unwrap();
         assert_eq!(fs::read(&path).unwrap(), b"outer!");
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
     }

@@ -1,19 +1,16 @@
 //! A directory of named files, each followed by the CRC-32 of its name and content.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
-use rustix::fs::{Advice, fadvise};
 use zeroize::Zeroizing;
 
 use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_unique_suffix, replace_file_concurrently,
-    sync_file, sync_parent_directory,
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, replace_files, sync_file,
+    sync_parent_directory,
 };
 
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
@@ -56,10 +53,7 @@ impl BlobDirectory {
         name: &str,
         parts: impl Iterator<Item = Cow<'a, [u8]>>,
     ) -> Result<(), FileError> {
-        let hasher = RefCell::new(create_hasher(name));
-        let checksum = std::iter::once_with(|| hasher.take().finalize().to_le_bytes().to_vec().into());
-        let parts = parts.inspect(|part| hasher.borrow_mut().update(part)).chain(checksum);
-        replace_file_concurrently(&self.get_path(name), parts, 0o600)
+        replace_files([(self.get_path(name), append_checksum(create_hasher(name), parts))], 0o600)
     }
 
     /// Like [`Self::write_blob`] for each of `blobs`, whose names differ. Their syncs share the disk's round trips.
@@ -67,34 +61,15 @@ impl BlobDirectory {
         &self,
         blobs: impl Iterator<Item = (String, Vec<u8>)>,
     ) -> Result<(), FileError> {
-        let (suffix, mut paths) = (create_unique_suffix(), Vec::new());
-        for (name, mut content) in blobs {
-            let temporary_path = self.directory.join(format!("{name}{suffix}"));
-            content.extend(compute_checksum(&name, &content));
-            let mut file = OpenOptions::new()
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(&temporary_path)
-                .add_context("create", &temporary_path)?;
-            file.write_all(&content).add_context("write", &temporary_path)?;
-            // This only starts the writeback.
-            let _ = fadvise(&file, 0, None, Advice::DontNeed);
-            paths.push((temporary_path, self.get_path(&name)));
-        }
-        for (path, _) in &paths {
-            sync_file(&open_for_overwriting(path)?, path, File::sync_all)?;
-        }
-        for (temporary_path, path) in &paths {
-            fs::rename(temporary_path, path).add_context("replace", path)?;
-        }
-        paths.last().map_or(Ok(()), |(_, path)| sync_parent_directory(path))
+        let files = blobs.map(|(name, content)| {
+            (self.get_path(&name), append_checksum(create_hasher(&name), [content.into()].into_iter()))
+        });
+        replace_files(files, 0o600)
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.
     pub(crate) fn delete_blob(&self, name: &str) -> Result<(), FileError> {
-        let path = self.get_path(name);
-        allow_missing(fs::remove_file(&path).add_context("delete", &path)).map(drop)
+        delete_file(&self.get_path(name))
     }
 
     /// Returns the names that start with `prefix`, in any order.
@@ -121,10 +96,13 @@ impl BlobDirectory {
         Ok(!content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0)
     }
 
-    /// Erases the temporary files of interrupted writes, and syncs the renames that a killed process made.
-    pub(super) fn recover_directory(&self) -> Result<(), FileError> {
+    /// Calls `remove_file` for the temporary files of interrupted writes, and syncs the renames of a killed process.
+    pub(super) fn recover_directory(
+        &self,
+        remove_file: fn(&Path) -> Result<(), FileError>,
+    ) -> Result<(), FileError> {
         for name in self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))? {
-            erase_file(&self.directory.join(name))?;
+            remove_file(&self.directory.join(name))?;
         }
         sync_file(
             &File::open(&self.directory).add_context("open", &self.directory)?,
@@ -160,6 +138,20 @@ fn create_hasher(name: &str) -> Hasher {
     let mut hasher = Hasher::new();
     hasher.update(name.as_bytes());
     hasher
+}
+
+/// Returns `parts`, followed by their checksum under `hasher`.
+fn append_checksum<'a>(
+    hasher: Hasher,
+    parts: impl Iterator<Item = Cow<'a, [u8]>>,
+) -> impl Iterator<Item = Cow<'a, [u8]>> {
+    parts.map(Some).chain([None]).scan(hasher, |hasher, part| match part {
+        Some(part) => {
+            hasher.update(&part);
+            Some(part)
+        }
+        None => Some(hasher.clone().finalize().to_le_bytes().to_vec().into()),
+    })
 }
 
 fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {

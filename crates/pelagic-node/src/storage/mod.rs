@@ -3,7 +3,7 @@
 //! | path | content |
 //! | --- | --- |
 //! | `format.json` | the format version of everything below, and whose directory it is; written last |
-//! | `journal-0`, `journal-1` | the signing state; see [`journal`] |
+//! | `journal-0`, `journal-1`, `journal-end` | the signing state; see [`journal`] |
 //! | `blobs/`, `secrets/` | the files of the protocol's [`Store`] |
 //! | `rosters/` | the rosters that the chain node has submitted |
 //! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
@@ -34,8 +34,8 @@ pub(crate) use self::journal::Journal;
 pub(crate) use self::upgrade_record::UpgradeRecord;
 use crate::NodeError;
 use crate::files::{
-    FileError, IoContext, allow_missing, create_directory, read_anchor_file, read_json_file, replace_file,
-    write_anchor_file,
+    FileError, IoContext, allow_missing, create_directory, delete_file, read_anchor_file, read_json_file,
+    replace_file, write_anchor_file,
 };
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
@@ -186,9 +186,9 @@ impl DataDirectory {
     }
 
     fn recover_files(&self) -> Result<(), FileError> {
-        for directory in [&self.blobs, &self.secrets, &self.rosters] {
-            directory.recover_directory()?;
-        }
+        self.blobs.recover_directory(delete_file)?;
+        self.rosters.recover_directory(delete_file)?;
+        self.secrets.recover_directory(blobs::erase_file)?;
         for name in self.secrets.list_blobs("")? {
             if self.secrets.is_overwritten(&name)? {
                 self.secrets.erase_secret(&name)?;

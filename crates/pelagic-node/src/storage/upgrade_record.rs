@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use pelagic_certificate::{Certificate, FinalCertificate, decode_hex, encode_hex};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileError, IoContext, allow_missing, read_json_file, sync_parent_directory, write_json};
+use crate::files::{
+    FileError, allow_missing, delete_file, read_json_file, sync_parent_directory, write_json,
+};
 
 const FILE_NAME: &str = "upgrade-v1.json";
 /// The wire version of release 0.2, whose record has only `final_height`.
@@ -55,7 +57,7 @@ impl UpgradeRecord {
 
     pub(crate) fn delete_from(data_directory: &Path) -> Result<(), FileError> {
         let path = get_path(data_directory);
-        allow_missing(std::fs::remove_file(&path).add_context("delete", &path))?;
+        delete_file(&path)?;
         sync_parent_directory(&path)
     }
 
