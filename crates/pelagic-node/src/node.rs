@@ -80,6 +80,8 @@ pub fn run_node_with<M: StateMachine>(
     let client_listener = open_listener("client_listen", config.client_listen)?;
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
     let anchor = load_anchor(&config, &directory, &genesis)?;
+    // Taken before any read, which would discard a corrupt highest record. Its height still bounds what is signed.
+    let history_ranges = directory.get_history().map(|history| history.get_ranges()).unwrap_or_default();
     if directory.has_outdated_format()? {
         let confirmation = Confirmation {
             config: &config,
@@ -102,7 +104,7 @@ pub fn run_node_with<M: StateMachine>(
         keys,
         anchor,
         journal_records,
-        history_ranges: directory.get_history().map(|history| history.get_ranges()).unwrap_or_default(),
+        history_ranges,
         retain_transcripts: config.retain_transcripts,
         config: Config::default(),
         seed: create_random_generator().generate_array(),

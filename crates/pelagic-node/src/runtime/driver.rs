@@ -64,20 +64,21 @@ pub(crate) struct Driver<M> {
     running_commit: JoinSet<Result<u64, NodeError>>,
     /// Submitted blocks, by the journal write that makes each durable.
     pending_replies: Vec<(u64, oneshot::Sender<Result<Submission, BlockError>>)>,
-    published_height: Option<u64>,
+    /// The highest height that the history has ever had. That of the history drops if its record is corrupt.
+    stored_height: Option<u64>,
     corrupt_record_count: u64,
 }
 
 impl<M: StateMachine> Driver<M> {
     pub(crate) fn new(machine: M, origin: Instant, resources: Resources) -> Self {
         Self {
+            stored_height: resources.directory.get_history().and_then(|history| history.get_highest_height()),
             machine,
             origin,
             resources,
             persisted_sequence: 0,
             running_commit: JoinSet::new(),
             pending_replies: Vec::new(),
-            published_height: None,
             corrupt_record_count: 0,
         }
     }
@@ -192,11 +193,12 @@ impl<M: StateMachine> Driver<M> {
             Effect::RunJob(job) => resources.jobs.submit_job(job),
             Effect::StoreHistory(certificates) => {
                 self.get_history().expect("the anchor precedes every certificate").insert(&certificates)?;
+                let highest_height = certificates.iter().map(|certificate| certificate.body.height).max();
+                self.stored_height = self.stored_height.max(highest_height);
             }
             Effect::PublishHeight(height) => {
                 resources.server.publish_height(height);
                 resources.final_height.send_replace(Some(height));
-                self.published_height = Some(height);
             }
             Effect::CaughtUp => resources.server.set_ready(true),
             Effect::Halt(blob_name) => return Err(StartError::Conflict { blob_name }.into()),
@@ -241,7 +243,7 @@ impl<M: StateMachine> Driver<M> {
         let corrupt_record_count = history.get_corrupt_record_count();
         if corrupt_record_count != self.corrupt_record_count {
             tracing::warn!(corrupt_record_count, "the history has corrupt records; fetching them from peers");
-            let gaps = history.get_gaps(history.get_highest_height().max(self.published_height).unwrap_or(0));
+            let gaps = history.get_gaps(self.stored_height.unwrap_or(0));
             self.corrupt_record_count = corrupt_record_count;
             self.handle_inputs(gaps.into_iter().map(Input::HistoryLost));
         }

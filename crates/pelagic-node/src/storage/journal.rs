@@ -20,19 +20,26 @@
 //! - J1: a commit is atomic, and durable on return.
 //! - J2: only the last commit can be torn. An invalid frame that a valid one follows is therefore
 //!   corruption, and an error.
+//! - J3: `journal-end` never names a position that is not durable: it is overwritten after each `fdatasync`, and never
+//!   synced. A journal that ends before it has therefore lost a commit that was not torn, which is an error too.
 
 use std::fs::{File, OpenOptions};
 use std::io::Read;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::files::{FileError, IoContext, replace_file_with_mode, sync_file};
+use crate::files::{
+    FileError, IoContext, allow_missing, delete_file, replace_file_with_mode, sync_file,
+    sync_parent_directory,
+};
 
 /// The initial size of each file: a snapshot and the appends up to the next replacement. A file grows
 /// if it must, and never shrinks.
 const INITIAL_FILE_SIZE: usize = 128 << 10;
 /// Bounds the memory for reading a file.
 const MAX_FILE_SIZE: usize = 256 << 20;
+/// Holds one frame of the current generation, whose record is the 8-byte offset at which the last commit ends.
+const END_FILE: &str = "journal-end";
 const HEADER_SIZE: usize = 16;
 /// The alignment of the offset, size and address of a direct write.
 const BLOCK_SIZE: usize = 4096;
@@ -47,28 +54,37 @@ pub(crate) struct Journal {
     end_offset: usize,
     /// The bytes from the last block boundary to `end_offset`, which the next commit writes again.
     partial_block: Vec<u8>,
+    /// The [`END_FILE`], unless the journal is only read.
+    end_file: Option<(PathBuf, File)>,
 }
 
 impl Journal {
-    /// Creates whichever files of an empty journal are missing in `directory`.
+    /// Creates an empty journal in `directory`, unless both files exist. One alone may hold an outdated generation.
     pub(super) fn create_files(directory: &Path, random_number: u64) -> Result<(), FileError> {
+        let paths = [0, 1].map(|index| get_path(directory, index));
+        if paths.iter().all(|path| path.exists()) {
+            return Ok(());
+        }
+        paths.iter().chain([&directory.join(END_FILE)]).try_for_each(|path| delete_file(path))?;
+        sync_parent_directory(&paths[0])?;
         let first_frame = encode_frame(((random_number >> 2) | 1) << 1, 0, &[]);
-        for (index, prefix) in [(1, &[][..]), (0, &first_frame)] {
-            let path = get_path(directory, index);
-            if !path.exists() {
-                replace_file_with_mode(&path, &[prefix, &vec![0; INITIAL_FILE_SIZE - prefix.len()]], 0o600)?;
-            }
+        for (path, prefix) in paths.iter().zip([&first_frame[..], &[]]) {
+            replace_file_with_mode(path, &[prefix, &vec![0; INITIAL_FILE_SIZE - prefix.len()]], 0o600)?;
         }
         Ok(())
     }
 
     /// Opens the journal for writing and returns its records.
     pub(crate) fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
-        let (journal, records) =
+        let (mut journal, records) =
             Self::load(directory, OpenOptions::new().write(true).custom_flags(DIRECT_FLAG))?;
         // A killed process may have left its last commit in the page cache only.
         let (path, file) = journal.get_file();
         sync_file(file, path, File::sync_data)?;
+        let path = directory.join(END_FILE);
+        let end_file = OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(&path);
+        journal.end_file = Some((path.clone(), end_file.add_context("open", &path)?));
+        journal.write_end_position()?;
         Ok((journal, records))
     }
 
@@ -96,7 +112,13 @@ impl Journal {
         sync_file(file, path, File::sync_data)?;
         self.end_offset += frame.len();
         self.partial_block = get_partial_block(&content);
-        Ok(())
+        self.write_end_position()
+    }
+
+    fn write_end_position(&self) -> Result<(), FileError> {
+        let Some((path, file)) = &self.end_file else { return Ok(()) };
+        let frame = encode_frame(self.generation, 0, &[(self.end_offset as u64).to_le_bytes().into()]);
+        file.write_all_at(&frame, 0).add_context("write", path)
     }
 
     fn get_file(&self) -> &(PathBuf, File) {
@@ -139,13 +161,27 @@ impl Journal {
                 return Err(create_corruption_error(&files[index].0, offset));
             }
         }
+        if let Some(durable_end) = read_end_position(directory)?
+            && durable_end > (generation, end_offset as u64)
+        {
+            let offset = if durable_end.0 == generation { end_offset } else { 0 };
+            return Err(create_corruption_error(&files[(durable_end.0 % 2) as usize].0, offset));
+        }
         let partial_block = get_partial_block(&contents[index][..end_offset]);
-        Ok((Self { files, generation, end_offset, partial_block }, records))
+        Ok((Self { files, generation, end_offset, partial_block, end_file: None }, records))
     }
 }
 
 fn get_path(directory: &Path, index: usize) -> PathBuf {
     directory.join(format!("journal-{index}"))
+}
+
+/// Returns the generation and offset in the [`END_FILE`], unless it is missing or invalid, as after a power loss.
+fn read_end_position(directory: &Path) -> Result<Option<(u64, u64)>, FileError> {
+    let path = directory.join(END_FILE);
+    let content = allow_missing(std::fs::read(&path).add_context("read", &path))?.unwrap_or_default();
+    let Some((generation, payload)) = decode_frame(&content, 0) else { return Ok(None) };
+    Ok(payload.last_chunk().map(|offset| (generation, u64::from_le_bytes(*offset))))
 }
 
 fn get_partial_block(content: &[u8]) -> Vec<u8> {
@@ -254,6 +290,7 @@ mod tests {
             let (directory, mut journal) = create_journal(&COMMITS);
             let path = journal.files[usize::from(!replace)].0.clone();
             let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end_offset });
+            let end_position = fs::read(directory.path().join(END_FILE)).unwrap();
             journal.commit_records(&[vec![9; 30], vec![8; 5]], replace).unwrap();
             let after = fs::read(&path).unwrap();
             for split in start + 1..journal.end_offset {
@@ -262,6 +299,7 @@ mod tests {
                     [&before[..split], &after[split..]].concat(),
                 ] {
                     fs::write(&path, torn).unwrap();
+                    fs::write(directory.path().join(END_FILE), &end_position).unwrap();
                     let (mut reopened, records) = Journal::open(directory.path()).unwrap();
                     assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
                     reopened.commit_records(&[b"next".to_vec()], false).unwrap();
@@ -273,16 +311,32 @@ mod tests {
     }
 
     #[test]
-    fn reports_corruption_of_any_byte_before_the_last_commit() {
-        let (directory, journal) = create_journal(&COMMITS);
-        let (path, _) = journal.get_file();
-        let content = fs::read(path).unwrap();
-        for (offset, byte) in (0..).zip(&content[..journal.end_offset - HEADER_SIZE - 8]) {
-            patch_file(path, &[byte ^ 0x10], offset);
-            let message = Journal::read_records(directory.path()).unwrap_err().to_string();
-            assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
-            patch_file(path, &[*byte], offset);
+    fn reports_corruption_of_any_byte() {
+        // The last commit is an append, or the first of its generation.
+        for commits in [&COMMITS[..], &COMMITS[..3]] {
+            let (directory, journal) = create_journal(commits);
+            let (path, _) = journal.get_file();
+            let content = fs::read(path).unwrap();
+            for (offset, byte) in (0..).zip(&content[..journal.end_offset]) {
+                patch_file(path, &[byte ^ 0x10], offset);
+                let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+                assert!(
+                    message.contains("journal-1 is invalid: it is corrupt at offset"),
+                    "{offset}: {message}"
+                );
+                patch_file(path, &[*byte], offset);
+            }
+            patch_file(path, &[0; BLOCK_SIZE], 0);
+            assert!(Journal::read_records(directory.path()).unwrap_err().to_string().contains("at offset 0"));
         }
+    }
+
+    #[test]
+    fn never_resumes_the_preceding_generation_after_the_loss_of_one_file() {
+        let (directory, journal) = create_journal(&COMMITS);
+        fs::remove_file(&journal.get_file().0).unwrap();
+        Journal::create_files(directory.path(), 8).unwrap();
+        assert!(Journal::read_records(directory.path()).unwrap().is_empty());
     }
 
     #[test]
@@ -318,7 +372,7 @@ mod tests {
     }
 
     #[test]
-    fn returns_only_committed_records_from_fuzzed_files() {
+    fn returns_every_committed_record_or_an_error_from_fuzzed_files() {
         let mut rng = RandomGenerator::from_seed([3; 32]);
         let (directory, journal) = create_journal(&COMMITS);
         let originals = journal.files.each_ref().map(|(path, _)| fs::read(path).unwrap());
@@ -327,11 +381,7 @@ mod tests {
             let path = &journal.files[index].0;
             patch_file(path, &rng.generate_array::<32>()[..usize::from(size % 32)], u64::from(offset % 96));
             if let Ok(records) = Journal::read_records(directory.path()) {
-                let is_prefix_of = |commits: &[(&[u8], bool)]| {
-                    records.len() <= commits.len()
-                        && records.iter().zip(commits).all(|(record, commit)| record == commit.0)
-                };
-                assert!(is_prefix_of(&COMMITS[2..]) || is_prefix_of(&COMMITS[..2]), "iteration {iteration}");
+                assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "iteration {iteration}");
             }
             patch_file(path, &originals[index][..128], 0);
         }

@@ -3,12 +3,13 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use pelagic_certificate::compute_final_size;
 use pelagic_node::files::{read_anchor_file, write_anchor_file};
 use pelagic_node::{NodeConfig, NodeError, StoppedNode};
-use pelagic_protocol::{Effect, Event, Input};
+use pelagic_protocol::{Effect, Event, Input, Lane};
 use pelagic_test_support::{TestChain, fetch_url, wait_until};
 
-use crate::support::{Network, ScriptedNode};
+use crate::support::{Network, RawPeer, ScriptedNode};
 
 #[test]
 fn restores_the_journal_after_appends_and_replacements() {
@@ -214,6 +215,39 @@ fn serves_published_heights_and_refetches_corrupt_ones() {
     }
     fetch_url(member.get_client_url("/v1/certificates/2")).assert_error(503, "history_unavailable");
     node.wait_for_input(|input| matches!(input, Input::HistoryLost(heights) if *heights == (2..=2)));
+}
+
+#[test]
+fn refetches_a_corrupt_highest_record_that_is_not_published() {
+    let (network, chain) = (Network::create(), TestChain::new(1, 4));
+    let config = &network.members[0].config;
+    write_anchor_file(&config.anchor_file, &chain.anchor).unwrap();
+    let node = ScriptedNode::start(config);
+    node.emit_effect(Effect::StoreHistory(chain.sign_range(1..=3)));
+    node.write_journal(1, &[], false);
+    let path = config.data_directory.join(format!("history/certificates-v1-{}.bin", compute_final_size(4)));
+    let mut contents = fs::read(&path).unwrap();
+    *contents.last_mut().unwrap() ^= 1;
+    fs::write(path, contents).unwrap();
+    // The node reads that record for a peer with a lower wire version.
+    let mut peer = RawPeer::generate();
+    peer.wire_version -= 1;
+    let _connection = peer.connect(config.peer_listen, Lane::Background, network.genesis_hash);
+    node.wait_for_input(|input| matches!(input, Input::HistoryLost(heights) if *heights == (3..=3)));
+}
+
+#[test]
+fn unlinks_temporary_public_files_without_overwriting_them() {
+    let network = Network::create();
+    let config = &network.members[0].config;
+    drop(ScriptedNode::start(config));
+    let link = config.data_directory.join("link");
+    fs::write(&link, "public").unwrap();
+    let paths = ["blobs/bundle-1.7.tmp", "rosters/1.8.tmp"].map(|name| config.data_directory.join(name));
+    paths.iter().for_each(|path| fs::hard_link(&link, path).unwrap());
+    drop(ScriptedNode::start(config));
+    assert_eq!(paths.map(|path| path.exists()), [false; 2]);
+    assert_eq!(fs::read(link).unwrap(), b"public");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod absence;
 mod certification;
 mod clients;
 mod commands;
+mod corruption;
 mod deployment;
 mod diagnostics;
 mod disaster_recovery;

@@ -102,9 +102,13 @@ impl Process {
         });
     }
 
+    pub fn poll_exit(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
+    }
+
     #[track_caller]
     pub fn wait_for_exit(&mut self) -> ExitStatus {
-        wait_until("the process exits", TIMEOUT, || self.child.try_wait().unwrap())
+        wait_until("the process exits", TIMEOUT, || self.poll_exit())
     }
 
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {

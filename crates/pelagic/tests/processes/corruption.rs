@@ -1,0 +1,102 @@
+//! Every file of a data directory, damaged in turn.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::support::network::{Network, derive_main_block};
+use crate::support::node::fetch_json;
+use crate::support::{TIMEOUT, wait_until};
+
+const FINAL_HEIGHT: u64 = 3;
+
+#[derive(Debug, Clone, Copy)]
+enum Damage {
+    FlipMiddleByte,
+    /// In a journal, this is in the last commit.
+    FlipLastNonzeroByte,
+    Zero,
+    Truncate,
+    Empty,
+    Remove,
+}
+
+impl Damage {
+    const ALL: [Self; 6] = [
+        Self::FlipMiddleByte,
+        Self::FlipLastNonzeroByte,
+        Self::Zero,
+        Self::Truncate,
+        Self::Empty,
+        Self::Remove,
+    ];
+
+    fn apply_to_file(self, path: &Path) {
+        let mut content = fs::read(path).unwrap();
+        let last_offset = content.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        match self {
+            Self::FlipMiddleByte => content[last_offset / 2] ^= 0x80,
+            Self::FlipLastNonzeroByte => content[last_offset] ^= 0x80,
+            Self::Zero => content.fill(0),
+            Self::Truncate => content.truncate(last_offset / 2),
+            Self::Empty => content.clear(),
+            Self::Remove => return fs::remove_file(path).unwrap(),
+        }
+        fs::write(path, content).unwrap();
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
+}
+
+fn copy_directory(source: &Path, target: &Path) {
+    assert!(Command::new("cp").arg("--archive").arg(source).arg(target).status().unwrap().success());
+}
+
+#[test]
+fn node_recovers_everything_or_names_the_damaged_file() {
+    let mut network = Network::start(4);
+    network.submit_roster();
+    network.finalize_height(FINAL_HEIGHT);
+    // No peer has this block, so only the journal's last commit can restore it.
+    let block = derive_main_block(FINAL_HEIGHT + 2);
+    network.nodes[0].submit_block(&block);
+    network.kill_nodes([0]);
+    let (node, intact_copy) = (network.nodes[0].clone(), network.workspace.join("intact"));
+    copy_directory(&node.data_directory, &intact_copy);
+    let mut paths = list_files(&node.data_directory);
+    paths.retain(|path| path.extension().is_none_or(|extension| extension != "tmp"));
+    paths.retain(|path| path.metadata().unwrap().len() > 0);
+    // The secrets come last, because the loss of a share starts a refresh.
+    paths.sort();
+    assert!(paths.len() >= 12, "{paths:?}");
+
+    for (path, damage) in paths.iter().flat_map(|path| Damage::ALL.map(|damage| (path, damage))) {
+        println!("{damage:?}: {}", path.display());
+        fs::remove_dir_all(&node.data_directory).unwrap();
+        copy_directory(&intact_copy, &node.data_directory);
+        damage.apply_to_file(path);
+        network.start_nodes([0]);
+        let process = network.processes[0].as_mut().unwrap();
+        let exit_status = wait_until("the node recovers or exits", TIMEOUT, || {
+            let status = fetch_json(&format!("{}/v1/status", node.client_url));
+            let is_active = status.is_some_and(|status| status["state"] == "active");
+            if is_active { Some(None) } else { process.poll_exit().map(Some) }
+        });
+        if let Some(exit_status) = exit_status {
+            let log = process.read_log();
+            assert!(
+                exit_status.code() == Some(1) && log.contains(path.to_str().unwrap()),
+                "{exit_status}: {log}"
+            );
+        } else {
+            network.fetch_chain(0, FINAL_HEIGHT);
+            assert_eq!(json!(node.list_blocks()), json!([block]));
+        }
+        network.kill_nodes([0]);
+    }
+}
