@@ -36,7 +36,7 @@ The first two came from the first attempt. The veto took three, and the last two
 | the same from a seeded height, at twice the rate, in half of the seeds | 128 | 6 in 400 |
 
 So random search is weak against attacks that need several exactly timed steps. It also missed the starvation of
-downloads in 0.2, which a review found by reading, and which `tests/review/` scripts.
+downloads in 0.2, which a review found by reading, and which `tests/ceremony_attacks/` scripts.
 
 ## Cost of a seed
 

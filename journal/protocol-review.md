@@ -1,7 +1,7 @@
 # An adversarial review of the 0.2 protocol
 
 A model that wrote none of the protocol read `pelagic-protocol` for ways in which `f` coordinated members break P6, P7
-or P8, and then scripted its suspicions in `crates/pelagic-simulator/tests/review`. This is no audit. Times are virtual,
+or P8, and then scripted its suspicions in `crates/pelagic-simulator/tests/ceremony_attacks`. This is no audit. Times are virtual,
 from one seed each; figures for 400 members are computed, not measured.
 
 ## What broke

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use crate::cluster::{Statistics, trace};
 use crate::parameters::Parameters;
-use crate::simulation::{Simulation, Statistics, trace};
+use crate::simulation::{Simulation, borrow_cluster};
 
 /// Longer than several views at the maximum backoff.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
@@ -35,87 +36,91 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     simulation.execute_steps(&simulation.parameters.plan.clone().map(|plan| plan.steps).unwrap_or_default());
     simulation.advance_time(simulation.parameters.fault_duration.saturating_sub(simulation.now));
     trace!(simulation, "the liveness phase starts");
-    if simulation.check_progress() {
-        simulation.check_convergence();
+    if check_progress(&mut simulation) {
+        check_convergence(&mut simulation);
     } else {
-        simulation.increment_counter("excused_stalls");
+        borrow_cluster!(simulation).increment_counter("excused_stalls");
     }
-    simulation.check_durability(simulation.parameters.first_height);
+    simulation.checker.check_history(borrow_cluster!(simulation));
     let height_count =
         simulation.get_final_height().map_or(0, |height| height + 1 - simulation.parameters.first_height);
-    simulation.statistics.insert("final_heights", height_count);
-    Outcome { statistics: simulation.statistics, duration: simulation.now }
+    borrow_cluster!(simulation).add_to_counter("final_heights", height_count);
+    Outcome { statistics: simulation.statistics.into_inner(), duration: simulation.now }
 }
 
-impl Simulation {
-    /// Requires final heights into the next epoch. Returns `false` for a stall that the assumptions allow.
-    fn check_progress(&mut self) -> bool {
-        let start_height = self.get_final_height().unwrap_or(self.parameters.first_height);
-        let schedule = self.genesis.schedule;
-        let target_height = schedule.compute_handoff_height(schedule.compute_epoch(start_height + 3)) + 2;
-        let timeout = PROGRESS_TIMEOUT + PROGRESS_WINDOW_COUNT * schedule.phase_window;
-        while self.get_final_height() < Some(target_height) {
-            let previous = self.get_final_height();
-            if !self.run_until(timeout, |simulation| simulation.get_final_height() > previous) {
-                self.trace_nodes();
-                assert!(
-                    self.is_fault_bound_exceeded(),
-                    "liveness: no height after {previous:?} became final in {timeout:?}"
-                );
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Returns whether the dishonest members and lost disks of a committee together exceed `f`.
-    fn is_fault_bound_exceeded(&self) -> bool {
-        self.control_log.committees.iter().any(|committee| {
-            let members = self.list_members(committee).into_iter();
-            members.filter(|index| self.nodes[*index].is_faulty()).count() >= committee.get_weak_quorum()
-        })
-    }
-
-    /// Stops the chain, and requires every honest node to catch up, backfill and erase.
-    fn check_convergence(&mut self) {
-        self.parameters.max_backlog = 0;
-        let find_defect =
-            |simulation: &Self| (0..simulation.nodes.len()).find_map(|index| simulation.find_defect(index));
-        for _ in 0..CONVERGENCE_TIMEOUT_SECONDS * 4 {
-            if find_defect(self).is_none() {
-                return;
-            }
-            self.advance_time(Duration::from_millis(250));
-        }
-        self.trace_nodes();
-        if let Some(defect) = find_defect(self) {
-            panic!("{defect}");
+/// Requires final heights into the next epoch. Returns `false` for a stall that the assumptions allow.
+fn check_progress(simulation: &mut Simulation) -> bool {
+    let start_height = simulation.get_final_height().unwrap_or(simulation.parameters.first_height);
+    let schedule = simulation.genesis.schedule;
+    let target_height = schedule.compute_handoff_height(schedule.compute_epoch(start_height + 3)) + 2;
+    let timeout = PROGRESS_TIMEOUT + PROGRESS_WINDOW_COUNT * schedule.phase_window;
+    while simulation.get_final_height() < Some(target_height) {
+        let previous = simulation.get_final_height();
+        if !simulation.run_until(timeout, |simulation| simulation.get_final_height() > previous) {
+            trace_nodes(simulation);
+            assert!(
+                is_fault_bound_exceeded(simulation),
+                "liveness: no height after {previous:?} became final in {timeout:?}"
+            );
+            return false;
         }
     }
+    true
+}
 
-    fn find_defect(&self, index: usize) -> Option<String> {
-        let (node, final_height) = (&self.nodes[index], self.get_final_height()?);
-        if node.is_dishonest() {
-            return None;
+/// Returns whether the dishonest members and lost disks of a committee together exceed `f`.
+fn is_fault_bound_exceeded(simulation: &Simulation) -> bool {
+    simulation
+        .checker
+        .get_log()
+        .get_committees()
+        .iter()
+        .any(|committee| simulation.nodes.count_faulty_members(committee) >= committee.get_weak_quorum())
+}
+
+/// Stops the chain, and requires every honest node to catch up, backfill and erase.
+fn check_convergence(simulation: &mut Simulation) {
+    simulation.parameters.max_backlog = 0;
+    let find_defect = |simulation: &Simulation| {
+        (0..simulation.nodes.len()).find_map(|index| find_node_defect(simulation, index))
+    };
+    for _ in 0..CONVERGENCE_TIMEOUT_SECONDS * 4 {
+        if find_defect(simulation).is_none() {
+            return;
         }
-        let committee = self.get_committee(self.genesis.schedule.compute_epoch(final_height))?;
-        if committee.find_index(&node.get_peer()).is_some() {
-            let (published, ranges) =
-                (node.get_published_height(), node.disk.lock_contents().list_history_ranges());
-            if published != Some(final_height) {
-                return Some(format!("liveness: node {index} serves {published:?}; expected {final_height}"));
-            }
-            if ranges != [self.parameters.first_height..=final_height] {
-                return Some(format!("P4: the history of node {index} is {ranges:?} after backfill"));
-            }
-        }
-        self.find_obsolete_secret(index).map(|name| format!("S10: node {index} never erased {name}"))
+        simulation.advance_time(Duration::from_millis(250));
     }
+    trace_nodes(simulation);
+    if let Some(defect) = find_defect(simulation) {
+        panic!("{defect}");
+    }
+}
 
-    fn trace_nodes(&self) {
-        for (index, node) in self.nodes.iter().enumerate() {
-            trace!(self, "node {index}: {:?}", node.get_status());
-            trace!(self, "node {index}: {:?}", node.disk.lock_contents().secrets.keys());
+fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
+    let (node, final_height) = (&simulation.nodes[index], simulation.get_final_height()?);
+    if node.is_dishonest() {
+        return None;
+    }
+    let committee = simulation.get_committee(simulation.genesis.schedule.compute_epoch(final_height))?;
+    if committee.find_index(&node.get_peer()).is_some() {
+        let (published, ranges) =
+            (node.get_published_height(), node.disk.lock_contents().list_history_ranges());
+        if published != Some(final_height) {
+            return Some(format!("liveness: node {index} serves {published:?}; expected {final_height}"));
         }
+        if ranges != [simulation.parameters.first_height..=final_height] {
+            return Some(format!("P4: the history of node {index} is {ranges:?} after backfill"));
+        }
+    }
+    simulation
+        .checker
+        .find_obsolete_secret(borrow_cluster!(simulation), index)
+        .map(|name| format!("S10: node {index} never erased {name}"))
+}
+
+fn trace_nodes(simulation: &Simulation) {
+    for (index, node) in simulation.nodes.iter().enumerate() {
+        trace!(simulation, "node {index}: {:?}", node.get_status());
+        trace!(simulation, "node {index}: {:?}", node.disk.lock_contents().secrets.keys());
     }
 }

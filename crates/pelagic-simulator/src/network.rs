@@ -4,129 +4,177 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use fastrand::Rng;
 use pelagic_dishonest::MessageClass;
 use pelagic_protocol::types::message::Message;
-use pelagic_protocol::{Input, Lane, PeerId};
+use pelagic_protocol::{Input, Lane};
 
-use crate::regions::draw_regional_delay;
-use crate::simulation::{ProcessEvent, Simulation, trace};
+use crate::cluster::Cluster;
+use crate::parameters::draw_duration;
+use crate::plan::MessageOrdering;
+use crate::scheduler::{Envelope, ProcessEvent, Scheduler};
 
-/// One message between two nodes.
-#[derive(Clone)]
-pub struct Envelope {
-    /// The sender's index in [`Simulation::nodes`].
-    pub sender: usize,
-    /// The recipient's index in [`Simulation::nodes`].
-    pub recipient: usize,
-    /// The lane that carries it.
-    pub lane: Lane,
-    /// The encoded message.
-    pub payload: Arc<[u8]>,
-}
+/// In milliseconds. Node `index` is in region `index % 3`.
+const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
+/// What Linux adds to the round trip for its retransmission timeout.
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+pub(crate) const MAX_REGIONAL_JITTER: Duration = Duration::from_millis(1);
 
 type Filter = Box<dyn FnMut(&Envelope) -> bool>;
 
 #[derive(Default)]
 pub(crate) struct Network {
     /// The time until which each `(sender, recipient)` link drops everything.
-    pub blocked_until: BTreeMap<(usize, usize), Duration>,
+    blocked_until: BTreeMap<(usize, usize), Duration>,
     /// `(lower index, higher index, lane)`.
     connections: HashSet<(usize, usize, Lane)>,
     /// The nodes whose links drop everything.
-    pub isolated: BTreeSet<usize>,
+    isolated: BTreeSet<usize>,
     /// Classes of messages, with the nodes that do not receive them.
-    pub starved: Vec<(MessageClass, Vec<usize>)>,
+    starved: Vec<(MessageClass, Vec<usize>)>,
     /// When the last message of each `(sender, recipient, lane)` arrives.
     arrival_times: HashMap<(usize, usize, Lane), Duration>,
     filter: Option<Filter>,
 }
 
-/// Formats a message for the trace, with 6 digits of each hash and signature.
-fn describe_payload(payload: &[u8]) -> String {
-    let (text, mut digit_count) = (format!("{:?}", Message::decode(payload)), 0);
-    let is_kept = |character: &char| {
-        digit_count = if character.is_ascii_hexdigit() { digit_count + 1 } else { 0 };
-        digit_count <= 6
-    };
-    text.chars().filter(is_kept).take(600).collect()
-}
-
-impl Simulation {
-    /// Passes every later message to `filter`, and drops those for which it returns `false`.
-    pub fn set_message_filter(&mut self, filter: impl FnMut(&Envelope) -> bool + 'static) {
-        self.network.filter = Some(Box::new(filter));
+impl Network {
+    pub fn set_filter(&mut self, filter: Filter) {
+        self.filter = Some(filter);
     }
 
-    /// Delivers `envelope` after a random latency, bypassing the filter and the partitions.
-    pub fn inject_message(&mut self, envelope: Envelope) {
-        let Envelope { sender, recipient, lane, .. } = envelope;
-        let mut delay =
-            match (self.choose_delay(sender, recipient), self.parameters.regional_loss_probability) {
-                (Some(delay), _) => delay,
-                (None, Some(probability)) => {
-                    draw_regional_delay(&mut self.rng, sender, recipient, probability)
-                }
-                (None, None) => self.draw_delay(self.parameters.max_latency),
-            };
-        if self.parameters.is_synchronous {
-            let arrival_time = self.network.arrival_times.entry((sender, recipient, lane)).or_default();
-            *arrival_time = (self.now + delay).max(*arrival_time);
-            delay = *arrival_time - self.now;
+    pub fn block_link(&mut self, sender: usize, recipient: usize, until: Duration) {
+        self.blocked_until.insert((sender, recipient), until);
+    }
+
+    pub fn isolate_nodes(&mut self, indices: Vec<usize>) {
+        self.isolated.extend(indices);
+    }
+
+    /// Drops the messages of `class` to the nodes `indices`.
+    pub fn starve_nodes(&mut self, class: MessageClass, indices: Vec<usize>) {
+        self.starved.push((class, indices));
+    }
+
+    /// Undoes [`Self::isolate_nodes`] and [`Self::starve_nodes`].
+    pub fn restore_links(&mut self) {
+        self.starved.clear();
+        for index in std::mem::take(&mut self.isolated) {
+            self.close_connections(index);
         }
-        self.schedule_process_event(envelope.recipient, delay, ProcessEvent::Message(envelope));
     }
 
-    pub(crate) fn send_message(&mut self, sender: usize, peers: &[PeerId], lane: Lane, payload: Arc<[u8]>) {
-        let mut recipients: Vec<usize> =
-            peers.iter().filter_map(|peer| self.indices.get(peer).copied()).collect();
-        trace!(self, "node {sender} -> {recipients:?}: {}", describe_payload(&payload));
-        self.check_message(sender, &recipients, lane, &payload);
+    pub fn close_connections(&mut self, index: usize) {
+        self.connections.retain(|(lower, higher, _)| *lower != index && *higher != index);
+    }
+
+    pub fn send_message(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        sender: usize,
+        mut recipients: Vec<usize>,
+        lane: Lane,
+        payload: Arc<[u8]>,
+    ) {
+        let Cluster { parameters, nodes, .. } = cluster;
         if lane == Lane::Certification {
-            *self.statistics.entry("certification_messages").or_default() += recipients.len() as u64;
+            cluster.add_to_counter("certification_messages", recipients.len() as u64);
         }
-        for (class, starved) in &self.network.starved {
+        for (class, starved) in &self.starved {
             if Message::decode(&payload).is_ok_and(|message| class.contains(&message)) {
                 recipients.retain(|recipient| !starved.contains(recipient));
             }
         }
         for recipient in recipients {
             let envelope = Envelope { sender, recipient, lane, payload: payload.clone() };
-            let has_address = self.nodes[sender].has_address(&self.nodes[recipient].get_peer());
+            let has_address = nodes[sender].has_address(&nodes[recipient].get_peer());
             let connection = (sender.min(recipient), sender.max(recipient), lane);
-            if self.network.filter.as_mut().is_some_and(|filter| !filter(&envelope))
-                || !(has_address || self.network.connections.contains(&connection))
-                || !self.connect_nodes(sender, recipient, lane)
-                || self.draw_fault(self.parameters.loss_probability)
+            if self.filter.as_mut().is_some_and(|filter| !filter(&envelope))
+                || !(has_address || self.connections.contains(&connection))
+                || !self.connect_nodes(cluster, scheduler, sender, recipient, lane)
+                || scheduler.draw_fault(parameters, parameters.loss_probability)
             {
                 continue;
             }
-            if self.draw_fault(self.parameters.duplication_probability) {
-                self.inject_message(envelope.clone());
+            if scheduler.draw_fault(parameters, parameters.duplication_probability) {
+                self.deliver_message(cluster, scheduler, envelope.clone());
             }
-            self.inject_message(envelope);
+            self.deliver_message(cluster, scheduler, envelope);
         }
     }
 
-    /// Establishes the connection if there is none. Returns whether `sender` reaches `recipient`.
-    pub(crate) fn connect_nodes(&mut self, sender: usize, recipient: usize, lane: Lane) -> bool {
-        if self.network.blocked_until.get(&(sender, recipient)).is_some_and(|until| self.now < *until) {
-            return false;
+    /// Schedules the arrival of `envelope`.
+    pub fn deliver_message(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, envelope: Envelope) {
+        let (&Envelope { sender, recipient, lane, .. }, parameters) = (&envelope, cluster.parameters);
+        let chosen_delay = choose_adversarial_delay(cluster, &mut scheduler.rng, [sender, recipient]);
+        let mut delay = match (chosen_delay, parameters.regional_loss_probability) {
+            (Some(delay), _) => delay,
+            (None, Some(probability)) => {
+                draw_regional_delay(&mut scheduler.rng, sender, recipient, probability)
+            }
+            (None, None) => scheduler.draw_delay(parameters, parameters.max_latency),
+        };
+        if parameters.is_synchronous {
+            let arrival_time = self.arrival_times.entry((sender, recipient, lane)).or_default();
+            *arrival_time = (cluster.now + delay).max(*arrival_time);
+            delay = *arrival_time - cluster.now;
         }
-        if !self.nodes[recipient].is_running()
-            || [sender, recipient].iter().any(|index| self.network.isolated.contains(index))
+        scheduler.schedule_process_event(cluster.nodes[recipient].id, delay, ProcessEvent::Message(envelope));
+    }
+
+    /// Establishes the connection if there is none. Returns whether `sender` reaches `recipient`.
+    pub fn connect_nodes(
+        &mut self,
+        Cluster { nodes, now, .. }: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        sender: usize,
+        recipient: usize,
+        lane: Lane,
+    ) -> bool {
+        if self.blocked_until.get(&(sender, recipient)).is_some_and(|until| now < *until)
+            || !nodes[recipient].is_running()
+            || [sender, recipient].iter().any(|index| self.isolated.contains(index))
         {
             return false;
         }
-        if self.network.connections.insert((sender.min(recipient), sender.max(recipient), lane)) {
+        if self.connections.insert((sender.min(recipient), sender.max(recipient), lane)) {
             for (local, remote) in [(sender, recipient), (recipient, sender)] {
-                let input = Input::PeerConnected { peer: self.nodes[remote].get_peer(), lane };
-                self.schedule_process_event(local, Duration::ZERO, ProcessEvent::Input(input));
+                let input = Input::PeerConnected { peer: nodes[remote].get_peer(), lane };
+                scheduler.schedule_process_event(nodes[local].id, Duration::ZERO, ProcessEvent::Input(input));
             }
         }
         true
     }
+}
 
-    pub(crate) fn close_connections(&mut self, index: usize) {
-        self.network.connections.retain(|(lower, higher, _)| *lower != index && *higher != index);
+/// Returns the delay between the nodes `ends`, if the adversary chooses it.
+fn choose_adversarial_delay(cluster: Cluster<'_>, rng: &mut Rng, ends: [usize; 2]) -> Option<Duration> {
+    let is_delayed = match cluster.parameters.plan.as_ref()?.ordering {
+        _ if ends.iter().any(|index| cluster.nodes[*index].is_dishonest()) => false,
+        MessageOrdering::Random => return None,
+        MessageOrdering::Extremes => rng.bool(),
+        MessageOrdering::Slowest => true,
+        MessageOrdering::VictimsLast => ends.iter().any(|index| cluster.victims.contains(index)),
+    };
+    Some(cluster.parameters.max_latency * u32::from(is_delayed))
+}
+
+/// Returns the delay of a message, each transmission of which is lost between regions with `loss_probability`.
+fn draw_regional_delay(rng: &mut Rng, sender: usize, recipient: usize, loss_probability: f64) -> Duration {
+    let round_trip = Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]);
+    let (mut delay, mut timeout) = (round_trip / 2, round_trip + MIN_RETRANSMISSION_TIMEOUT);
+    while sender % 3 != recipient % 3 && rng.f64() < loss_probability {
+        (delay, timeout) = (delay + timeout, timeout * 2);
     }
+    delay + draw_duration(rng, MAX_REGIONAL_JITTER)
+}
+
+/// Formats a message for the trace, with 6 digits of each hash and signature.
+pub(crate) fn describe_payload(payload: &[u8]) -> String {
+    let (text, mut digit_count) = (format!("{:?}", Message::decode(payload)), 0);
+    let is_kept = |character: &char| {
+        digit_count = if character.is_ascii_hexdigit() { digit_count + 1 } else { 0 };
+        digit_count <= 6
+    };
+    text.chars().filter(is_kept).take(600).collect()
 }

@@ -6,8 +6,7 @@ use fastrand::Rng;
 use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_protocol::Config;
 
-use crate::adversary::Plan;
-use crate::node::Role;
+use crate::plan::{Plan, Role};
 
 /// The size, timing and fault rates of one run. Probabilities apply during the fault phase only.
 #[derive(Debug, Clone)]

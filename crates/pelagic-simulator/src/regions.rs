@@ -3,35 +3,15 @@
 use std::fmt;
 use std::time::Duration;
 
-use fastrand::Rng;
 use pelagic_dishonest::Behavior;
 
-use crate::adversary::{Placement, Plan};
-use crate::parameters::{Parameters, draw_duration};
+use crate::network::MAX_REGIONAL_JITTER;
+use crate::parameters::Parameters;
+use crate::plan::{Placement, Plan};
 use crate::simulation::Simulation;
 
-/// In milliseconds. Node `index` is in region `index % 3`.
-const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
-/// What Linux adds to the round trip for its retransmission timeout.
-const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_JITTER: Duration = Duration::from_millis(1);
 /// The faults start after this many heights, in which the leader settles.
 const WARM_UP_HEIGHT_COUNT: u64 = 20;
-
-/// Returns the delay of a message, each transmission of which is lost between regions with `loss_probability`.
-pub(crate) fn draw_regional_delay(
-    rng: &mut Rng,
-    sender: usize,
-    recipient: usize,
-    loss_probability: f64,
-) -> Duration {
-    let round_trip = Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]);
-    let (mut delay, mut timeout) = (round_trip / 2, round_trip + MIN_RETRANSMISSION_TIMEOUT);
-    while sender % 3 != recipient % 3 && rng.f64() < loss_probability {
-        (delay, timeout) = (delay + timeout, timeout * 2);
-    }
-    delay + draw_duration(rng, MAX_JITTER)
-}
 
 /// A fault of `f` members of a committee in three regions.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -83,13 +63,13 @@ impl Scenario {
             phase_window_ms: 5000,
             max_backlog: 1000,
             // Without any jitter, the blocks of a fork would arrive everywhere in the same order.
-            max_block_jitter: parameters.max_block_jitter.max(MAX_JITTER),
+            max_block_jitter: parameters.max_block_jitter.max(MAX_REGIONAL_JITTER),
             is_synchronous: true,
             regional_loss_probability: Some(0.0),
             plan,
             ..parameters
         });
-        simulation.await_publication(WARM_UP_HEIGHT_COUNT);
+        await_publication(&mut simulation, WARM_UP_HEIGHT_COUNT);
 
         let mut indices = simulation.rank_placement(placement);
         if self == Self::CollectorCrashes {
@@ -103,8 +83,8 @@ impl Scenario {
             _ => {}
         }
         simulation.take_latencies();
-        simulation.statistics.clear();
-        simulation.await_publication(WARM_UP_HEIGHT_COUNT + height_count);
+        simulation.statistics.get_mut().clear();
+        await_publication(&mut simulation, WARM_UP_HEIGHT_COUNT + height_count);
 
         let mut latencies = simulation.take_latencies();
         latencies.sort_unstable();
@@ -116,18 +96,18 @@ impl Scenario {
     }
 }
 
-impl Simulation {
-    fn await_publication(&mut self, height: u64) {
-        let deadline =
-            self.now + Duration::from_secs(120) + 2 * self.genesis.schedule.round_interval * height as u32;
-        while self.get_final_height() < Some(height)
-            || self.nodes.iter().any(|node| {
-                node.is_running() && !node.is_faulty() && node.get_published_height() < Some(height)
-            })
-        {
-            assert!(self.now < deadline, "liveness: height {height} is not published at {deadline:?}");
-            self.advance_time(Duration::from_millis(10));
-        }
+fn await_publication(simulation: &mut Simulation, height: u64) {
+    let deadline = simulation.now
+        + Duration::from_secs(120)
+        + 2 * simulation.genesis.schedule.round_interval * height as u32;
+    while simulation.get_final_height() < Some(height)
+        || simulation
+            .nodes
+            .iter()
+            .any(|node| node.is_running() && !node.is_faulty() && node.get_published_height() < Some(height))
+    {
+        assert!(simulation.now < deadline, "liveness: height {height} is not published at {deadline:?}");
+        simulation.advance_time(Duration::from_millis(10));
     }
 }
 

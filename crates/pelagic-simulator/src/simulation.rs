@@ -1,47 +1,30 @@
-//! The event queue and the virtual clock.
+//! The event loop, which connects the nodes to their network, chain, faults and checker.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fastrand::Rng;
-use pelagic_crypto::random::RandomGenerator;
-use pelagic_protocol::{Block, GENESIS_VERSION, Genesis, GenesisFile, Input, JobQueue, PeerId};
+use pelagic_protocol::{
+    Block, BlockError, Committee, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input, JournalWrite,
+    Lane, RosterError, State, Submission,
+};
 
 use crate::adversary::Adversary;
 use crate::chain::Chain;
 use crate::checker::Checker;
-use crate::control_log::ControlLog;
-use crate::network::{Envelope, Network};
-use crate::node::Node;
-use crate::parameters::{Parameters, draw_duration};
-use crate::timing::Timing;
-use crate::write_ahead::Journals;
+use crate::cluster::{Statistics, trace};
+use crate::disk::PublicFile;
+use crate::faults::{Fault, FaultInjector, draw_outage};
+use crate::network::{Network, describe_payload};
+use crate::node::Nodes;
+use crate::parameters::{Parameters, choose_item, draw_duration};
+use crate::plan::Placement;
+use crate::rosters::{Rosters, add_joiner};
+use crate::scheduler::{Envelope, Event, ProcessEvent, Scheduler};
 
-const MAX_STALL: Duration = Duration::from_secs(2);
-
-/// An event for one incarnation of a process. A crash discards it.
-pub(crate) enum ProcessEvent {
-    Input(Input),
-    Message(Envelope),
-    Block(Block),
-    PollEffects,
-    Restart,
-    CompleteJournalWrite,
-    RunJob(JobQueue),
-    /// The periodic work of the node's driver and of its chain node.
-    Tick,
-}
-
-pub(crate) enum Event {
-    Process { index: usize, incarnation: u64, event: ProcessEvent },
-    StartNode(usize),
-    ProduceBlocks,
-    InjectFault,
-}
-
-/// Counts of what happened in a run, by name.
-pub type Statistics = BTreeMap<&'static str, u64>;
+const TICK_INTERVAL: Duration = Duration::from_millis(400);
+/// More effects in one batch indicate an infinite loop.
+const MAX_EFFECT_COUNT: usize = 100_000;
 
 /// A cluster of validators with their chain, network and disks.
 pub struct Simulation {
@@ -50,42 +33,42 @@ pub struct Simulation {
     /// The chain's genesis.
     pub genesis: Arc<Genesis>,
     /// The genesis members in index order, then the joiners.
-    pub nodes: Vec<Node>,
+    pub nodes: Nodes,
     /// The virtual time.
     pub now: Duration,
     /// What has happened so far.
-    pub statistics: Statistics,
-    pub(crate) indices: BTreeMap<PeerId, usize>,
-    pub(crate) rng: Rng,
-    pub(crate) entropy: RandomGenerator,
+    pub statistics: RefCell<Statistics>,
+    pub(crate) scheduler: Scheduler,
     pub(crate) network: Network,
-    pub(crate) chain: Chain,
-    pub(crate) control_log: ControlLog,
     pub(crate) checker: Checker,
-    pub(crate) journals: Journals,
-    pub(crate) timing: Timing,
     pub(crate) adversary: Adversary,
-    queue: BTreeMap<(Duration, u64), Event>,
-    event_count: u64,
+    chain: Chain,
+    rosters: Rosters,
+    fault_injector: FaultInjector,
 }
 
-macro_rules! trace {
-    ($simulation:expr, $($argument:tt)*) => {
-        if $simulation.parameters.is_tracing {
-            println!("{:10.4} {}", $simulation.now.as_secs_f64(), format_args!($($argument)*));
+/// Borrows only the fields of a `Cluster`, so that the simulation's components stay mutable.
+macro_rules! borrow_cluster {
+    ($simulation:expr) => {
+        $crate::cluster::Cluster {
+            parameters: &$simulation.parameters,
+            genesis: &$simulation.genesis,
+            nodes: &$simulation.nodes,
+            victims: &$simulation.adversary.victims,
+            now: $simulation.now,
+            statistics: &$simulation.statistics,
         }
     };
 }
-pub(crate) use trace;
+pub(crate) use borrow_cluster;
 
 impl Simulation {
     /// Creates the genesis committee and schedules its start.
     pub fn new(parameters: Parameters) -> Self {
-        let mut entropy_seed = [0; 32];
-        entropy_seed[..8].copy_from_slice(&parameters.seed.to_le_bytes());
-        let (mut entropy, rng) = (RandomGenerator::from_seed(entropy_seed), Rng::with_seed(parameters.seed));
-        let nodes: Vec<Node> =
-            (0..parameters.committee_size).map(|index| Node::new(index, &mut entropy)).collect();
+        let (mut scheduler, mut nodes) = (Scheduler::new(parameters.seed), Nodes::default());
+        for _ in 0..parameters.committee_size {
+            nodes.add_node(&mut scheduler.entropy);
+        }
         let file = GenesisFile {
             version: GENESIS_VERSION,
             chain_id: format!("simulation-{}", parameters.seed),
@@ -96,31 +79,26 @@ impl Simulation {
             members: nodes.iter().map(|node| node.identity.clone()).collect(),
         };
         let genesis = Arc::new(Genesis::new(file).expect("`parameters` form a valid genesis"));
+        let adversary = Adversary::new(&parameters, &genesis.committee, &mut nodes, &mut scheduler.rng);
+        for index in 0..nodes.len() {
+            let delay = scheduler.draw_delay(&parameters, parameters.max_latency);
+            scheduler.schedule_event(delay, Event::StartNode(index));
+        }
+        scheduler.schedule_event(Duration::ZERO, Event::ProduceBlocks);
         let mut simulation = Self {
-            indices: nodes.iter().enumerate().map(|(index, node)| (node.get_peer(), index)).collect(),
-            control_log: ControlLog::new(&genesis),
+            checker: Checker::new(&genesis, parameters.seed),
             network: Network::default(),
             chain: Chain::default(),
-            checker: Checker::default(),
-            journals: Journals::default(),
-            timing: Timing::default(),
-            adversary: Adversary::default(),
-            statistics: Statistics::new(),
-            queue: BTreeMap::new(),
-            event_count: 0,
+            rosters: Rosters::default(),
+            fault_injector: FaultInjector::default(),
+            statistics: RefCell::default(),
             now: Duration::ZERO,
             parameters,
             genesis,
             nodes,
-            rng,
-            entropy,
+            scheduler,
+            adversary,
         };
-        simulation.assign_roles();
-        for index in 0..simulation.nodes.len() {
-            let delay = simulation.draw_delay(simulation.parameters.max_latency);
-            simulation.schedule_event(delay, Event::StartNode(index));
-        }
-        simulation.schedule_event(Duration::ZERO, Event::ProduceBlocks);
         simulation.schedule_fault();
         simulation
     }
@@ -129,20 +107,11 @@ impl Simulation {
     pub fn run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
         let deadline = self.now + timeout;
         while !condition(self) {
-            let Some(entry) = self.queue.first_entry().filter(|entry| entry.key().0 <= deadline) else {
-                self.now = deadline;
-                return false;
-            };
-            self.now = entry.key().0;
-            match entry.remove() {
-                Event::Process { index, incarnation, event } => {
-                    if self.nodes[index].incarnation == incarnation {
-                        self.handle_process_event(index, event);
-                    }
-                }
-                Event::StartNode(index) => self.start_node(index),
-                Event::ProduceBlocks => self.produce_blocks(),
-                Event::InjectFault => self.inject_fault(),
+            let event = self.scheduler.poll_event(deadline);
+            self.now = self.scheduler.get_time();
+            match event {
+                Some(event) => self.handle_event(event),
+                None => return false,
             }
         }
         true
@@ -155,35 +124,335 @@ impl Simulation {
 
     /// Returns the count of `name` in [`Self::statistics`].
     pub fn get_counter(&self, name: &str) -> u64 {
-        self.statistics.get(name).copied().unwrap_or(0)
+        self.statistics.borrow().get(name).copied().unwrap_or(0)
     }
 
-    pub(crate) fn is_fault_phase(&self) -> bool {
-        self.now < self.parameters.fault_duration
+    /// Returns the highest height with a valid receipt.
+    pub fn get_final_height(&self) -> Option<u64> {
+        self.checker.get_ledger().get_final_height()
     }
 
-    /// Returns `true` with `probability` in the fault phase, and `false` afterward.
-    pub(crate) fn draw_fault(&mut self, probability: f64) -> bool {
-        self.is_fault_phase() && self.rng.f64() < probability
+    /// Returns the hash of the block that is certified at `height`.
+    pub fn get_certified_hash(&self, height: u64) -> Option<Hash> {
+        self.checker.get_ledger().get_certified_hash(height)
     }
 
-    /// Returns a delay of up to `maximum`, or occasionally a stall.
-    pub(crate) fn draw_delay(&mut self, maximum: Duration) -> Duration {
-        let maximum = if self.draw_fault(self.parameters.stall_probability) { MAX_STALL } else { maximum };
-        draw_duration(&mut self.rng, maximum)
+    /// Returns the committee of `epoch`, once it is sealed.
+    pub fn get_committee(&self, epoch: u64) -> Option<&Arc<Committee>> {
+        self.checker.get_log().get_committee(epoch)
     }
 
-    pub(crate) fn increment_counter(&mut self, name: &'static str) {
-        *self.statistics.entry(name).or_default() += 1;
+    /// Returns the node index of each member of `committee`.
+    pub fn list_members(&self, committee: &Committee) -> Vec<usize> {
+        self.nodes.list_members(committee)
     }
 
-    pub(crate) fn schedule_event(&mut self, delay: Duration, event: Event) {
-        self.event_count += 1;
-        self.queue.insert((self.now + delay, self.event_count), event);
+    /// Returns `f`.
+    pub fn get_fault_bound(&self) -> usize {
+        self.genesis.committee.get_weak_quorum() - 1
     }
 
-    pub(crate) fn schedule_process_event(&mut self, index: usize, delay: Duration, event: ProcessEvent) {
-        let incarnation = self.nodes[index].incarnation;
-        self.schedule_event(delay, Event::Process { index, incarnation, event });
+    /// Returns the indices of the current victims.
+    pub fn get_victims(&self) -> &[usize] {
+        &self.adversary.victims
+    }
+
+    /// Returns the genesis members in the order in which `placement` takes them.
+    pub fn rank_placement(&mut self, placement: Placement) -> Vec<usize> {
+        placement.rank_members(&self.genesis.committee, &self.parameters.config, &mut self.scheduler.rng)
+    }
+
+    /// Returns, and forgets, the latency of each height at each correct member.
+    pub fn take_latencies(&mut self) -> Vec<Duration> {
+        self.checker.take_latencies()
+    }
+
+    /// Passes every later message to `filter`, and drops those for which it returns `false`.
+    pub fn set_message_filter(&mut self, filter: impl FnMut(&Envelope) -> bool + 'static) {
+        self.network.set_filter(Box::new(filter));
+    }
+
+    /// Delivers `envelope` after a random latency, bypassing the filter and the partitions.
+    pub fn inject_message(&mut self, envelope: Envelope) {
+        self.network.deliver_message(borrow_cluster!(self), &mut self.scheduler, envelope);
+    }
+
+    /// Creates a node outside every committee, schedules its start within 2 s, and returns its index.
+    pub fn add_joiner(&mut self) -> usize {
+        add_joiner(&mut self.scheduler, &mut self.nodes, self.checker.get_log().get_anchor().cloned())
+    }
+
+    /// Starts node `index` from its disk, unless it is running.
+    pub fn start_node(&mut self, index: usize) {
+        if self.nodes[index].is_running() || (self.nodes[index].is_dishonest() && self.adversary.is_silent) {
+            return;
+        }
+        let coalition = self.adversary.build_coalition(&self.parameters, &self.nodes);
+        let node = &mut self.nodes[index];
+        trace!(
+            self,
+            "node {index} starts with history {:?}",
+            node.disk.lock_contents().list_history_ranges()
+        );
+        node.start_process(&self.genesis, &self.parameters.config, coalition, &mut self.scheduler);
+        self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Tick);
+        if index >= self.parameters.committee_size && node.id.incarnation == 1 {
+            borrow_cluster!(self).increment_counter("joiners");
+        }
+        self.checker.record_start(index);
+        self.chain.resubmit_blocks(borrow_cluster!(self), &mut self.scheduler, index);
+    }
+
+    /// Cuts the power of node `index`. A journal write or job in progress completes in part.
+    pub fn crash_node(&mut self, index: usize) {
+        self.kill_process(index);
+        self.nodes[index].disk.lock_contents().drop_unsynced_history(&mut self.scheduler.rng);
+    }
+
+    /// Like [`Self::crash_node`], except that exactly `lost_heights`, which must be unsynced, leave the history.
+    pub fn crash_node_with_loss(&mut self, index: usize, lost_heights: &[u64]) {
+        self.kill_process(index);
+        self.nodes[index].disk.lock_contents().drop_unsynced_heights(lost_heights);
+    }
+
+    /// Crashes node `index` and empties its disk. It counts toward `f` from then on.
+    pub fn wipe_disk(&mut self, index: usize) {
+        self.crash_node(index);
+        self.apply_fault(Fault::DiskLoss { index, backup_index: None });
+    }
+
+    /// Removes `height` from the history of the stopped node `index`, as a checksum mismatch does.
+    pub fn corrupt_history_record(&mut self, index: usize, height: u64) {
+        assert!(!self.nodes[index].is_running(), "node {index} is running");
+        self.nodes[index].disk.lock_contents().corrupt_file(&PublicFile::HistoryRecord(height));
+    }
+
+    /// Makes reads of the blob `name` of node `index` fail with `InvalidData`, until it is rewritten.
+    pub fn corrupt_blob(&mut self, index: usize, name: &str) {
+        self.nodes[index].disk.lock_contents().corrupt_file(&PublicFile::Blob(name.to_owned()));
+    }
+
+    /// Moves the clock of node `index`, which must be running, forward by `duration`.
+    pub fn advance_clock(&mut self, index: usize, duration: Duration) {
+        self.nodes[index].get_process().advance_clock(&mut self.scheduler, duration);
+    }
+
+    /// Submits `block` to node `index`, which must be running.
+    pub fn submit_block(&mut self, index: usize, block: Block) -> Result<Submission, BlockError> {
+        self.checker.record_block(block);
+        let process = self.nodes[index].get_process();
+        process.call_validator(&mut self.scheduler, |validator, now| validator.submit_block(now, block))
+    }
+
+    /// Submits the `roster` of `epoch` to node `index`, which must be running.
+    pub fn submit_roster(
+        &mut self,
+        index: usize,
+        epoch: u64,
+        roster: Arc<Committee>,
+    ) -> Result<(), RosterError> {
+        self.checker.record_roster(borrow_cluster!(self), epoch, &roster);
+        let process = self.nodes[index].get_process();
+        process
+            .call_validator(&mut self.scheduler, |validator, now| validator.submit_roster(now, epoch, roster))
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Process(id, event) if self.nodes[id.index].id == id => {
+                self.handle_process_event(id.index, event)
+            }
+            Event::Process(..) => {}
+            Event::StartNode(index) => self.start_node(index),
+            Event::ProduceBlocks => {
+                self.scheduler.schedule_event(self.genesis.schedule.round_interval, Event::ProduceBlocks);
+                let certified = self.checker.get_ledger().get_highest_certified();
+                self.chain.produce_blocks(borrow_cluster!(self), &mut self.scheduler, certified);
+            }
+            Event::InjectFault => {
+                self.schedule_fault();
+                for fault in self.fault_injector.draw_faults(borrow_cluster!(self), &mut self.scheduler.rng) {
+                    self.apply_fault(fault);
+                }
+            }
+        }
+    }
+
+    fn handle_process_event(&mut self, index: usize, event: ProcessEvent) {
+        let (node, scheduler) = (&mut self.nodes[index], &mut self.scheduler);
+        let Some(process) = &mut node.process else { return };
+        if self.now < process.paused_until {
+            return scheduler.schedule_process_event(node.id, process.paused_until - self.now, event);
+        }
+        match event {
+            ProcessEvent::Input(input) => process.deliver_input(scheduler, input),
+            ProcessEvent::Message(Envelope { sender, lane, payload, .. }) => {
+                let peer = self.nodes[sender].get_peer();
+                self.deliver_input(index, Input::Message { peer, lane, payload: payload.to_vec() });
+            }
+            ProcessEvent::Block(block) => {
+                trace!(self, "node {index} receives {block:?}");
+                self.submit_block(index, block).expect("the chain's blocks are valid");
+            }
+            ProcessEvent::PollEffects => {
+                if process.take_due_poll(self.now) {
+                    self.execute_effects(index);
+                }
+            }
+            ProcessEvent::CompleteJournalWrite => {
+                let write = process.pop_journal_write(scheduler, &self.parameters);
+                self.apply_journal_write(index, &write);
+                self.deliver_input(index, Input::Persisted(write.sequence));
+            }
+            ProcessEvent::RunJob(queue) => {
+                let result = process.pop_job(scheduler, &self.parameters, queue).run(&node.disk);
+                let output =
+                    result.unwrap_or_else(|error| panic!("storage: a job of node {index} failed: {error}"));
+                self.checker.check_disk_changes(borrow_cluster!(self), index);
+                self.deliver_input(index, Input::JobCompleted(output));
+            }
+            ProcessEvent::Tick => self.run_tick(index),
+            ProcessEvent::Restart => {
+                self.crash_node(index);
+                self.start_node(index);
+            }
+        }
+        match self.nodes[index].process.as_mut().and_then(|process| process.crash_countdown.as_mut()) {
+            Some(0) if self.now < self.parameters.fault_duration => self.apply_fault(Fault::Outage(index)),
+            Some(count) => *count = count.saturating_sub(1),
+            None => {}
+        }
+    }
+
+    fn deliver_input(&mut self, index: usize, input: Input) {
+        self.nodes[index].get_process().deliver_input(&mut self.scheduler, input);
+    }
+
+    fn execute_effects(&mut self, index: usize) {
+        for _ in 0..MAX_EFFECT_COUNT {
+            let Some(effect) = self.nodes[index].get_process().poll_effect(&mut self.scheduler) else {
+                return;
+            };
+            self.checker.check_effect(borrow_cluster!(self), index, &effect);
+            self.execute_effect(index, effect);
+        }
+        panic!("busy loop: node {index} emitted {MAX_EFFECT_COUNT} effects in one batch");
+    }
+
+    fn execute_effect(&mut self, index: usize, effect: Effect) {
+        let (node, scheduler) = (&mut self.nodes[index], &mut self.scheduler);
+        match effect {
+            Effect::Send { recipients, lane, payload } => {
+                let recipients = self.nodes.find_indices(&recipients);
+                trace!(self, "node {index} -> {recipients:?}: {}", describe_payload(&payload));
+                self.network.send_message(borrow_cluster!(self), scheduler, index, recipients, lane, payload);
+            }
+            Effect::WriteJournal(write) => {
+                node.get_process().push_journal_write(scheduler, &self.parameters, write)
+            }
+            Effect::RunJob(job) => node.get_process().push_job(scheduler, &self.parameters, job),
+            Effect::StoreHistory(certificates) => node.disk.lock_contents().insert_history(&certificates),
+            Effect::PublishHeight(height) => {
+                trace!(self, "node {index} publishes height {height}");
+                node.get_process().published_height = Some(height);
+            }
+            Effect::CaughtUp => {}
+            Effect::Halt(name) => panic!("P1: node {index} halted with the evidence {name}"),
+            Effect::SetPeers(peers) => {
+                node.get_process().addresses = peers.into_iter().map(|(peer, _)| peer).collect();
+            }
+            Effect::SaveAnchor(anchor) => node.anchor = Some(anchor),
+            Effect::Report(event) => {
+                trace!(self, "node {index} reports {event:?}");
+                node.record_event(&event);
+            }
+        }
+    }
+
+    fn apply_journal_write(&mut self, index: usize, write: &JournalWrite) {
+        self.nodes[index].disk.lock_contents().apply_journal_write(write);
+        self.checker.check_journal_write(borrow_cluster!(self), index, write);
+    }
+
+    /// Connects a recovering node to a seed, which is a member of the newest committee. Submits the roster of the
+    /// first unsealed epoch, as a chain node does until the handoff opens.
+    fn run_tick(&mut self, index: usize) {
+        let (node, scheduler, log) = (&mut self.nodes[index], &mut self.scheduler, self.checker.get_log());
+        let delay = TICK_INTERVAL / 2 + draw_duration(&mut scheduler.rng, TICK_INTERVAL);
+        scheduler.schedule_process_event(node.id, delay, ProcessEvent::Tick);
+        node.get_process().schedule_poll(scheduler, Duration::ZERO);
+        let (status, epoch) = (node.get_process().get_status(), log.get_newest_log());
+        if status.state == State::Recovering {
+            let seed = choose_item(&mut scheduler.rng, &self.nodes.list_members(log.get_newest_committee()));
+            if seed != index {
+                self.network.connect_nodes(borrow_cluster!(self), scheduler, index, seed, Lane::Background);
+            }
+        }
+        if let Some(roster) = self.rosters.poll_roster(&self.parameters, scheduler, &mut self.nodes, log)
+            && status.sealed_epoch == Some(epoch - 1)
+        {
+            let result = self.submit_roster(index, epoch, roster);
+            assert!(
+                matches!(result, Ok(()) | Err(RosterError::AlreadyFixed { .. })),
+                "roster: node {index} refused the valid roster of epoch {epoch}: {result:?}"
+            );
+        }
+    }
+
+    fn kill_process(&mut self, index: usize) {
+        let Some(process) = self.nodes[index].take_process() else { return };
+        trace!(self, "node {index} crashes");
+        borrow_cluster!(self).increment_counter("crashes");
+        self.network.close_connections(index);
+        let (write, jobs) = process.into_interrupted_work();
+        if let Some(mut write) = write
+            && self.scheduler.rng.bool()
+        {
+            if !write.replace {
+                write.records.truncate(self.scheduler.rng.usize(..=write.records.len()));
+            }
+            self.apply_journal_write(index, &write);
+        }
+        for job in jobs {
+            if self.nodes[index].disk.interrupt_job(job, self.scheduler.rng.usize(..3)) {
+                borrow_cluster!(self).increment_counter("interrupted_jobs");
+            }
+        }
+        self.checker.check_disk_changes(borrow_cluster!(self), index);
+    }
+
+    fn schedule_fault(&mut self) {
+        let delay = draw_duration(&mut self.scheduler.rng, self.parameters.fault_interval * 2);
+        if self.now + delay < self.parameters.fault_duration {
+            self.scheduler.schedule_event(delay, Event::InjectFault);
+        }
+    }
+
+    fn apply_fault(&mut self, fault: Fault) {
+        trace!(self, "fault: {fault:?}");
+        match fault {
+            Fault::Outage(index) if self.nodes[index].is_running() => {
+                self.crash_node(index);
+                let delay = draw_outage(borrow_cluster!(self), &mut self.scheduler.rng);
+                self.scheduler.schedule_event(delay, Event::StartNode(index));
+            }
+            Fault::Outage(_) => {}
+            Fault::DelayedOutage { index, event_count } => {
+                self.nodes[index].get_process().crash_countdown = Some(event_count);
+            }
+            Fault::Pause { index, until } => self.nodes[index].get_process().paused_until = until,
+            Fault::Partition { links, until } => {
+                borrow_cluster!(self).increment_counter("partitions");
+                links
+                    .into_iter()
+                    .for_each(|(sender, recipient)| self.network.block_link(sender, recipient, until));
+            }
+            Fault::DiskLoss { index, backup_index } => {
+                let backup =
+                    backup_index.map(|backup_index| self.fault_injector.get_backup(index, backup_index));
+                borrow_cluster!(self).increment_counter(backup.map_or("disk_wipes", |_| "disk_rollbacks"));
+                self.nodes[index].replace_disk(backup.cloned().unwrap_or_default());
+            }
+        }
     }
 }

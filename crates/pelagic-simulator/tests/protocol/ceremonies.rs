@@ -130,12 +130,12 @@ fn equivocating_dealer_leaves_consistent_shares() {
         let traffic = record_traffic(&mut simulation, |_| true);
         stop_chain_at(&mut simulation, final_height);
         assert_eq!(collect_dealings(&traffic, u64::from(final_height > 1)).len(), 4 + 1);
-        assert!(!simulation.statistics.contains_key("carry_overs"));
+        assert_eq!(simulation.get_counter("carry_overs"), 0);
 
         // A certificate now needs the share of every honest member.
         simulation.crash_node(1);
         simulation.parameters.max_backlog = 1;
         wait_for_height(&mut simulation, final_height + 2);
-        assert!(!simulation.statistics.contains_key("refreshes"));
+        assert_eq!(simulation.get_counter("refreshes"), 0);
     }
 }

@@ -32,7 +32,7 @@ fn count_refreshes(gap: Duration) -> u64 {
     simulation.parameters.max_backlog = 1;
     simulation.advance_time(Duration::from_secs(5));
     assert!(simulation.nodes.iter().all(|node| node.get_status().unwrap().has_share));
-    simulation.statistics["refreshes"]
+    simulation.get_counter("refreshes")
 }
 
 #[test]

@@ -1,0 +1,215 @@
+//! The invariants. [`Checker`] routes what the nodes do to one checker per subject.
+
+mod certificates;
+mod control_log;
+mod durability;
+mod events;
+mod publications;
+mod secrets;
+mod signatures;
+mod timing;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use certificates::Ledger;
+pub(crate) use control_log::ControlLog;
+use durability::check_durability;
+use events::check_event;
+use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId};
+use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::record::Record;
+use pelagic_protocol::{Block, Committee, Effect, Event, Genesis, JournalWrite, Lane};
+use publications::Publications;
+use secrets::Secrets;
+use signatures::Signatures;
+use timing::Timing;
+
+use crate::cluster::{Cluster, trace};
+use crate::disk::Change;
+
+pub(crate) struct Checker {
+    log: ControlLog,
+    ledger: Ledger,
+    publications: Publications,
+    signatures: Signatures,
+    secrets: Secrets,
+    timing: Timing,
+}
+
+impl Checker {
+    pub fn new(genesis: &Genesis, _seed: u64) -> Self {
+        Self {
+            log: ControlLog::new(genesis),
+            ledger: Ledger::default(),
+            publications: Publications::default(),
+            signatures: Signatures::default(),
+            secrets: Secrets::default(),
+            timing: Timing::default(),
+        }
+    }
+
+    pub fn get_log(&self) -> &ControlLog {
+        &self.log
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn take_latencies(&mut self) -> Vec<Duration> {
+        self.timing.take_latencies()
+    }
+
+    pub fn record_block(&mut self, block: Block) {
+        self.ledger.record_block(block);
+    }
+
+    pub fn record_roster(&mut self, cluster: Cluster<'_>, epoch: u64, roster: &Arc<Committee>) {
+        self.timing.record_roster(epoch);
+        if self.log.register_roster(roster) {
+            let peers: Vec<_> = roster.get_members().iter().map(|member| member.transport_key).collect();
+            trace!(cluster, "a roster of epoch {epoch} is {:?}", cluster.nodes.find_indices(&peers));
+        }
+    }
+
+    pub fn record_start(&mut self, index: usize) {
+        self.publications.record_start(index);
+        self.signatures.record_start(index);
+    }
+
+    /// Checks an `effect` of node `index` before its execution.
+    pub fn check_effect(&mut self, cluster: Cluster<'_>, index: usize, effect: &Effect) {
+        match effect {
+            Effect::Send { recipients, lane, payload } => {
+                self.check_message(cluster, index, &cluster.nodes.find_indices(recipients), *lane, payload);
+            }
+            Effect::StoreHistory(certificates) => {
+                for certificate in certificates {
+                    let is_valid = self.check_certificate(cluster, &certificate.encode());
+                    assert!(is_valid, "P1: node {index} stored an invalid certificate");
+                }
+            }
+            Effect::PublishHeight(height) if !cluster.nodes[index].is_dishonest() => {
+                self.publications.check_height(cluster, index, *height);
+                self.timing.check_latency(cluster, &self.log, index, *height);
+            }
+            Effect::SaveAnchor(anchor) => {
+                self.log.check_group_key(anchor.get_group_public_key().to_bytes(), cluster.genesis);
+            }
+            Effect::Report(Event::Recovered) => self.signatures.record_recovery(index),
+            Effect::Report(event) => check_event(cluster, &self.log, index, event),
+            _ => {}
+        }
+    }
+
+    /// Checks a `write` that has become durable on node `index`.
+    pub fn check_journal_write(&mut self, cluster: Cluster<'_>, index: usize, write: &JournalWrite) {
+        if write.replace {
+            cluster.increment_counter("journal_compactions");
+        }
+        if cluster.nodes[index].is_faulty() {
+            return;
+        }
+        let decode_record = |record: &Vec<u8>| borsh::from_slice(record).expect("journal records decode");
+        let records: Vec<Record> = write.records.iter().map(decode_record).collect();
+        records.iter().for_each(|record| self.signatures.check_record(cluster, &self.log, index, record));
+        self.check_decisions(cluster);
+        if write.replace {
+            self.check_history(cluster);
+            self.secrets.check_shares(cluster, &self.log, None);
+        }
+    }
+
+    /// Checks what the jobs of node `index` have written since the last call.
+    pub fn check_disk_changes(&mut self, cluster: Cluster<'_>, index: usize) {
+        let changes = cluster.nodes[index].disk.take_changes();
+        for change in &changes {
+            trace!(cluster, "node {index}: {change:?}");
+            if let Change::BlobWritten(name) = change
+                && let Some(log) = name.strip_prefix("log-")
+            {
+                let log = ControlLogId(log.parse().expect("log names end in a number"));
+                self.log.check_log_file(cluster, index, log);
+            }
+        }
+        self.secrets.check_activations(cluster, &self.log);
+        if !cluster.nodes[index].is_faulty() {
+            self.secrets.check_deletions(cluster, &self.log, index, &cluster.nodes[index].disk, &changes);
+        }
+    }
+
+    /// Checks P4 for every final height.
+    pub fn check_history(&self, cluster: Cluster<'_>) {
+        check_durability(cluster, &self.log, &self.ledger, cluster.parameters.first_height);
+    }
+
+    /// Returns a secret of node `index` that can no longer yield a share of a live or future sharing.
+    pub fn find_obsolete_secret(&self, cluster: Cluster<'_>, index: usize) -> Option<String> {
+        secrets::find_obsolete_secret(&self.log, &cluster.nodes[index])
+    }
+
+    fn check_message(
+        &mut self,
+        cluster: Cluster<'_>,
+        index: usize,
+        recipients: &[usize],
+        lane: Lane,
+        payload: &[u8],
+    ) {
+        let (is_honest, message) = (!cluster.nodes[index].is_dishonest(), Message::decode(payload));
+        assert!(
+            !is_honest || (message.is_ok() && payload.len() <= lane.get_message_limit()),
+            "wire: node {index} sent a malformed or oversized message"
+        );
+        let Ok(message) = message else { return };
+        let certificate = match &message {
+            Message::Agreement(message) => match &**message {
+                AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. }
+                | AgreementMessage::Signature { subject: Subject::Receipt { certificate, .. }, .. } => {
+                    Some(certificate)
+                }
+                _ => None,
+            },
+            // A dishonest collector can withhold a receipt and still reveal it here.
+            Message::Status(status) => status.final_certificate.as_ref(),
+            _ => None,
+        };
+        if let Some(certificate) = certificate {
+            let is_valid = self.check_certificate(cluster, &certificate.0.encode());
+            assert!(is_valid || !is_honest, "P1: node {index} sent an invalid certificate");
+        }
+        if !cluster.nodes[index].is_faulty() {
+            self.signatures.check_message(cluster, &self.log, &self.ledger, index, recipients, &message);
+            self.check_decisions(cluster);
+        }
+    }
+
+    /// Checks `encoded` if it is a valid certificate, and returns whether it is.
+    fn check_certificate(&mut self, cluster: Cluster<'_>, encoded: &[u8]) -> bool {
+        if let Some(is_valid) = self.ledger.find_verdict(encoded) {
+            return is_valid;
+        }
+        let Some(certificate) = self.ledger.check_certificate(cluster, &self.log, encoded) else {
+            return false;
+        };
+        self.log.check_certificate(cluster.genesis, &certificate);
+        if certificate.receipt.is_some() {
+            let first_height = cluster.genesis.schedule.compute_first_height(certificate.body.epoch);
+            check_durability(cluster, &self.log, &self.ledger, first_height);
+            self.timing.check_handoff_duration(cluster, &self.log, certificate.body.height);
+        }
+        true
+    }
+
+    /// Checks each value whose second phase the faulty members could now complete.
+    fn check_decisions(&mut self, cluster: Cluster<'_>) {
+        for vote in self.signatures.take_decisions() {
+            match vote.instance {
+                InstanceId::Block { height, .. } => self.ledger.check_commit(height.0, vote.value),
+                InstanceId::Entry(position) => self.log.record_decision(cluster, position, vote.value.hash),
+            }
+        }
+        self.secrets.check_activations(cluster, &self.log);
+    }
+}

@@ -1,0 +1,265 @@
+//! The rules that a correct node's signatures obey, and the write-ahead order of every kind of signature.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pelagic_dishonest::MessageClass;
+use pelagic_protocol::types::entry::Entry;
+use pelagic_protocol::types::identifiers::{CeremonyId, InstanceId, View};
+use pelagic_protocol::types::log_file::LogFile;
+use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
+use pelagic_protocol::types::record::Record;
+use pelagic_protocol::types::sharing::Sharing;
+use pelagic_protocol::types::statement::{Statement, Value, Vote, contains_index};
+use pelagic_protocol::{Bytes, Hash, SecretName};
+
+use super::certificates::Ledger;
+use super::control_log::ControlLog;
+use crate::cluster::Cluster;
+use crate::node::Node;
+
+/// What the journals of the correct nodes have ever made durable.
+#[derive(Default)]
+pub(super) struct Signatures {
+    /// The nodes that have locked on each vote quorum.
+    locks: BTreeMap<Vote, BTreeSet<usize>>,
+    votes: BTreeMap<(usize, InstanceId, View), Value>,
+    /// Each `(node, ceremony, dealer)` with a stored sub-share.
+    acknowledgements: BTreeSet<(usize, CeremonyId, u16)>,
+    /// The acknowledgement that each `(node, ceremony, recipient)` has sent.
+    sent_acknowledgements: BTreeMap<(usize, CeremonyId, usize), Bytes<96>>,
+    /// The nodes whose current process has finished recovery.
+    recovered: BTreeSet<usize>,
+    /// The values whose second phase the faulty members could complete, until they are taken.
+    decisions: Vec<Vote>,
+}
+
+/// A correct node that sends a message, with all that decides whether the message's state is durable.
+struct Sender<'a> {
+    index: usize,
+    node: &'a Node,
+    cluster: Cluster<'a>,
+    log: &'a ControlLog,
+    ledger: &'a Ledger,
+    signatures: &'a Signatures,
+}
+
+impl Signatures {
+    pub fn record_start(&mut self, index: usize) {
+        self.recovered.remove(&index);
+    }
+
+    pub fn record_recovery(&mut self, index: usize) {
+        self.recovered.insert(index);
+    }
+
+    pub fn take_decisions(&mut self) -> Vec<Vote> {
+        std::mem::take(&mut self.decisions)
+    }
+
+    /// Checks a `record` that has become durable on the correct node `index`.
+    pub fn check_record(&mut self, cluster: Cluster<'_>, log: &ControlLog, index: usize, record: &Record) {
+        match record {
+            Record::Acknowledgement { ceremony, sub_share } => {
+                self.acknowledgements.insert((index, *ceremony, sub_share.dealer));
+            }
+            Record::Instance(record) => {
+                let instance = record.instance;
+                if let Some((view, value)) = record.vote {
+                    let known = *self.votes.entry((index, instance, view)).or_insert(value);
+                    assert_eq!(known, value, "S1: node {index} voted twice in view {view} of {instance:?}");
+                }
+                if let Some((view, value)) = record.lock {
+                    self.record_lock(cluster, log, index, Vote { instance, view, value });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks S5 to S9 for a `message` of the correct node `index`.
+    pub fn check_message(
+        &mut self,
+        cluster: Cluster<'_>,
+        log: &ControlLog,
+        ledger: &Ledger,
+        index: usize,
+        recipients: &[usize],
+        message: &Message,
+    ) {
+        if MessageClass::Votes.contains(message) || MessageClass::Partials.contains(message) {
+            assert!(self.recovered.contains(&index), "S8: node {index} signed before its recovery ended");
+        }
+        if let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = message
+            && let Some(signature) = contribution.acknowledgement
+        {
+            for &recipient in recipients {
+                let sent = self.sent_acknowledgements.entry((index, contribution.ceremony, recipient));
+                assert!(
+                    *sent.or_insert(signature) == signature,
+                    "S9: node {index} acknowledged two dealings of node {recipient}"
+                );
+            }
+            // The next entry ends the ceremony. No later acknowledgement can be part of a sharing.
+            if log.is_decided(CeremonyId { index: contribution.ceremony.index + 1, ..contribution.ceremony })
+            {
+                return;
+            }
+        }
+        let sender = Sender { index, node: &cluster.nodes[index], cluster, log, ledger, signatures: self };
+        let is_durable = match message {
+            Message::Agreement(message) => sender.is_agreement_durable(message),
+            Message::Ceremony(message) => sender.is_contribution_durable(recipients, message),
+            _ => true,
+        };
+        assert!(is_durable, "S5: node {index} sent, before its state was durable, {message:?}");
+    }
+
+    /// A value is decided once the faulty members could complete its second phase.
+    fn record_lock(&mut self, cluster: Cluster<'_>, log: &ControlLog, index: usize, vote: Vote) {
+        let signers = self.locks.entry(vote).or_default();
+        if !signers.insert(index) {
+            return;
+        }
+        let log_id = cluster.genesis.schedule.compute_log(vote.instance.get_position());
+        let committee = log.get_committees().get(log_id.0 as usize);
+        let committee =
+            committee.unwrap_or_else(|| panic!("P3: node {index} signed in the unsealed log {log_id}"));
+        let members = cluster.nodes.list_members(committee).into_iter();
+        if members.filter(|member| signers.contains(member) || cluster.nodes[*member].is_faulty()).count()
+            >= committee.get_quorum()
+        {
+            self.decisions.push(vote);
+        }
+    }
+}
+
+impl Sender<'_> {
+    fn is_agreement_durable(&self, message: &AgreementMessage) -> bool {
+        match message {
+            AgreementMessage::Signature { subject: Subject::Statement(statement), .. } => {
+                self.is_statement_durable(*statement)
+            }
+            AgreementMessage::Signature { subject: Subject::Certificate { quorum, .. }, .. } => {
+                quorum.get_vote().is_some_and(|vote| self.is_statement_durable(Statement::Commit(vote)))
+            }
+            AgreementMessage::Signature { subject: Subject::Receipt { certificate, .. }, .. } => {
+                self.check_receipt(certificate.0.body.height);
+                true
+            }
+            // A collector's own signature leaves only as part of its quorum.
+            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), is_own: true, .. } => {
+                let log = self.cluster.genesis.schedule.compute_log(message.get_position());
+                let committee = self.log.get_committees().get(log.0 as usize);
+                let member = committee.and_then(|committee| committee.find_index(&self.node.get_peer()));
+                !member.is_some_and(|member| contains_index(&quorum.bitmap, member))
+                    || self.is_statement_durable(quorum.statement)
+            }
+            _ => true,
+        }
+    }
+
+    fn is_contribution_durable(&self, recipients: &[usize], message: &CeremonyMessage) -> bool {
+        match *message {
+            CeremonyMessage::Registration { position, .. } => {
+                let name = SecretName::FreshKey(position).to_string();
+                self.node.disk.lock_contents().secrets.contains_key(&name) || self.log.is_decided(position)
+            }
+            CeremonyMessage::Contribution(ref contribution) if contribution.acknowledgement.is_some() => {
+                let dealers = &self.log.get_committees()[contribution.ceremony.log.0 as usize];
+                let mut dealers = recipients
+                    .iter()
+                    .filter_map(|node| dealers.find_index(&self.cluster.nodes[*node].get_peer()));
+                dealers.all(|dealer| {
+                    self.signatures.acknowledgements.contains(&(self.index, contribution.ceremony, dealer))
+                })
+            }
+            CeremonyMessage::Endorsement { position, entry, .. } => {
+                self.is_statement_durable(Statement::Endorsement { position, entry })
+            }
+            _ => true,
+        }
+    }
+
+    fn is_statement_durable(&self, statement: Statement) -> bool {
+        match statement {
+            Statement::Vote(vote) => {
+                self.signatures.votes.get(&(self.index, vote.instance, vote.view)) == Some(&vote.value)
+                    || self.is_durably_decided(vote.instance)
+            }
+            Statement::Commit(vote) => {
+                self.signatures.locks.get(&vote).is_some_and(|nodes| nodes.contains(&self.index))
+                    || self.is_durably_decided(vote.instance)
+            }
+            Statement::Endorsement { position, entry } => {
+                self.log.is_decided(position) || self.has_entry(entry)
+            }
+            Statement::Timeout { .. } => true,
+        }
+    }
+
+    /// Returns whether node `index` stores the entry `hash`, with its roster or with its sharing and bundles.
+    fn has_entry(&self, hash: Hash) -> bool {
+        let disk = &self.node.disk.ignore_corruption();
+        let has_object = |id: ObjectId| matches!(id.read_encoding(disk), Ok(Some(_)));
+        Entry::read_from(disk, hash, Origin::OwnStore).is_ok_and(|entry| match &*entry {
+            Entry::Open(open) => {
+                open.header.receivers == open.header.dealers
+                    || has_object(ObjectId::Committee(open.header.receivers))
+            }
+            Entry::Activate { activation, .. } => {
+                Sharing::read_from(disk, activation.transcript_root, Origin::OwnStore).is_ok_and(|sharing| {
+                    sharing
+                        .get_transcript()
+                        .into_iter()
+                        .flat_map(ObjectId::iterate_bundles)
+                        .all(|(_, id)| has_object(id))
+                })
+            }
+            _ => false,
+        })
+    }
+
+    fn check_receipt(&self, height: u64) {
+        let (contents, schedule) = (self.node.disk.lock_contents(), &self.cluster.genesis.schedule);
+        let (index, epoch) = (self.index, schedule.compute_epoch(height));
+        let first_height = schedule.compute_first_height(epoch);
+        if let Some(missing) = (first_height..=height).find(|lower| !contents.has_durable_certificate(*lower))
+        {
+            panic!(
+                "S6: node {index} signed the receipt of height {height} without a durable height {missing}"
+            );
+        }
+        // A final height of `epoch` proves that a quorum holds the preceding receipts.
+        if self.ledger.get_final_height() < Some(first_height) {
+            let mut preceding = schedule.compute_first_height(epoch.saturating_sub(1))..first_height;
+            if let Some(missing) = preceding.find(|lower| !contents.has_durable_receipt(*lower)) {
+                panic!(
+                    "S7: node {index} signed the receipt of height {height} without that of height {missing}"
+                );
+            }
+        }
+    }
+
+    /// Returns whether the disk of node `index` ends `instance`. Compaction then drops its signing state.
+    fn is_durably_decided(&self, instance: InstanceId) -> bool {
+        match instance {
+            InstanceId::Block { height, parent } => {
+                let contents = self.node.disk.lock_contents();
+                let is_orphan =
+                    self.ledger.get_certified_hash(height.0 - 1).is_some_and(|hash| hash != parent);
+                contents.has_durable_certificate(height.0)
+                    || (is_orphan && contents.has_durable_certificate(height.0 - 1))
+            }
+            InstanceId::Entry(position) => {
+                let logs = LogFile::list_logs(&self.node.disk).expect("reads are infallible");
+                logs.last() > Some(&position.log)
+                    || self
+                        .node
+                        .disk
+                        .read_log_file(position.log)
+                        .is_some_and(|file| file.decisions.len() > position.index as usize)
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! What the adversary does in one run.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use pelagic_dishonest::{Behavior, MessageClass};
+use pelagic_protocol::types::identifiers::{ControlLogId, Height, LogPosition, Position};
+use pelagic_protocol::{Committee, Config, rank_members};
+
+/// Which faults a node may have besides crashes. At most `f` nodes are not `Correct`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Role {
+    /// It follows the protocol and keeps its synced writes.
+    Correct,
+    /// It follows the protocol, but its disk may be wiped or rolled back.
+    UnreliableDisk,
+    /// It deviates from the protocol in every phase.
+    Dishonest(Behavior),
+}
+
+/// What the adversary does in one run.
+#[derive(Debug, Clone)]
+pub struct Plan {
+    /// How it chooses the indices of its members.
+    pub placement: Placement,
+    /// One per dishonest member. They share their keys, and their messages take no time.
+    pub behaviors: Vec<Behavior>,
+    /// How it delays the other messages, within `max_latency`.
+    pub ordering: MessageOrdering,
+    /// What it does after the start, in order.
+    pub steps: Vec<Step>,
+}
+
+/// The members that the adversary takes.
+#[derive(Debug, Clone, Copy)]
+pub enum Placement {
+    /// Random ones.
+    Random,
+    /// The collectors of this height, then those of the next ones.
+    Collectors(u64),
+    /// The best-ranked proposers of this entry of the log of epoch 0.
+    Proposers(u32),
+}
+
+/// The delay of a message between correct members.
+#[derive(Debug, Clone, Copy)]
+pub enum MessageOrdering {
+    /// Uniform.
+    Random,
+    /// None or the maximum, at random.
+    Extremes,
+    /// The maximum.
+    Slowest,
+    /// The maximum to and from victims, and otherwise none.
+    VictimsLast,
+}
+
+/// One action. The *victims* are `f` correct members.
+#[derive(Debug, Clone, Copy)]
+pub enum Step {
+    /// Waits for this long.
+    Wait(Duration),
+    /// Waits for this many further log entries, unless the chain stalls.
+    AwaitEntries(usize),
+    /// Waits for this many further final heights, unless the chain stalls.
+    AwaitHeights(u64),
+    /// Chooses other victims.
+    ChooseVictims,
+    /// Cuts the victims' links.
+    IsolateVictims,
+    /// Cuts the victims' power.
+    CrashVictims,
+    /// Drops the messages of this class to the victims.
+    StarveVictims(MessageClass),
+    /// Drops the messages of this class to the other correct nodes.
+    StarveOthers(MessageClass),
+    /// Restores every link, and starts the correct nodes that are down.
+    Heal,
+    /// Cuts and restores the power of every running node.
+    RestartAll,
+    /// Wipes the disks of members other than victims, until `f` are faulty.
+    WipeDisks,
+    /// Stops the dishonest members for good.
+    GoSilent,
+}
+
+impl Plan {
+    /// Returns a plan without steps, in which `count` members have `behavior`.
+    pub fn new(placement: Placement, behavior: Behavior, count: usize) -> Self {
+        Self {
+            placement,
+            behaviors: vec![behavior; count],
+            ordering: MessageOrdering::Random,
+            steps: Vec::new(),
+        }
+    }
+}
+
+impl Placement {
+    /// Returns the members of the genesis `committee` in the order in which the adversary takes them.
+    pub(crate) fn rank_members(self, committee: &Committee, config: &Config, rng: &mut Rng) -> Vec<usize> {
+        let rank = |position| rank_members(&committee.get_root(), position, committee.get_size()).into_iter();
+        let preferred: Vec<u16> = match self {
+            Self::Random => Vec::new(),
+            Self::Collectors(first_height) => (first_height..first_height + u64::from(committee.get_size()))
+                .flat_map(|height| rank(Position::Height(Height(height))).take(config.collector_count))
+                .collect(),
+            Self::Proposers(index) => {
+                rank(Position::Entry(LogPosition { log: ControlLogId(1), index })).collect()
+            }
+        };
+        let mut indices: Vec<usize> = (0..committee.get_members().len()).collect();
+        rng.shuffle(&mut indices);
+        indices.sort_by_cached_key(|index| {
+            preferred.iter().position(|other| usize::from(*other) == *index).unwrap_or(usize::MAX)
+        });
+        indices
+    }
+}
