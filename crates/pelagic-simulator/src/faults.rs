@@ -28,6 +28,8 @@ pub(crate) enum Fault {
         links: Vec<(usize, usize)>,
         until: Duration,
     },
+    /// Corrupts one public file of this stopped node, which does not count toward `f`.
+    Corruption(usize),
     /// Rolls the disk of a stopped node back to a backup, or wipes it.
     DiskLoss {
         index: usize,
@@ -39,6 +41,7 @@ pub(crate) enum Fault {
 pub(crate) struct FaultInjector {
     /// Earlier contents of each unreliable disk.
     backups: BTreeMap<usize, Vec<Contents>>,
+    has_corrupted_file: bool,
 }
 
 impl FaultInjector {
@@ -50,7 +53,12 @@ impl FaultInjector {
         if let Some(index) = unreliable {
             self.backups.entry(index).or_default().push(nodes[index].disk.lock_contents().clone());
         }
-        match (rng.u8(..12), unreliable) {
+        if !self.has_corrupted_file && rng.f64() < cluster.parameters.corruption_probability {
+            self.has_corrupted_file = true;
+            return vec![Fault::Outage(index), Fault::Corruption(index)];
+        }
+        match (rng.u8(..13), unreliable) {
+            (12, _) => vec![draw_absence(cluster, rng, index)],
             (0..=2, Some(index)) => {
                 let backup_index = rng.bool().then(|| rng.usize(..self.backups[&index].len()));
                 vec![Fault::Outage(index), Fault::DiskLoss { index, backup_index }]
@@ -72,6 +80,14 @@ impl FaultInjector {
 pub(crate) fn draw_outage(cluster: Cluster<'_>, rng: &mut Rng) -> Duration {
     let maximum = Duration::from_millis(choose_item(rng, &[20, 300, 1000, 3000, 12_000]));
     draw_duration(rng, maximum).min(cluster.parameters.fault_duration - cluster.now)
+}
+
+/// Cuts off node `index` for up to three epochs, so that it may jump over some.
+fn draw_absence(cluster: Cluster<'_>, rng: &mut Rng, index: usize) -> Fault {
+    let schedule = cluster.genesis.schedule;
+    let duration = draw_duration(rng, 3 * schedule.round_interval * schedule.epoch_length as u32);
+    let links = (0..cluster.nodes.len()).flat_map(|other| [(index, other), (other, index)]).collect();
+    Fault::Partition { links, until: (cluster.now + duration).min(cluster.parameters.fault_duration) }
 }
 
 /// Splits the nodes into two sides, and blocks one or both directions between them.

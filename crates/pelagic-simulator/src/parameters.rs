@@ -51,6 +51,8 @@ pub struct Parameters {
     pub duplication_probability: f64,
     /// The probability that a message, block, journal write or job is delayed by up to two seconds.
     pub stall_probability: f64,
+    /// The probability that a fault corrupts a public file. That happens at most once.
+    pub corruption_probability: f64,
     /// The probability that a round has competing blocks. It applies in every phase.
     pub fork_probability: f64,
     /// The probability that a roster replaces a member. It applies in every phase.
@@ -101,6 +103,7 @@ impl Parameters {
             loss_probability: 0.0,
             duplication_probability: 0.0,
             stall_probability: 0.0,
+            corruption_probability: 0.0,
             fork_probability: 0.0,
             churn_probability: 0.0,
             faulty_roles: Vec::new(),
@@ -137,6 +140,7 @@ impl Parameters {
             loss_probability: choose_item(rng, &[0.0, 0.0, 0.01, 0.05, 0.2]),
             duplication_probability: choose_item(rng, &[0.0, 0.02, 0.2]),
             stall_probability: choose_item(rng, &[0.0, 0.0, 0.005, 0.03]),
+            corruption_probability: choose_item(rng, &[0.0, 0.1, 0.3]),
             fork_probability: choose_item(rng, &[0.0, 0.05, 0.2, 0.5]),
             churn_probability: choose_item(rng, &[0.0, 0.5, 1.0]),
             faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),

@@ -437,6 +437,12 @@ impl Simulation {
                 self.scheduler.schedule_event(delay, Event::StartNode(index));
             }
             Fault::Outage(_) => {}
+            Fault::Corruption(index) => {
+                let file =
+                    self.nodes[index].disk.lock_contents().corrupt_random_file(&mut self.scheduler.rng);
+                trace!(self, "node {index} has the corrupt file {file:?}");
+                borrow_cluster!(self).add_to_counter("corrupt_files", file.is_some().into());
+            }
             Fault::DelayedOutage { index, event_count } => {
                 self.nodes[index].get_process().crash_countdown = Some(event_count);
             }

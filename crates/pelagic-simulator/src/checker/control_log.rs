@@ -184,6 +184,12 @@ impl ControlLog {
         let Some(file) = cluster.nodes[index].disk.read_log_file(log) else { return };
         let expected = self.committees.get(log.0 as usize).map(|committee| committee.get_root());
         assert_eq!(Some(file.committee), expected, "P3: node {index} has another committee for log {log}");
+        if log.0 > 0
+            && file.decisions.is_empty()
+            && cluster.nodes[index].disk.read_log_file(log - 1).is_none()
+        {
+            cluster.increment_counter("epoch_jumps");
+        }
         for decision in &file.decisions {
             let (position, hash) = decision.get_decision().expect("log: a stored quorum is no decision");
             self.record_decision(cluster, position, hash);

@@ -4,8 +4,11 @@ mod certificates;
 mod control_log;
 mod durability;
 mod events;
+mod journal;
 mod publications;
+mod restarts;
 mod secrets;
+mod shadow;
 mod signatures;
 mod timing;
 
@@ -21,6 +24,7 @@ use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subje
 use pelagic_protocol::types::record::Record;
 use pelagic_protocol::{Block, Committee, Effect, Event, Genesis, JournalWrite, Lane};
 use publications::Publications;
+use restarts::Restarts;
 use secrets::Secrets;
 use signatures::Signatures;
 use timing::Timing;
@@ -28,23 +32,28 @@ use timing::Timing;
 use crate::cluster::{Cluster, trace};
 use crate::disk::Change;
 
+/// Shadows cost the square of the committee size, so a larger committee has them at evenly spaced indices.
+const MAX_SHADOWED_MEMBER_COUNT: usize = 5;
+
 pub(crate) struct Checker {
     log: ControlLog,
     ledger: Ledger,
     publications: Publications,
     signatures: Signatures,
     secrets: Secrets,
+    restarts: Restarts,
     timing: Timing,
 }
 
 impl Checker {
-    pub fn new(genesis: &Genesis, _seed: u64) -> Self {
+    pub fn new(genesis: &Genesis, seed: u64) -> Self {
         Self {
             log: ControlLog::new(genesis),
             ledger: Ledger::default(),
             publications: Publications::default(),
             signatures: Signatures::default(),
             secrets: Secrets::default(),
+            restarts: Restarts::new(seed),
             timing: Timing::default(),
         }
     }
@@ -113,11 +122,15 @@ impl Checker {
         }
         let decode_record = |record: &Vec<u8>| borsh::from_slice(record).expect("journal records decode");
         let records: Vec<Record> = write.records.iter().map(decode_record).collect();
-        records.iter().for_each(|record| self.signatures.check_record(cluster, &self.log, index, record));
+        let has_dropped_instance =
+            self.signatures.check_write(cluster, &self.log, index, &records, write.replace);
         self.check_decisions(cluster);
         if write.replace {
             self.check_history(cluster);
             self.secrets.check_shares(cluster, &self.log, None);
+        }
+        if has_dropped_instance {
+            self.check_restart(cluster, index);
         }
     }
 
@@ -136,6 +149,9 @@ impl Checker {
         self.secrets.check_activations(cluster, &self.log);
         if !cluster.nodes[index].is_faulty() {
             self.secrets.check_deletions(cluster, &self.log, index, &cluster.nodes[index].disk, &changes);
+            if changes.iter().any(Change::affects_restart) {
+                self.check_restart(cluster, index);
+            }
         }
     }
 
@@ -147,6 +163,13 @@ impl Checker {
     /// Returns a secret of node `index` that can no longer yield a share of a live or future sharing.
     pub fn find_obsolete_secret(&self, cluster: Cluster<'_>, index: usize) -> Option<String> {
         secrets::find_obsolete_secret(&self.log, &cluster.nodes[index])
+    }
+
+    fn check_restart(&mut self, cluster: Cluster<'_>, index: usize) {
+        if index.is_multiple_of(cluster.parameters.committee_size.div_ceil(MAX_SHADOWED_MEMBER_COUNT)) {
+            let forgotten = self.signatures.get_journal(index).list_forgotten_votes();
+            self.restarts.check_restart(cluster, &self.log, &mut self.secrets, index, &forgotten);
+        }
     }
 
     fn check_message(

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use pelagic_dishonest::MessageClass;
 use pelagic_protocol::types::entry::Entry;
 use pelagic_protocol::types::identifiers::{CeremonyId, InstanceId, View};
-use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Outcome, Subject};
 use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
 use pelagic_protocol::types::record::Record;
@@ -15,12 +14,14 @@ use pelagic_protocol::{Bytes, Hash, SecretName};
 
 use super::certificates::Ledger;
 use super::control_log::ControlLog;
+use super::journal::Journal;
 use crate::cluster::Cluster;
 use crate::node::Node;
 
-/// What the journals of the correct nodes have ever made durable.
+/// What the correct nodes have ever signed or made durable.
 #[derive(Default)]
 pub(super) struct Signatures {
+    journals: BTreeMap<usize, Journal>,
     /// The nodes that have locked on each vote quorum.
     locks: BTreeMap<Vote, BTreeSet<usize>>,
     votes: BTreeMap<(usize, InstanceId, View), Value>,
@@ -47,6 +48,7 @@ struct Sender<'a> {
 impl Signatures {
     pub fn record_start(&mut self, index: usize) {
         self.recovered.remove(&index);
+        self.journals.entry(index).or_default();
     }
 
     pub fn record_recovery(&mut self, index: usize) {
@@ -57,8 +59,25 @@ impl Signatures {
         std::mem::take(&mut self.decisions)
     }
 
-    /// Checks a `record` that has become durable on the correct node `index`.
-    pub fn check_record(&mut self, cluster: Cluster<'_>, log: &ControlLog, index: usize, record: &Record) {
+    pub fn get_journal(&self, index: usize) -> &Journal {
+        &self.journals[&index]
+    }
+
+    /// Checks the `records` that have become durable on the correct node `index`. Returns whether the record of an
+    /// instance is gone.
+    pub fn check_write(
+        &mut self,
+        cluster: Cluster<'_>,
+        log: &ControlLog,
+        index: usize,
+        records: &[Record],
+        is_replacement: bool,
+    ) -> bool {
+        records.iter().for_each(|record| self.check_record(cluster, log, index, record));
+        self.journals.entry(index).or_default().check_write(index, records, is_replacement)
+    }
+
+    fn check_record(&mut self, cluster: Cluster<'_>, log: &ControlLog, index: usize, record: &Record) {
         match record {
             Record::Acknowledgement { ceremony, sub_share } => {
                 self.acknowledgements.insert((index, *ceremony, sub_share.dealer));
@@ -66,8 +85,7 @@ impl Signatures {
             Record::Instance(record) => {
                 let instance = record.instance;
                 if let Some((view, value)) = record.vote {
-                    let known = *self.votes.entry((index, instance, view)).or_insert(value);
-                    assert_eq!(known, value, "S1: node {index} voted twice in view {view} of {instance:?}");
+                    self.record_vote(index, Vote { instance, view, value });
                 }
                 if let Some((view, value)) = record.lock {
                     self.record_lock(cluster, log, index, Vote { instance, view, value });
@@ -113,6 +131,19 @@ impl Signatures {
             _ => true,
         };
         assert!(is_durable, "S5: node {index} sent, before its state was durable, {message:?}");
+        // A snapshot can supersede a record that was never written.
+        if let Some(vote) = find_signed_vote(message) {
+            match find_subject(message) {
+                Some(Subject::Statement(Statement::Vote(_))) => self.record_vote(index, vote),
+                _ => self.record_lock(cluster, log, index, vote),
+            }
+        }
+    }
+
+    fn record_vote(&mut self, index: usize, vote @ Vote { instance, view, value }: Vote) {
+        self.journals.entry(index).or_default().record_vote(vote);
+        let known = *self.votes.entry((index, instance, view)).or_insert(value);
+        assert_eq!(known, value, "S1: node {index} voted twice in view {view} of {instance:?}");
     }
 
     /// A value is decided once the faulty members could complete its second phase.
@@ -121,6 +152,7 @@ impl Signatures {
         if !signers.insert(index) {
             return;
         }
+        self.journals.entry(index).or_default().record_vote(vote);
         let log_id = cluster.genesis.schedule.compute_log(vote.instance.get_position());
         let committee = log.get_committees().get(log_id.0 as usize);
         let committee =
@@ -183,14 +215,8 @@ impl Sender<'_> {
 
     fn is_statement_durable(&self, statement: Statement) -> bool {
         match statement {
-            Statement::Vote(vote) => {
-                self.signatures.votes.get(&(self.index, vote.instance, vote.view)) == Some(&vote.value)
-                    || self.is_durably_decided(vote.instance)
-            }
-            Statement::Commit(vote) => {
-                self.signatures.locks.get(&vote).is_some_and(|nodes| nodes.contains(&self.index))
-                    || self.is_durably_decided(vote.instance)
-            }
+            Statement::Vote(vote) => self.signatures.get_journal(self.index).covers_vote(vote),
+            Statement::Commit(vote) => self.signatures.get_journal(self.index).covers_lock(vote),
             Statement::Endorsement { position, entry } => {
                 self.log.is_decided(position) || self.has_entry(entry)
             }
@@ -198,7 +224,7 @@ impl Sender<'_> {
         }
     }
 
-    /// Returns whether node `index` stores the entry `hash`, with its roster or with its sharing and bundles.
+    /// Returns whether the sender stores the entry `hash`, with its roster or with its sharing and bundles.
     fn has_entry(&self, hash: Hash) -> bool {
         let disk = &self.node.disk.ignore_corruption();
         let has_object = |id: ObjectId| matches!(id.read_encoding(disk), Ok(Some(_)));
@@ -240,26 +266,18 @@ impl Sender<'_> {
             }
         }
     }
+}
 
-    /// Returns whether the disk of node `index` ends `instance`. Compaction then drops its signing state.
-    fn is_durably_decided(&self, instance: InstanceId) -> bool {
-        match instance {
-            InstanceId::Block { height, parent } => {
-                let contents = self.node.disk.lock_contents();
-                let is_orphan =
-                    self.ledger.get_certified_hash(height.0 - 1).is_some_and(|hash| hash != parent);
-                contents.has_durable_certificate(height.0)
-                    || (is_orphan && contents.has_durable_certificate(height.0 - 1))
-            }
-            InstanceId::Entry(position) => {
-                let logs = LogFile::list_logs(&self.node.disk).expect("reads are infallible");
-                logs.last() > Some(&position.log)
-                    || self
-                        .node
-                        .disk
-                        .read_log_file(position.log)
-                        .is_some_and(|file| file.decisions.len() > position.index as usize)
-            }
-        }
+fn find_subject(message: &Message) -> Option<&Subject> {
+    let Message::Agreement(message) = message else { return None };
+    if let AgreementMessage::Signature { subject, .. } = &**message { Some(subject) } else { None }
+}
+
+/// Returns the subject of `message`, if that is a vote, a commit or a partial signature of a certificate.
+pub(super) fn find_signed_vote(message: &Message) -> Option<Vote> {
+    match find_subject(message)? {
+        Subject::Statement(Statement::Vote(vote) | Statement::Commit(vote)) => Some(*vote),
+        Subject::Certificate { quorum, .. } => quorum.get_vote(),
+        _ => None,
     }
 }
