@@ -44,7 +44,7 @@ mod upgrade;
 mod validator;
 
 pub use collector::{rank_collectors, rank_members};
-pub use config::Config;
+pub use config::{Config, Limits};
 pub use inspection::{TranscriptError, load_ceremony, read_epoch_report, verify_transcript};
 pub use io::{Effect, Event, Input, RosterError, StartError, Startup};
 pub use job::{Job, JobOutput, JobQueue};

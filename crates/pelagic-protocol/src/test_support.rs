@@ -177,7 +177,7 @@ impl Fixture {
     }
 
     pub fn create_ledger(&self) -> Ledger {
-        let mut ledger = Ledger::new(self.genesis.schedule, Config::default().window_size, &[]);
+        let mut ledger = Ledger::new(self.genesis.schedule, Config::default().limits, &[]);
         ledger.set_anchor(
             TrustAnchor::new("test".into(), PublicKey::from_secret(&self.group_secret), 1, 100).unwrap(),
         );
@@ -204,8 +204,14 @@ impl Fixture {
         let (store, name) =
             (MemoryStore::default(), SecretName::Share { ceremony: create_position(0, 0), root: SHARING });
         store.write_secret(&name.to_string(), &[1; 32]).unwrap();
-        let mut signer =
-            Signer::new(self.genesis.clone(), self.keys[index].clone(), &store, (records, 0)).unwrap();
+        let mut signer = Signer::new(
+            self.genesis.clone(),
+            self.keys[index].clone(),
+            &store,
+            (records, 0),
+            Config::default().limits.max_withheld_messages,
+        )
+        .unwrap();
         signer.start_signing();
         signer
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use pelagic_dishonest::{Behavior, list_behaviors};
-use pelagic_protocol::Config;
+use pelagic_protocol::{Config, Limits};
 
 use crate::plan::{Plan, Role};
 
@@ -79,6 +79,46 @@ fn draw_faulty_role(rng: &mut Rng) -> Role {
     behavior.map_or(Role::UnreliableDisk, Role::Dishonest)
 }
 
+/// Returns `default` or, as often, a value from `minimum` to `maximum`.
+fn draw_limit<T: From<u16>>(rng: &mut Rng, minimum: u16, maximum: u16, default: T) -> T {
+    if rng.bool() { default } else { rng.u16(minimum..=maximum).into() }
+}
+
+/// A run has about 40 heights, and reaches few of the default limits.
+fn draw_config(rng: &mut Rng) -> Config {
+    let (config, limits) = (Config::default(), Limits::default());
+    Config {
+        limits: Limits {
+            window_size: draw_limit(rng, 1, 4, limits.window_size),
+            max_blocks_per_height: draw_limit(rng, 2, 4, limits.max_blocks_per_height),
+            max_pending_heights: draw_limit(rng, 1, 8, limits.max_pending_heights),
+            max_orphans: draw_limit(rng, 1, 3, limits.max_orphans),
+            max_recent_certificates: draw_limit(rng, 1, 4, limits.max_recent_certificates),
+            min_compaction_size: choose_item(rng, &[1, 100, 300, 1000, 4000, limits.min_compaction_size]),
+            max_withheld_messages: draw_limit(rng, 1, 8, limits.max_withheld_messages),
+            max_deferred_messages: draw_limit(rng, 1, 2, limits.max_deferred_messages),
+            history_batch_size: draw_limit(rng, 1, 8, limits.history_batch_size),
+            inline_history_batch_size: draw_limit(rng, 1, 2, limits.inline_history_batch_size),
+            verification_batch_size: draw_limit(rng, 1, 3, limits.verification_batch_size),
+            max_downloading_drafts: draw_limit(rng, 1, 2, limits.max_downloading_drafts),
+            max_asked_peers: draw_limit(rng, 1, 6, limits.max_asked_peers),
+            max_contacts: draw_limit(rng, 1, 3, limits.max_contacts),
+            max_serving_jobs: draw_limit(rng, 1, 2, limits.max_serving_jobs),
+            max_cached_responses: draw_limit(rng, 1, 2, limits.max_cached_responses),
+        },
+        // With the default counts, every member of a small committee would collect.
+        collector_count: choose_item(rng, &[1, 2, 3, 10]),
+        backup_count: choose_item(rng, &[2, 8]),
+        pipeline_depth: draw_limit(rng, 1, 3, config.pipeline_depth),
+        retry_fan_out: draw_limit(rng, 1, 2, config.retry_fan_out),
+        reminder_count: draw_limit(rng, 1, 2, config.reminder_count),
+        spread_batch_size: draw_limit(rng, 1, 3, config.spread_batch_size),
+        max_fetch_fan_out: draw_limit(rng, 1, 2, config.max_fetch_fan_out),
+        fetch_window: draw_limit(rng, 1, 4, config.fetch_window),
+        ..config
+    }
+}
+
 impl Parameters {
     /// Returns the parameters of four honest validators without faults, for directed tests.
     pub fn new_fault_free(seed: u64) -> Self {
@@ -126,12 +166,7 @@ impl Parameters {
             round_interval_ms: choose_item(rng, &[200, 500, 500, 800]),
             // The window covers a fetch, a verification and a response, as the synchrony assumption requires.
             phase_window_ms: choose_item(rng, &[100, 200, 500]) + 4 * (latency_ms + disk_latency_ms),
-            // With the default counts, every member of a small committee would collect.
-            config: Config {
-                collector_count: choose_item(rng, &[1, 2, 3, 10]),
-                backup_count: choose_item(rng, &[2, 8]),
-                ..Config::default()
-            },
+            config: draw_config(rng),
             max_backlog: choose_item(rng, &[1, 2, 4, 8, 20]),
             max_latency: Duration::from_millis(latency_ms),
             max_disk_latency: Duration::from_millis(disk_latency_ms),

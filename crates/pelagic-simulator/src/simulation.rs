@@ -292,7 +292,17 @@ impl Simulation {
             }
             ProcessEvent::Block(block) => {
                 trace!(self, "node {index} receives {block:?}");
-                self.submit_block(index, block).expect("the chain's blocks are valid");
+                match self.submit_block(index, block) {
+                    Ok(_) => {}
+                    Err(BlockError::BacklogFull { .. } | BlockError::TooManyCandidates { .. }) => {
+                        self.scheduler.schedule_process_event(
+                            self.nodes[index].id,
+                            TICK_INTERVAL,
+                            ProcessEvent::Block(block),
+                        );
+                    }
+                    Err(error) => panic!("blocks: node {index} refused the valid {block:?}: {error}"),
+                }
             }
             ProcessEvent::PollEffects => {
                 if process.take_due_poll(self.now) {

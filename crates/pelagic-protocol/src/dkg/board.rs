@@ -18,8 +18,6 @@ use crate::types::identifiers::PeerId;
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 
-/// Keeps each job short, and the encoded and decoded copies of few items in memory at once.
-const VERIFICATION_BATCH_SIZE: usize = 64;
 /// No valid completion is larger than the first number of bytes, plus the second per member.
 const MAX_COMPLETION_SIZE: (usize, usize) = (16 << 10, 300);
 /// Beyond this many items per member, those that only abandoned downloads named are dropped.
@@ -81,6 +79,7 @@ impl<Unverified, T> Item<Unverified, T> {
 /// Marks as being verified a batch of the downloaded `items` to which `attach` gives a rank, lowest first.
 fn take_batch<Unverified, T, Extra>(
     items: &mut BTreeMap<Hash, Item<Unverified, T>>,
+    batch_size: usize,
     attach: impl Fn(&Hash, &Unverified) -> Option<(u16, Extra)>,
 ) -> Vec<(Hash, Unverified, Extra)> {
     let ranked = items.iter_mut().filter_map(|(hash, item)| {
@@ -89,7 +88,7 @@ fn take_batch<Unverified, T, Extra>(
     });
     let mut ranked: Vec<_> = ranked.collect();
     ranked.sort_by_key(|((rank, _), ..)| *rank);
-    let batch = ranked.into_iter().take(VERIFICATION_BATCH_SIZE).filter_map(|((_, extra), hash, item)| {
+    let batch = ranked.into_iter().take(batch_size).filter_map(|((_, extra), hash, item)| {
         let Item::Downloaded(unverified) = std::mem::replace(item, Item::Verifying) else { return None };
         Some((hash, unverified, extra))
     });
@@ -309,7 +308,10 @@ impl Board {
         if self.is_verifying {
             return;
         }
-        let dealings = take_batch(&mut self.dealings, |_, _| Some((0, ())));
+        let dealings =
+            take_batch(&mut self.dealings, context.config.limits.verification_batch_size, |_, _| {
+                Some((0, ()))
+            });
         if !dealings.is_empty() {
             self.is_verifying = true;
             return context.spawn_session_job(&self.parameters, move |parameters, rng| {
@@ -339,7 +341,8 @@ impl Board {
             (needs_completions || self.requested.contains(hash))
                 .then(|| (dealing.get_dealer(), dealing.clone()))
         };
-        let completions = take_batch(&mut self.completions, find_dealing);
+        let completions =
+            take_batch(&mut self.completions, context.config.limits.verification_batch_size, find_dealing);
         if !completions.is_empty() {
             self.is_verifying = true;
             let skipped = completions.iter().filter(|(hash, completion, _)| {

@@ -8,14 +8,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::ledger::Ledger;
-use crate::config::Config;
+use crate::config::{Config, Limits};
 use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::Hash;
 use crate::types::identifiers::{Height, InstanceId};
 use crate::types::statement::Value;
-
-/// How many tips of orphaned branches are remembered.
-const ORPHAN_COUNT: usize = 256;
 
 /// The values of this validator's votes and locks at one height.
 pub(crate) struct SignedValues {
@@ -25,8 +22,7 @@ pub(crate) struct SignedValues {
 
 pub(crate) struct Blocks {
     first_height: Height,
-    max_blocks_per_height: usize,
-    max_pending_heights: usize,
+    limits: Limits,
     /// In order of submission.
     by_height: BTreeMap<Height, Vec<Block>>,
     /// Blocks that cannot become final, newest first, each with its [`Submission::Orphaned`].
@@ -35,13 +31,7 @@ pub(crate) struct Blocks {
 
 impl Blocks {
     pub fn new(first_height: Height, config: &Config) -> Self {
-        Self {
-            first_height,
-            max_blocks_per_height: config.max_blocks_per_height,
-            max_pending_heights: config.max_pending_heights,
-            by_height: BTreeMap::new(),
-            orphans: VecDeque::new(),
-        }
+        Self { first_height, limits: config.limits, by_height: BTreeMap::new(), orphans: VecDeque::new() }
     }
 
     /// Adds `block`, and returns `None` if it is new. `signed` is for the height of `block`.
@@ -161,11 +151,11 @@ impl Blocks {
         signed: &SignedValues,
     ) -> Result<(), BlockError> {
         let height = Height(block.height);
-        if self.by_height.len() >= self.max_pending_heights && !ledger.is_in_window(height) {
-            return Err(BlockError::BacklogFull { limit: self.max_pending_heights });
+        if self.by_height.len() >= self.limits.max_pending_heights && !ledger.is_in_window(height) {
+            return Err(BlockError::BacklogFull { limit: self.limits.max_pending_heights });
         }
         let siblings = self.get_blocks(height);
-        if siblings.len() < self.max_blocks_per_height {
+        if siblings.len() < self.limits.max_blocks_per_height {
             return Ok(());
         }
         let get_order = |block: &Block| (block.round, block.block_hash);
@@ -175,7 +165,10 @@ impl Blocks {
             .map(get_order)
             .max()
             .filter(|highest| height == ledger.get_final_height() + 1 && *highest > lowest)
-            .ok_or(BlockError::TooManyCandidates { height: height.0, limit: self.max_blocks_per_height })?;
+            .ok_or(BlockError::TooManyCandidates {
+                height: height.0,
+                limit: self.limits.max_blocks_per_height,
+            })?;
         self.by_height.entry(height).or_default().retain(|sibling| get_order(sibling) != evicted);
         Ok(())
     }
@@ -195,7 +188,7 @@ impl Blocks {
         let orphaned = compare_with_final(height, block.block_hash)
             .or(compare_with_final(height - 1, block.parent_hash))
             .or(orphaned_parent.map(|(_, cause)| *cause))?;
-        self.orphans.truncate(ORPHAN_COUNT - 1);
+        self.orphans.truncate(self.limits.max_orphans - 1);
         self.orphans.push_front((block.block_hash, orphaned));
         Some(orphaned)
     }
@@ -250,7 +243,10 @@ mod tests {
     #[test]
     fn lowest_block_is_never_evicted() {
         let (fixture, config) = (Fixture::new(4), Config::default());
-        let mut blocks = Blocks { max_blocks_per_height: 1, ..Blocks::new(Height(1), &config) };
+        let mut blocks = Blocks {
+            limits: Limits { max_blocks_per_height: 1, ..config.limits },
+            ..Blocks::new(Height(1), &config)
+        };
         let results = [2, 1, 3].map(|branch| {
             blocks.submit_block(&fixture.create_ledger(), fixture.create_block(1, branch, 0), UNSIGNED)
         });

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use rangemap::RangeInclusiveSet;
 
+use crate::config::Limits;
 use crate::types::genesis::Schedule;
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::Height;
@@ -18,8 +19,6 @@ use crate::types::message::Hint;
 use crate::types::misbehavior::Misbehavior;
 use crate::types::statement::Value;
 use crate::types::verified::Verified;
-
-const RECENT_COUNT: usize = 64;
 
 /// What an unverified certificate would add.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,7 +34,7 @@ pub(crate) enum Novelty {
 
 pub(crate) struct Ledger {
     schedule: Schedule,
-    window_size: u64,
+    limits: Limits,
     anchor: Option<Arc<TrustAnchor>>,
     final_height: Height,
     /// Final certificates that end at `final_height`.
@@ -53,13 +52,13 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     /// Sets the final height to the end of the unbroken run that starts the newest epoch of `stored_ranges`.
-    pub fn new(schedule: Schedule, window_size: u64, stored_ranges: &[RangeInclusive<u64>]) -> Self {
+    pub fn new(schedule: Schedule, limits: Limits, stored_ranges: &[RangeInclusive<u64>]) -> Self {
         let newest_epoch = schedule.compute_epoch(stored_ranges.last().map_or(0, |range| *range.end()));
         let epoch_start = schedule.compute_first_height(newest_epoch);
         let first_run = stored_ranges.iter().find(|range| range.contains(&epoch_start));
         let mut ledger = Self {
             schedule,
-            window_size,
+            limits,
             anchor: None,
             final_height: Height(first_run.map_or(epoch_start - 1, |range| *range.end())),
             recent: VecDeque::new(),
@@ -110,7 +109,7 @@ impl Ledger {
     }
 
     pub fn is_in_window(&self, height: Height) -> bool {
-        height > self.final_height && height <= self.final_height + self.window_size
+        height > self.final_height && height <= self.final_height + self.limits.window_size
     }
 
     /// Returns the final certificate of `height`, if it is in memory.
@@ -211,8 +210,8 @@ impl Ledger {
             self.unstored.push(next.clone());
             self.recent.push_back(next);
         }
-        self.recent.drain(..self.recent.len().saturating_sub(RECENT_COUNT));
-        let window = self.final_height + 1..=self.final_height + self.window_size;
+        self.recent.drain(..self.recent.len().saturating_sub(self.limits.max_recent_certificates));
+        let window = self.final_height + 1..=self.final_height + self.limits.window_size;
         let highest_height = self.get_highest_final_height().max(*window.end());
         self.early_finals.retain(|height, _| window.contains(height) || *height == highest_height);
         self.certified.retain(|height, _| height >= window.start());

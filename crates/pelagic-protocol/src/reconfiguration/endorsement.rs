@@ -16,8 +16,6 @@ use crate::types::message::{CeremonyMessage, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::store::Store;
 
-/// How many candidates may download what they name at a time. Those with the fewest timeouts go first.
-const MAX_DOWNLOADING_COUNT: usize = 4;
 /// No valid draft has more bytes per member.
 const MAX_DRAFT_SIZE_PER_MEMBER: usize = 256;
 
@@ -196,7 +194,7 @@ impl Endorser {
                 context,
                 fetcher,
                 draft,
-                (order < MAX_DOWNLOADING_COUNT).then_some(peer),
+                (order < context.config.limits.max_downloading_drafts).then_some(peer),
             ) {
                 Preparation::Waiting(count) => {
                     self.proposers.entry(peer).or_default().timeout_count = count.max(previous_count);

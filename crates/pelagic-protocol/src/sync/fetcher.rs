@@ -16,9 +16,6 @@ use crate::types::message::{Message, Request};
 const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT_MULTIPLE: u32 = 4;
 const MAX_EXTENSION_MULTIPLE: u32 = 16;
-/// A reply that outlives its timeout still counts, until this many later peers have been asked.
-const MAX_ASKED_COUNT: usize = 32;
-const MAX_CONTACT_COUNT: usize = 32;
 
 /// What has become of a request's first attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -80,7 +77,7 @@ impl Fetcher {
             peers.extend(holder.filter(|_| attempt.is_multiple_of(2)));
             fetch.attempt_count += 1;
             fetch.asked.extend(&peers);
-            fetch.asked.drain(..fetch.asked.len().saturating_sub(MAX_ASKED_COUNT));
+            fetch.asked.drain(..fetch.asked.len().saturating_sub(context.config.limits.max_asked_peers));
             context.send_message(peers, Message::Request(request));
         }
         fetch.attempt_count - 1
@@ -122,10 +119,10 @@ impl Fetcher {
         }
     }
 
-    pub fn add_contact(&mut self, peer: PeerId) {
+    pub fn add_contact(&mut self, context: &Context, peer: PeerId) {
         self.contacts.retain(|other| *other != peer);
         self.contacts.push_front(peer);
-        self.contacts.truncate(MAX_CONTACT_COUNT);
+        self.contacts.truncate(context.config.limits.max_contacts);
     }
 
     pub fn clear_contacts(&mut self) {

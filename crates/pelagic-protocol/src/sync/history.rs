@@ -12,9 +12,6 @@ use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 
-pub(super) const MAX_BATCH_SIZE: u16 = 1000;
-/// Larger batches are verified in the background.
-const MAX_INLINE_BATCH_SIZE: u64 = 4;
 /// After this many unanswered attempts, the next final certificate may exist on no peer.
 const MAX_CATCH_UP_ATTEMPTS: u32 = 3;
 
@@ -42,17 +39,19 @@ impl HistorySync {
     }
 
     pub fn fetch_missing(&mut self, context: &mut Context, fetcher: &mut Fetcher, ledger: &Ledger) {
+        let limits = context.config.limits;
         let mut request_range = |from_height, limit, holder| {
             let request = Request::History { from_height, limit };
             if self.verifying.contains(&request) { 0 } else { fetcher.request_item(context, request, holder) }
         };
         let (final_height, highest_height) = (ledger.get_final_height(), ledger.get_highest_final_height());
         // A source that serves one height at a time must not pace a long catch-up.
-        let holder = self.source.filter(|_| highest_height <= final_height + MAX_INLINE_BATCH_SIZE);
+        let holder =
+            self.source.filter(|_| highest_height <= final_height + limits.inline_history_batch_size);
         self.is_catch_up_failing = final_height < highest_height
-            && request_range(final_height + 1, MAX_BATCH_SIZE, holder) >= MAX_CATCH_UP_ATTEMPTS;
+            && request_range(final_height + 1, limits.history_batch_size, holder) >= MAX_CATCH_UP_ATTEMPTS;
         if let Some(range) = ledger.get_highest_missing() {
-            let count = (range.end() - range.start() + 1).min(MAX_BATCH_SIZE.into());
+            let count = (range.end() - range.start() + 1).min(limits.history_batch_size.into());
             request_range(Height(range.end() + 1 - count), count as u16, None);
         }
     }
@@ -76,7 +75,7 @@ impl HistorySync {
         }
         let mut rng = context.rng.fork();
         let verify = move || verify_final_certificates(certificates, &anchor, &mut rng);
-        if count <= MAX_INLINE_BATCH_SIZE {
+        if count <= context.config.limits.inline_history_batch_size {
             return self.handle_verified(ledger, request, verify());
         }
         self.verifying.insert(request);

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 
-use super::history::MAX_BATCH_SIZE;
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
 use crate::types::bytes::encode_value;
@@ -25,9 +24,6 @@ const REQUEST_COST: usize = 16 << 10;
 const BURST_DURATION: Duration = Duration::from_secs(4);
 /// How many members' shares the guests have.
 const GUEST_WEIGHT: u32 = 2;
-const MAX_JOBS_PER_SHARE: u32 = 4;
-/// Many peers ask for the same few items at once, and then share one buffer.
-const CACHED_RESPONSE_COUNT: usize = 4;
 
 #[derive(Default)]
 struct Account {
@@ -53,10 +49,10 @@ fn find_account(context: &Context, peer: PeerId) -> (Option<PeerId>, u32) {
     if context.admitted_peers.binary_search(&peer).is_ok() { (Some(peer), 1) } else { (None, GUEST_WEIGHT) }
 }
 
-fn read_item(store: &dyn Store, request: Request) -> io::Result<Option<Vec<u8>>> {
+fn read_item(store: &dyn Store, request: Request, history_batch_size: u16) -> io::Result<Option<Vec<u8>>> {
     Ok(match request {
         Request::History { from_height, limit } => {
-            let certificates = store.read_history(from_height.0, limit.min(MAX_BATCH_SIZE).into())?;
+            let certificates = store.read_history(from_height.0, limit.min(history_batch_size).into())?;
             (!certificates.is_empty()).then(|| certificates.concat())
         }
         Request::Decision(position) => LogFile::read_from(store, position.log)?
@@ -93,8 +89,10 @@ impl Server {
         if let Some(response) = cached.or_else(|| Some(encode_response(request, find_in_memory()?))) {
             self.send_response(context, peer, request, response);
         } else if matches!(request, Request::History { .. } | Request::Decision(_) | Request::Object(_)) {
+            let history_batch_size = context.config.limits.history_batch_size;
             self.spawn_job(context, peer, move |store| {
-                let response = read_item(store, request)?.map(|payload| encode_response(request, payload));
+                let response = read_item(store, request, history_batch_size)?
+                    .map(|payload| encode_response(request, payload));
                 Ok(JobResult::Served { peer, request, response })
             });
         }
@@ -139,7 +137,7 @@ impl Server {
         // The history grows, so the same request has other answers.
         if !matches!(request, Request::History { .. }) {
             self.responses.retain(|(other, _)| *other != request);
-            self.responses.truncate(CACHED_RESPONSE_COUNT - 1);
+            self.responses.truncate(context.config.limits.max_cached_responses - 1);
             self.responses.push_front((request, response));
         }
     }
@@ -163,7 +161,7 @@ impl Server {
     ) {
         let (key, weight) = find_account(context, peer);
         let account = self.accounts.entry(key).or_default();
-        if account.job_count < MAX_JOBS_PER_SHARE * weight {
+        if account.job_count < context.config.limits.max_serving_jobs * weight {
             account.job_count += 1;
             self.job_accounts.push_back(key);
             context.spawn_job(JobQueue::Serving, task);

@@ -68,7 +68,7 @@ impl Validator {
         let mut context = Context::new(now, startup.config.clone(), genesis, own_peer, startup.seed);
         let ceremonies = Ceremonies::new(startup.retain_transcripts);
         let (replica, has_been_member) = restore_replica(&mut context, startup, store)?;
-        let min_compaction_size = context.config.min_compaction_size;
+        let min_compaction_size = context.config.limits.min_compaction_size;
         let mut validator = Self {
             compaction_size: min_compaction_size + context.rng.generate_u64() as usize % min_compaction_size,
             catch_up: CatchUp::new(&mut context),
@@ -211,7 +211,7 @@ impl Validator {
         self.catch_up.handle_connection(context, peer, lane);
         if !self.peers.is_admitted(&peer) {
             if self.catch_up.is_recovering() {
-                self.fetcher.add_contact(peer);
+                self.fetcher.add_contact(context, peer);
             }
         } else if lane == Lane::Certification {
             self.certifier.handle_reconnection(context, replica, peer);

@@ -67,14 +67,20 @@ pub(super) fn restore_replica(
         .iter()
         .map(|record| borsh::from_slice(record))
         .collect::<io::Result<Vec<Record>>>()?;
-    let mut ledger = Ledger::new(schedule, context.config.window_size, &history_ranges);
+    let mut ledger = Ledger::new(schedule, context.config.limits, &history_ranges);
     let mut oldest_log = ControlLogId::GENESIS;
     if let Some(anchor) = anchor {
         check_anchor(&genesis, &anchor)?;
         ledger.set_anchor(anchor);
         oldest_log = schedule.compute_log(Position::Height(ledger.get_final_height()));
     }
-    let mut signer = Signer::new(genesis.clone(), keys, store, (&records, journal_size))?;
+    let mut signer = Signer::new(
+        genesis.clone(),
+        keys,
+        store,
+        (&records, journal_size),
+        context.config.limits.max_withheld_messages,
+    )?;
     let Checkpoint { certificate: journaled_final, last_decision, .. } = signer.get_checkpoint().clone();
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
     let certified_height = stored_height.max(signer.get_checkpoint().height);
