@@ -11,8 +11,8 @@ use pelagic_http::{Server, ServerConfig, bind_listener};
 use pelagic_protocol::{Config, Genesis, StartError, Startup, Store, Validator, check_anchor};
 use rustix::io::Errno;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use crate::api::chain::{ChainApi, ChainToken};
 use crate::api::chain_clock::ChainClock;
@@ -28,7 +28,7 @@ use crate::initial_key::import_initial_key;
 use crate::runtime::commands::DriverHandle;
 use crate::runtime::committer::Committer;
 use crate::runtime::driver::{Driver, Resources};
-use crate::runtime::duplicates::{FIRST_CHECK_TIMEOUT, detect_duplicate};
+use crate::runtime::duplicates::detect_duplicate;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
 use crate::runtime::threads::{JobThreads, Priority, RuntimeThread, create_runtime};
@@ -196,9 +196,7 @@ pub fn run_node_with<M: StateMachine>(
     }
     let jobs = JobThreads::spawn(&directory, &driver_handle).map_err(&start_error)?;
     let store = directory.clone();
-    let (own_address, (first_check, first_check_end)) = (watch::Sender::new(None), oneshot::channel());
-    let duplicate_check =
-        detect_duplicate(own_address.subscribe(), monitor, driver_handle.clone(), first_check);
+    let duplicate_check = detect_duplicate(monitor, driver_handle.clone());
     let resources = Resources {
         committer: Arc::new(Committer::new(journal, directory.clone(), metrics.clone())),
         directory,
@@ -208,7 +206,6 @@ pub fn run_node_with<M: StateMachine>(
         metrics,
         anchor_file: config.anchor_file,
         final_height,
-        own_address,
     };
     let mut driver = Driver::new(machine, origin, resources);
 
@@ -223,7 +220,6 @@ pub fn run_node_with<M: StateMachine>(
     protocol.block_on(async {
         driver.start_transport(peer_listener, &config.seeds)?;
         listener.handle.spawn(duplicate_check);
-        let _ = timeout(FIRST_CHECK_TIMEOUT, first_check_end).await;
         let chain_listener = tokio::net::TcpListener::from_std(chain_listener).map_err(&start_error)?;
         tokio::spawn(
             ChainApi::new(token, driver_handle, store, rosters, chain_clock, feed)

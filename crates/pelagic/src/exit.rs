@@ -1,4 +1,5 @@
-//! Exit codes: 0 on success, 1 on a failure, 2 on a usage error, 3 beyond `--max-age-ms`.
+//! Exit codes: 0 on success, 1 on a failure, 2 on a usage error, 3 beyond `--max-age-ms`, 4 for a validator that must
+//! not be restarted.
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -6,9 +7,12 @@ use std::process::ExitCode;
 
 use anyhow::{Error, Result};
 use pelagic_client::ClientError;
+use pelagic_node::NodeError;
+use pelagic_protocol::StartError;
 
 const USAGE_EXIT_CODE: u8 = 2;
 const TOO_OLD_EXIT_CODE: u8 = 3;
+const NO_RESTART_EXIT_CODE: u8 = 4;
 
 /// An argument, or a file that an argument names, that the command cannot use.
 #[derive(Debug)]
@@ -52,6 +56,11 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     crate::runtime::write_with_timeout(move || eprintln!("error: {message}"));
     if let Some(ClientError::TooOld { .. }) = error.downcast_ref() {
         return ExitCode::from(TOO_OLD_EXIT_CODE);
+    }
+    if let Some(NodeError::DuplicateIdentity { .. } | NodeError::Start(StartError::Conflict { .. })) =
+        error.downcast_ref()
+    {
+        return ExitCode::from(NO_RESTART_EXIT_CODE);
     }
     if error.is::<UsageError>() { ExitCode::from(USAGE_EXIT_CODE) } else { ExitCode::FAILURE }
 }

@@ -50,8 +50,6 @@ pub(crate) struct Resources {
     pub(crate) anchor_file: PathBuf,
     /// The last published height, for which a scheduled upgrade waits.
     pub(crate) final_height: watch::Sender<Option<u64>>,
-    /// The address under which this validator is listed.
-    pub(crate) own_address: watch::Sender<Option<String>>,
 }
 
 pub(crate) struct Driver<M> {
@@ -209,9 +207,7 @@ impl<M: StateMachine> Driver<M> {
                     .map_err(NodeError::attribute_to_key("anchor_file"))?;
                 tracing::info!(path = %resources.anchor_file.display(), "stored the trust anchor");
             }
-            Effect::Report(Event::Listed { address }) => {
-                drop(resources.own_address.send_replace(Some(address)))
-            }
+            Effect::Report(Event::Listed { address }) => resources.transport.set_own_address(address),
             Effect::Report(event) => report_event(event, &resources.metrics),
         }
         Ok(())

@@ -6,35 +6,39 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::NodeError;
 use crate::runtime::commands::DriverHandle;
 use crate::transport::PeerMonitor;
 
-/// How long the first check may delay the start: two round trips across the world. Behind some NAT gateways, a
-/// node's own address never answers it.
-pub(crate) const FIRST_CHECK_TIMEOUT: Duration = Duration::from_millis(600);
+/// How long an address that accepts no connection delays the dialing of peers. Behind some NAT gateways, a node's
+/// own address never answers it.
+const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(600);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Checks `own_address` whenever it changes, and at intervals. It drops `first_check` after the first check.
-pub(crate) async fn detect_duplicate(
-    mut own_address: watch::Receiver<Option<String>>,
-    monitor: Arc<PeerMonitor>,
-    driver: DriverHandle,
-    first_check: oneshot::Sender<()>,
-) {
-    let mut first_check = Some(first_check);
-    loop {
-        let address = own_address.borrow_and_update().clone();
-        if let Some(address) = address
-            && monitor.is_duplicate_at(&address).await
-        {
-            return driver.stop_node(Err(NodeError::DuplicateIdentity { address }));
+/// Checks the listed address whenever it changes, and at intervals.
+pub(crate) async fn detect_duplicate(monitor: Arc<PeerMonitor>, driver: DriverHandle) {
+    let own_address = monitor.get_own_address();
+    own_address.wait_until_unchecked().await;
+    let address = loop {
+        let address = own_address.get_address().expect("an unchecked address exists");
+        if monitor.is_duplicate_at(&address, FIRST_CONNECT_TIMEOUT).await {
+            break address;
         }
-        drop(first_check.take());
-        if let Ok(Err(_)) = timeout(CHECK_INTERVAL, own_address.changed()).await {
+        own_address.confirm_address(&address);
+        tokio::select! {
+            () = wait_for_duplicate(&monitor, &address) => break address,
+            () = own_address.wait_until_unchecked() => {}
+        }
+    };
+    driver.stop_node(Err(NodeError::DuplicateIdentity { address }));
+}
+
+async fn wait_for_duplicate(monitor: &PeerMonitor, address: &str) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if monitor.is_duplicate_at(address, CHECK_INTERVAL).await {
             return;
         }
     }

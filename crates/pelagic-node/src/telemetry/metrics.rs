@@ -25,6 +25,7 @@ pub(crate) struct LaneMetrics {
     pub(crate) invalid_frames: Counter,
     pub(crate) refused_connections: Counter,
     pub(crate) failed_dials: Counter,
+    pub(crate) stalled_connections: Counter,
     pub(crate) connected_peers: Gauge,
     pub(crate) connected_guests: Gauge,
 }
@@ -52,6 +53,7 @@ pub(crate) struct Metrics {
     pub(crate) peers_with_other_wire_version: Gauge,
     pub(crate) peers_with_other_anchor: Gauge,
     pub(crate) peers_prepared_for_upgrade: Gauge,
+    pub(crate) has_short_retransmission_timeout: Gauge,
 }
 
 impl Metrics {
@@ -87,11 +89,13 @@ impl Metrics {
             peers_with_other_wire_version,
             peers_with_other_anchor,
             peers_prepared_for_upgrade,
+            has_short_retransmission_timeout,
         ] = [
             ("unreachable_roster_members", "New addresses of the last roster that do not answer"),
             ("peers_with_other_wire_version", "Admitted peers that announced another wire version"),
             ("peers_with_other_anchor", "Admitted peers that announced another group public key"),
             ("peers_prepared_for_upgrade", "Admitted peers that announced this node's upgrade_height"),
+            ("has_short_retransmission_timeout", "1 if the kernel supports TCP_RTO_MIN_US"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help, Gauge::default()));
         Self {
@@ -101,6 +105,7 @@ impl Metrics {
             peers_with_other_wire_version,
             peers_with_other_anchor,
             peers_prepared_for_upgrade,
+            has_short_retransmission_timeout,
             step_durations,
             fsync_duration,
             ceremony_duration,
@@ -179,6 +184,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
         ("peer_invalid_frames", "Connections closed for a malformed or oversized frame"),
         ("peer_refused_connections", "Incoming connections that failed the handshake or were not admitted"),
         ("peer_failed_dials", "Failed attempts to connect to a peer"),
+        ("peer_stalled_connections", "Background connections reset because their data stayed unacknowledged"),
     ]
     .map(|(name, help)| register_metric(registry, name, help, Family::<Label, Counter>::default()));
     let gauges = [
@@ -195,6 +201,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             invalid_frames,
             refused_connections,
             failed_dials,
+            stalled_connections,
         ] = counters.each_ref().map(|family| select_label(family, "lane", lane));
         let [connected_peers, connected_guests] =
             gauges.each_ref().map(|family| select_label(family, "lane", lane));
@@ -206,6 +213,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             invalid_frames,
             refused_connections,
             failed_dials,
+            stalled_connections,
             connected_peers,
             connected_guests,
         }

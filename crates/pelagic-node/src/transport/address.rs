@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use super::socket::prepare_socket;
+use super::socket::{SegmentSize, prepare_socket};
 
 /// How long the result of a lookup is used without starting another.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +39,11 @@ impl Address {
     }
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
-    pub(super) async fn connect_socket(&self, spare_sockets: &Semaphore) -> io::Result<TcpStream> {
+    pub(super) async fn connect_socket(
+        &self,
+        spare_sockets: &Semaphore,
+        segment_size: SegmentSize,
+    ) -> io::Result<TcpStream> {
         let (mut attempts, mut permits) = (JoinSet::new(), Vec::new());
         let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name does not resolve");
         for socket_address in self.resolve().await {
@@ -49,7 +53,7 @@ impl Address {
                     Err(_) => attempts.shutdown().await,
                 }
             }
-            attempts.spawn(connect_once(socket_address));
+            attempts.spawn(connect_once(socket_address, segment_size));
             if let Ok(Some(result)) = timeout(ATTEMPT_DELAY, attempts.join_next()).await {
                 match result? {
                     Ok(stream) => return Ok(stream),
@@ -110,9 +114,9 @@ fn interleave_families(mut socket_addresses: Vec<SocketAddr>) -> Vec<SocketAddr>
     socket_addresses
 }
 
-async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
+async fn connect_once(address: SocketAddr, segment_size: SegmentSize) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    prepare_socket(SockRef::from(&socket))?;
+    prepare_socket(SockRef::from(&socket), segment_size)?;
     socket.connect(address).await
 }
 
@@ -141,7 +145,10 @@ mod tests {
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = create_address(&[listener.local_addr().unwrap()]);
-        timeout(TIMEOUT, address.connect_socket(&Semaphore::new(0))).await.unwrap().unwrap();
+        timeout(TIMEOUT, address.connect_socket(&Semaphore::new(0), SegmentSize::Discovered))
+            .await
+            .unwrap()
+            .unwrap();
     }
 
     #[tokio::test]
@@ -155,7 +162,11 @@ mod tests {
         let expected = listener.local_addr().unwrap();
         let address = create_address(&[full_listener.local_addr().unwrap(), expected]);
         for permit_count in [0, 1] {
-            let stream = timeout(TIMEOUT, address.connect_socket(&Semaphore::new(permit_count))).await;
+            let stream = timeout(
+                TIMEOUT,
+                address.connect_socket(&Semaphore::new(permit_count), SegmentSize::Discovered),
+            )
+            .await;
             assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), expected);
         }
     }

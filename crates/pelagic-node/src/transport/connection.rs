@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -17,18 +17,21 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::error::TransportError;
 use super::framing::{Decoder, Encoder};
 use super::limits::MAX_READ_SIZE;
 use super::queue::MessageQueue;
+use super::socket::read_send_state;
 use crate::telemetry::metrics::LaneMetrics;
 
 /// Records are added to one write until it has this size, which fits a dealing for 400 members.
 const WRITE_SIZE: usize = 40 << 10;
 /// Linux's least delay of a TCP acknowledgement. Once that has expired, it acknowledges segments at once.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
+/// How often [`Connection::wait_for_stall`] asks the kernel about pending data.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Which side opened a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +48,8 @@ pub(super) struct Connection {
     writer: Mutex<Writer>,
     /// Wakes the task after a change to `writer`.
     writer_changed: Notify,
+    /// Wakes [`Self::wait_for_stall`].
+    data_written: Notify,
 }
 
 struct Writer {
@@ -98,7 +103,14 @@ impl Connection {
             closure: None,
         };
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
-        let connection = Self { direction, established: Instant::now(), socket, writer, writer_changed };
+        let connection = Self {
+            direction,
+            established: Instant::now(),
+            socket,
+            writer,
+            writer_changed,
+            data_written: Notify::new(),
+        };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })
     }
 
@@ -125,6 +137,7 @@ impl Connection {
                 self.delay_acknowledgements(written_at);
             }
             let written_size = self.socket.try_write(&writer.ciphertext)?;
+            self.data_written.notify_one();
             metrics.sent_bytes.inc_by(written_size as u64);
             writer.ciphertext.drain(..written_size);
             writer.unsent_messages.retain_mut(|(_, end_offset)| {
@@ -139,7 +152,6 @@ impl Connection {
     fn delay_acknowledgements(&self, written_at: &mut Instant) {
         let now = Instant::now();
         if now - std::mem::replace(written_at, now) >= ACKNOWLEDGEMENT_DELAY {
-            #[cfg(target_os = "linux")]
             let _ = SockRef::from(self.socket.as_ref()).set_tcp_quickack(false);
         }
     }
@@ -164,6 +176,35 @@ impl Connection {
 
     pub(super) async fn wait_until_writable(&self) -> io::Result<()> {
         self.socket.writable().await
+    }
+
+    /// Returns once the kernel is retransmitting, and nothing has been acknowledged for `timeout`. Unlike
+    /// `TCP_USER_TIMEOUT`, it keeps waiting for a live peer that does not read.
+    pub(super) async fn wait_for_stall(&self, timeout: Duration) -> io::Result<()> {
+        loop {
+            self.data_written.notified().await;
+            let (mut acknowledged_bytes, mut progressed_at) = (None, Instant::now());
+            loop {
+                sleep(STALL_CHECK_INTERVAL).await;
+                let state = read_send_state(self.socket.as_ref())?;
+                if !state.has_pending_data {
+                    break;
+                } else if !state.is_retransmitting || acknowledged_bytes != Some(state.acknowledged_bytes) {
+                    (acknowledged_bytes, progressed_at) = (Some(state.acknowledged_bytes), Instant::now());
+                } else if progressed_at.elapsed() >= timeout {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    /// Makes closing send a reset, which unlike a FIN does not wait behind the unacknowledged data.
+    pub(super) fn reset_on_close(&self) -> io::Result<()> {
+        SockRef::from(self.socket.as_ref()).set_linger(Some(Duration::ZERO))
+    }
+
+    pub(super) fn get_remote_address(&self) -> Option<SocketAddr> {
+        self.socket.peer_addr().ok()
     }
 
     /// Waits for [`Self::wake_task`].

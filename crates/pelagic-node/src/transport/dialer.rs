@@ -14,10 +14,10 @@ use super::error::TransportError;
 use super::handshake::{Purpose, Session};
 use super::lane::LaneContext;
 use super::peer::Peer;
-use super::socket::configure_socket;
+use super::socket::{SegmentSize, configure_socket};
 
 /// Ends an attempt before the kernel's delay between two SYN segments exceeds 2 s.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// How long a dialer waits for a process whose kernel has accepted the connection. Dialing a paused or overloaded
 /// process again would only fill its backlog, while the pending handshake completes as soon as it runs.
@@ -40,6 +40,7 @@ pub(super) async fn dial_peer(
         }
         let _ = tokio::time::timeout_at(dial_time, peer.state_changed.notified()).await;
     }
+    context.own_address.wait_until_checked().await;
     let stream = match Box::pin(dialer.connect_socket()).await? {
         Ok(stream) => stream,
         Err(error) => return Some(Err(error.into())),
@@ -76,6 +77,7 @@ impl Dialer<'_> {
     async fn connect_socket(&self) -> Option<io::Result<TcpStream>> {
         let mut attempts = JoinSet::new();
         let mut next_attempt = Instant::now();
+        let segment_size = self.peer.state.lock().select_segment_size(self.context.limits);
         loop {
             let has_demand = self.poll_demand()?;
             let attempt_limit = if has_demand { MAX_CONCURRENT_ATTEMPTS } else { 1 };
@@ -87,7 +89,8 @@ impl Dialer<'_> {
                 {
                     attempts.spawn(async move {
                         let _permit = permit;
-                        connect_with_timeout(&context, &address).await
+                        timeout(CONNECT_TIMEOUT, address.connect_socket(&context.spare_sockets, segment_size))
+                            .await?
                     });
                 }
             }
@@ -100,18 +103,22 @@ impl Dialer<'_> {
     }
 }
 
-/// Connects to `address` once, and runs the handshake.
+/// Connects to `address` once, and runs the handshake. Nothing is known about the path, so segments are small.
 pub(super) async fn open_session(
     context: &LaneContext,
     address: &Address,
+    connect_timeout: Duration,
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    run_handshake(context, connect_with_timeout(context, address).await?, purpose, expected_peer_id).await
-}
-
-async fn connect_with_timeout(context: &LaneContext, address: &Address) -> io::Result<TcpStream> {
-    timeout(CONNECT_TIMEOUT, address.connect_socket(&context.spare_sockets)).await?
+    let attempt = address.connect_socket(&context.spare_sockets, SegmentSize::Conservative);
+    run_handshake(
+        context,
+        timeout(connect_timeout, attempt).await.map_err(io::Error::from)??,
+        purpose,
+        expected_peer_id,
+    )
+    .await
 }
 
 async fn run_handshake(

@@ -1,10 +1,11 @@
 //! What all connections of one lane share.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Input, Lane};
+use pelagic_protocol::{Input, Lane, PeerId};
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
@@ -13,6 +14,7 @@ use tokio::time::Instant;
 use super::error::TransportError;
 use super::handshake::Credentials;
 use super::limits::{LaneLimits, Rate, RateLimiter};
+use super::own_address::OwnAddress;
 use crate::telemetry::metrics::LaneMetrics;
 
 /// With [`WARNING_COST`], one warning per 10 s after the first three.
@@ -23,6 +25,7 @@ pub(super) struct LaneContext {
     pub(super) lane: Lane,
     pub(super) limits: &'static LaneLimits,
     pub(super) credentials: Arc<Credentials>,
+    pub(super) own_address: Arc<OwnAddress>,
     /// Polls the established connections.
     pub(super) runtime: Handle,
     pub(super) handshake_runtime: Handle,
@@ -45,6 +48,19 @@ impl LaneContext {
             tracing::warn!(address, lane = ?self.lane, %error, "cannot connect to a peer");
         } else {
             tracing::debug!(address, lane = ?self.lane, %error, "cannot connect to a peer");
+        }
+    }
+
+    /// Counts and logs a connection to `peer` whose data stayed unacknowledged.
+    pub(super) fn report_stall(&self, peer: PeerId, address: Option<SocketAddr>) {
+        self.metrics.stalled_connections.inc();
+        if self.admit_warning() {
+            tracing::warn!(
+                %peer,
+                address = address.map(tracing::field::display),
+                "a transfer stalled: the peer's host is down, or the path drops packets, perhaps only large ones; \
+                 the next connection uses small segments"
+            );
         }
     }
 

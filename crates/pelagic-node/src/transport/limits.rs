@@ -47,7 +47,8 @@ pub(super) struct LaneLimits {
     /// The timeout for each stage of an accepted connection's handshake.
     pub(super) handshake_timeout: Duration,
     /// How long sent data may stay unacknowledged. Closing the connection then bounds TCP's
-    /// retransmission backoff, which would otherwise outlast a healed partition by minutes.
+    /// retransmission backoff, which would otherwise outlast a healed partition by minutes. On a thin stream, it also
+    /// limits how long a peer may leave its receive window closed.
     pub(super) acknowledgement_timeout: Duration,
     /// The least idle time before a TCP keepalive probe. Twice this is below the 240 s after which cloud NAT
     /// gateways drop a connection.
@@ -96,17 +97,5 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
     match lane {
         Lane::Certification => &CERTIFICATION,
         Lane::Background => &BACKGROUND,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn keepalive_precedes_nat_timeouts() {
-        for lane in [Lane::Certification, Lane::Background] {
-            assert!(get_limits(lane).keepalive_time * 2 < Duration::from_secs(240));
-        }
     }
 }

@@ -7,10 +7,13 @@
 //! # Invariants
 //! - T1: sending never blocks. A full queue drops its oldest message.
 //! - T2: a socket is read only when the protocol's input queue has room and the peer is within its rate,
-//!   so excess traffic waits in the sender's socket.
+//!   so excess traffic waits in the sender's socket. The sender replaces a connection whose receive window stays
+//!   closed for 2 s on the Certification lane, or for at least 140 s on the Background lane.
 //! - T3: only admitted peers use the Certification lane.
 //! - T4: the Certification lane dials every admitted peer until it is connected. Each new connection, on either
 //!   lane, delivers `Input::PeerConnected` before its messages.
+//! - T5: no peer is dialed while this validator's listed address awaits the check for a duplicate, because a new
+//!   connection replaces the one that the peer has with that identity.
 
 mod address;
 mod announcement;
@@ -27,6 +30,7 @@ mod limits;
 mod listener;
 mod monitor;
 mod noise;
+mod own_address;
 mod peer;
 mod queue;
 mod router;
@@ -53,7 +57,9 @@ use self::limits::{RateLimiter, get_limits};
 pub(crate) use self::listener::accept_connection;
 pub(crate) use self::monitor::{PeerMonitor, PeerReport};
 pub(crate) use self::noise::KeyPair;
+use self::own_address::OwnAddress;
 use self::router::Router;
+use self::socket::{SegmentSize, prepare_socket};
 use crate::descriptors::ConnectionLimits;
 use crate::telemetry::metrics::Metrics;
 
@@ -110,12 +116,14 @@ pub(crate) struct Transport {
 impl Transport {
     pub(crate) fn new(config: TransportConfig, runtimes: &Runtimes, metrics: &Arc<Metrics>) -> (Self, Inbox) {
         let spare_sockets = Arc::new(Semaphore::new(config.connection_limits.spare_dial_sockets));
+        let own_address = Arc::new(OwnAddress::default());
         let create_router = |lane, runtime: &Handle, handshake_runtime: &Handle| {
             let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
             let router = Router::new(LaneContext {
                 lane,
                 limits: get_limits(lane),
                 credentials: config.credentials.clone(),
+                own_address: own_address.clone(),
                 runtime: runtime.clone(),
                 handshake_runtime: handshake_runtime.clone(),
                 inbox: sender,
@@ -165,7 +173,13 @@ impl Transport {
         seeds: &[String],
     ) -> io::Result<()> {
         let _context = self.certification.context.handshake_runtime.enter();
-        socket::prepare_socket((&listener).into())?;
+        let has_short_timeout = prepare_socket((&listener).into(), SegmentSize::Discovered)?;
+        self.metrics.has_short_retransmission_timeout.set(has_short_timeout.into());
+        if !has_short_timeout {
+            tracing::warn!(
+                "the kernel lacks TCP_RTO_MIN_US, so each lost packet costs up to 150 ms more; use Linux 6.15 or later"
+            );
+        }
         let listener = tokio::net::TcpListener::from_std(listener)?;
         tokio::spawn(listener::accept_connections(
             listener,
@@ -180,6 +194,11 @@ impl Transport {
                 .spawn(seeds::maintain_seed(self.background.clone(), address::Address::new(seed)));
         }
         Ok(())
+    }
+
+    /// Sets the address under which this validator is listed (T5).
+    pub(crate) fn set_own_address(&self, address: String) {
+        self.monitor.get_own_address().set_address(address);
     }
 
     /// Replaces the admitted peers.

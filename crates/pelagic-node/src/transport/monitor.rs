@@ -12,9 +12,10 @@ use tokio::time::{sleep, timeout};
 use super::address::Address;
 use super::announcement::Announcement;
 use super::connection::Direction;
-use super::dialer::open_session;
+use super::dialer::{CONNECT_TIMEOUT, open_session};
 use super::error::TransportError;
 use super::handshake::Purpose;
+use super::own_address::OwnAddress;
 use super::router::Router;
 
 const MAX_CONCURRENT_PROBES: usize = 16;
@@ -86,7 +87,8 @@ impl PeerMonitor {
         for peer in peers {
             let monitor = self.clone();
             let probe = async move {
-                let error = Box::pin(monitor.probe_peer(peer.0, &peer.1)).await.err()?;
+                let _permit = monitor.probe_permits.acquire().await;
+                let error = Box::pin(monitor.probe_peer(peer.0, &peer.1, CONNECT_TIMEOUT)).await.err()?;
                 Some((peer, error.to_string()))
             };
             probes.spawn_on(probe, &context.handshake_runtime);
@@ -99,16 +101,29 @@ impl PeerMonitor {
         failures
     }
 
-    /// Returns whether another process answers at `address` with this node's transport key.
-    pub(crate) async fn is_duplicate_at(&self, address: &str) -> bool {
-        let own_id = self.router.context.credentials.get_peer_id();
-        let address = self.address_overrides.get(&own_id).map_or(address, String::as_str);
-        matches!(self.probe_peer(own_id, address).await, Err(TransportError::DuplicateIdentity))
+    pub(crate) fn get_own_address(&self) -> &OwnAddress {
+        &self.router.context.own_address
     }
 
-    async fn probe_peer(&self, id: PeerId, address: &str) -> Result<(), TransportError> {
-        let (_permit, address) = (self.probe_permits.acquire().await, Address::new(address));
-        let attempt = open_session(&self.router.context, &address, Purpose::Probe, Some(id));
+    /// Returns whether another process answers at `address` with this node's transport key. Once its kernel has
+    /// accepted the connection, within `connect_timeout`, a slow process has [`PROBE_TIMEOUT`].
+    pub(crate) async fn is_duplicate_at(&self, address: &str, connect_timeout: Duration) -> bool {
+        let own_id = self.router.context.credentials.get_peer_id();
+        let address = self.address_overrides.get(&own_id).map_or(address, String::as_str);
+        matches!(
+            self.probe_peer(own_id, address, connect_timeout).await,
+            Err(TransportError::DuplicateIdentity)
+        )
+    }
+
+    async fn probe_peer(
+        &self,
+        id: PeerId,
+        address: &str,
+        connect_timeout: Duration,
+    ) -> Result<(), TransportError> {
+        let address = Address::new(address);
+        let attempt = open_session(&self.router.context, &address, connect_timeout, Purpose::Probe, Some(id));
         let mut session =
             timeout(PROBE_TIMEOUT, attempt).await.map_err(|_| TransportError::create_timeout())??;
         self.router.check_announcement(&mut session, Direction::Outbound)

@@ -14,6 +14,7 @@ use super::backoff::Backoff;
 use super::connection::Connection;
 use super::limits::{LaneLimits, RateLimiter};
 use super::queue::MessageQueue;
+use super::socket::SegmentSize;
 use crate::telemetry::metrics::LaneMetrics;
 
 pub(super) struct Peer {
@@ -37,9 +38,20 @@ pub(super) struct PeerState {
     /// Whether the peer has a dialing task.
     pub(super) is_dialing: bool,
     pub(super) backoff: Backoff,
+    /// Whether the last connection ended with a timeout or a reset, as a stalled one does on both sides.
+    pub(super) has_aborted_connection: bool,
 }
 
 impl PeerState {
+    /// Returns the segment size for the next dialed connection. A thin stream gains nothing from large segments.
+    pub(super) fn select_segment_size(&self, limits: &LaneLimits) -> SegmentSize {
+        if limits.is_thin_stream || self.has_aborted_connection {
+            SegmentSize::Conservative
+        } else {
+            SegmentSize::Discovered
+        }
+    }
+
     /// Returns whether a message awaits a connection, or was recently sent into a failed network path.
     pub(super) fn has_demand(&self, limits: &LaneLimits) -> bool {
         let is_recent = self.last_queued.is_some_and(|time| time.elapsed() < limits.redial_duration);
@@ -67,6 +79,7 @@ impl Peer {
             last_queued: None,
             is_dialing: false,
             backoff: Backoff::new(now),
+            has_aborted_connection: false,
         };
         Self { id, state: Mutex::new(state), state_changed: Notify::new() }
     }

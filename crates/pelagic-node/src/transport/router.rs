@@ -231,6 +231,7 @@ impl Router {
         if close_connections(&mut state, Closure::Immediate, |other| Arc::ptr_eq(other, connection)) == 0 {
             return;
         }
+        state.has_aborted_connection = matches!(result, Err(TransportError::Io(_)));
         if let Some(remaining) = state.connections.last() {
             remaining.wake_task();
             if result.is_err() {

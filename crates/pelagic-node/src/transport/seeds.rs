@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::address::Address;
 use super::connection::Direction;
-use super::dialer::open_session;
+use super::dialer::{CONNECT_TIMEOUT, open_session};
 use super::handshake::Purpose;
 use super::router::Router;
 
@@ -19,7 +19,10 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) async fn maintain_seed(router: Arc<Router>, address: Address) {
     let (context, mut delay) = (&router.context, MIN_DELAY);
     loop {
-        let result = Box::pin(open_session(context, &address, Purpose::Lane(context.lane), None)).await;
+        context.own_address.wait_until_checked().await;
+        let result =
+            Box::pin(open_session(context, &address, CONNECT_TIMEOUT, Purpose::Lane(context.lane), None))
+                .await;
         let result = result.and_then(|session| {
             let peer_id = session.peer_id;
             router.register_session(session, Direction::Outbound).map(|()| peer_id)

@@ -23,7 +23,21 @@ pub(super) async fn serve_connection(
         biased;
         result = resume_writes(context, peer, connection) => Ok(result?),
         result = read_messages(context, peer, connection.direction, &mut reader) => result,
+        result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
     }
+}
+
+/// Enforces `acknowledgement_timeout` where the kernel does not. The peer sees a reset, so whichever side dials next
+/// uses small segments.
+async fn abort_on_stall(
+    context: &LaneContext,
+    peer: &Peer,
+    connection: &Connection,
+) -> Result<(), TransportError> {
+    connection.wait_for_stall(context.limits.acknowledgement_timeout).await?;
+    context.report_stall(peer.id, connection.get_remote_address());
+    connection.reset_on_close()?;
+    Err(TransportError::create_timeout())
 }
 
 /// Continues the writes that found the socket full, and carries out [`Connection::close_socket`].

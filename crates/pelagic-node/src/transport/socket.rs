@@ -1,65 +1,143 @@
-//! TCP options. `journal/full-mesh-transport.md` gives the reasons for their values.
+//! TCP options. `journal/full-mesh-transport.md` and `journal/path-failures.md` give the reasons for their values.
 
 use std::io;
+use std::mem::offset_of;
 use std::time::Duration;
 
+use nix::libc::{self, tcp_info};
+use nix::sys::socket::{getsockopt, setsockopt};
+use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
 use super::limits::LaneLimits;
 
+/// How many keepalive probes in a row must be lost before a connection is closed.
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// With its headers, such a segment fits the 1,280 bytes that every IPv6 path and common tunnel carries.
+const CONSERVATIVE_SEGMENT_SIZE: u32 = 1200;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// The least time that Linux adds to the smoothed round trip before it retransmits, by default 200 ms. The value
+/// stays above the 40 ms of a delayed acknowledgement. A new connection waits three round trips in any case, and
+/// approaches this bound only with traffic.
+const MIN_RETRANSMISSION_TIMEOUT_US: usize = 50_000;
+/// The prefix of `tcp_info` that every kernel since 4.6 fills.
+const TCP_INFO_SIZE: usize = offset_of!(tcp_info, tcpi_notsent_bytes) + size_of::<u32>();
+
+sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; TCP_INFO_SIZE]);
+
+/// The largest segment of a connection. The dialer's choice applies to both directions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SegmentSize {
+    /// What the interfaces and path MTU discovery allow.
+    Discovered,
+    /// [`CONSERVATIVE_SEGMENT_SIZE`], which passes a path that drops larger packets without an ICMP error.
+    Conservative,
+}
+
+/// What the kernel knows about the data written to a socket.
+pub(super) struct SendState {
+    pub(super) acknowledged_bytes: u64,
+    /// Whether any data is unsent or unacknowledged.
+    pub(super) has_pending_data: bool,
+    /// Whether the retransmission timer has expired since the last progress. A zero window does not cause that.
+    pub(super) is_retransmitting: bool,
+}
+
+/// Sets the options that must precede TCP's own handshake. Accepted sockets inherit them from their listener.
+/// Returns whether the kernel has `TCP_RTO_MIN_US`, which Linux 6.15 added.
+pub(super) fn prepare_socket(socket: SockRef<'_>, segment_size: SegmentSize) -> io::Result<bool> {
+    // Each step of a handshake acknowledges the preceding one, instead of a packet of its own doing so.
+    socket.set_tcp_quickack(false)?;
+    if segment_size == SegmentSize::Conservative {
+        socket.set_tcp_mss(CONSERVATIVE_SEGMENT_SIZE)?;
+    }
+    Ok(setsockopt(&*socket, MinRetransmissionTimeout, &MIN_RETRANSMISSION_TIMEOUT_US).is_ok())
+}
+
 /// Sets the options of a dialed or accepted socket, before its handshake.
 pub(super) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    {
-        socket.set_tcp_user_timeout(Some(limits.acknowledgement_timeout))?;
-        socket.set_tcp_notsent_lowat(limits.unsent_limit)?;
-        socket.set_tcp_thin_linear_timeouts(limits.is_thin_stream)?;
-    }
+    socket.set_tcp_notsent_lowat(limits.unsent_limit)?;
+    socket.set_tcp_thin_linear_timeouts(limits.is_thin_stream)?;
     // A handshake may wait long for a paused process. These probes end the wait if the path fails instead.
-    set_keepalive(socket, limits.acknowledgement_timeout, limits)
+    set_keepalive(&socket, limits.acknowledgement_timeout, limits.acknowledgement_timeout / 2)
 }
 
 /// Slows the keepalive probes once the handshake is complete.
 pub(super) fn relax_keepalive(stream: &std::net::TcpStream, limits: &LaneLimits) -> io::Result<()> {
+    let socket = SockRef::from(stream);
     // The jitter keeps connections that were opened together from probing together.
-    set_keepalive(stream.into(), limits.keepalive_time.mul_f64(1.0 + fastrand::f64()), limits)
-}
-
-fn set_keepalive(socket: SockRef<'_>, idle_time: Duration, limits: &LaneLimits) -> io::Result<()> {
-    socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(idle_time).with_interval(limits.acknowledgement_timeout),
-    )
-}
-
-/// Sets the options that must precede TCP's own handshake. Accepted sockets inherit them from their listener.
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-pub(super) fn prepare_socket(socket: SockRef<'_>) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    {
-        // Each step of a handshake acknowledges the preceding one, instead of a packet of its own doing so.
-        socket.set_tcp_quickack(false)?;
-        linux::lower_retransmission_timeout(&socket);
+    let idle_time = limits.keepalive_time.mul_f64(1.0 + fastrand::f64());
+    set_keepalive(&socket, idle_time, limits.acknowledgement_timeout)?;
+    if limits.is_thin_stream {
+        // The kernel's timeout costs the protocol thread nothing. It also expires on a zero window or one lost
+        // probe, and the full mesh then connects again.
+        socket.set_tcp_user_timeout(Some(limits.acknowledgement_timeout))?;
     }
     Ok(())
 }
 
-#[cfg(target_os = "linux")]
-mod linux {
-    use nix::sys::socket::setsockopt;
-    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+fn set_keepalive(socket: &SockRef<'_>, idle_time: Duration, interval: Duration) -> io::Result<()> {
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(interval))?;
+    // `TCP_USER_TIMEOUT` replaces the probe count, and includes `idle_time`. It also bounds a zero window.
+    socket.set_tcp_user_timeout(Some(idle_time + interval * KEEPALIVE_PROBE_COUNT))
+}
 
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-    /// Linux retransmits a lone segment after one round trip plus this time, by default 200 ms. The value
-    /// stays above the 40 ms of a delayed acknowledgement.
-    const MIN_RETRANSMISSION_TIMEOUT_US: usize = 50_000;
+pub(super) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
+    fn read_field<const SIZE: usize>(info: &[u8], offset: usize) -> [u8; SIZE] {
+        *info[offset..].first_chunk().expect("TCP_INFO_SIZE covers the field")
+    }
+    let info = getsockopt(stream, TcpInfo)?;
+    Ok(SendState {
+        acknowledged_bytes: u64::from_ne_bytes(read_field(&info, offset_of!(tcp_info, tcpi_bytes_acked))),
+        has_pending_data: [offset_of!(tcp_info, tcpi_unacked), offset_of!(tcp_info, tcpi_notsent_bytes)]
+            .into_iter()
+            .any(|offset| u32::from_ne_bytes(read_field(&info, offset)) > 0),
+        is_retransmitting: info[offset_of!(tcp_info, tcpi_retransmits)] > 0,
+    })
+}
 
-    sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+#[cfg(test)]
+mod tests {
+    use pelagic_protocol::Lane;
+    use socket2::SockFilter;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+    use tokio::time::Instant;
 
-    /// Has no effect before Linux 6.15, which added the option.
-    pub(super) fn lower_retransmission_timeout(socket: &socket2::Socket) {
-        let _ = setsockopt(socket, MinRetransmissionTimeout, &MIN_RETRANSMISSION_TIMEOUT_US);
+    use super::super::limits::get_limits;
+    use super::*;
+
+    /// Returns how long an idle connection lasts if every probe is lost. The first is sent after 2 s in a handshake
+    /// and after 1 s otherwise, and the others at intervals of 1 s.
+    async fn measure_lifetime(is_established: bool) -> Duration {
+        let create_limits = |timeout_seconds| LaneLimits {
+            acknowledgement_timeout: Duration::from_secs(timeout_seconds),
+            keepalive_time: Duration::from_secs(1),
+            ..*get_limits(Lane::Background)
+        };
+        let (listener, start) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Instant::now());
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (remote, _) = listener.accept().await.unwrap();
+        let drop_packet = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
+        SockRef::from(&remote).attach_filter(&[drop_packet]).unwrap();
+        configure_socket(&stream, &create_limits(2)).unwrap();
+        let stream = stream.into_std().unwrap();
+        if is_established {
+            relax_keepalive(&stream, &create_limits(1)).unwrap();
+        }
+        let error = TcpStream::from_std(stream).unwrap().read_u8().await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        start.elapsed()
+    }
+
+    #[tokio::test]
+    async fn connection_outlasts_two_lost_keepalive_probes() {
+        let (in_handshake, established) = tokio::join!(measure_lifetime(false), measure_lifetime(true));
+        assert!(in_handshake > Duration::from_millis(4500), "{in_handshake:?}");
+        assert!(established > Duration::from_millis(3500), "{established:?}");
     }
 }

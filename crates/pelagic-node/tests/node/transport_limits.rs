@@ -13,6 +13,7 @@ use pelagic_protocol::Lane::{Background, Certification};
 use pelagic_protocol::{Effect, Input};
 use pelagic_test_support::wait_until;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
+use socket2::{SockFilter, SockRef};
 
 use crate::support::{Network, RawPeer, Script, ScriptedNode, assert_closed, run_scripted_node};
 
@@ -192,6 +193,26 @@ fn drops_the_oldest_messages_for_a_peer_that_does_not_read() {
     {
         assert!(payload == vec![1; 1 << 20]);
     }
+}
+
+#[test]
+fn resets_a_stalled_transfer_and_waits_for_a_peer_that_does_not_read() {
+    let (network, peers) = (Network::create(), [(); 2].map(|()| RawPeer::generate()));
+    let (member, payload) = (&network.members[0], vec![1; 1 << 20]);
+    let entries = peers.iter().map(|peer| peer.create_entry(member.config.peer_listen)).collect();
+    let node = ScriptedNode::start_with_peers(&member.config, entries);
+    let [mut slow, unreachable] = peers.each_ref().map(|peer| {
+        let connection = peer.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
+        node.wait_for_input(|input| matches!(input, Input::PeerConnected { .. }));
+        connection
+    });
+    let drop_packet = SockFilter::new(nix::libc::BPF_RET as u16, 0, 0, 0);
+    SockRef::from(&unreachable.stream).attach_filter(&[drop_packet]).unwrap();
+    peers.iter().for_each(|peer| node.send_message(peer.get_peer_id(), Background, &payload));
+
+    wait_until(|| member.fetch_lane_metric("peer_stalled_connections_total", "background") > 0);
+    assert!(slow.receive_message() == payload);
+    wait_until(|| member.fetch_lane_metric("lane_connected_peers", "background") == 1);
 }
 
 /// Names the config file of the node that [`stays_under_a_memory_cap_during_floods`] runs in a child process.

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use pelagic_node::NodeConfig;
+use pelagic_node::files::read_genesis_file;
 use pelagic_protocol::{Block, Bytes};
 use pelagic_test_support::{fetch_metric, fetch_url};
 use rustix::process::Signal;
@@ -79,7 +81,7 @@ fn count_warnings(node: &Node, code: &str) -> usize {
 
 /// Waits until `code` is the only problem of `node`, and checks its readiness, metric and warning.
 #[track_caller]
-fn assert_problem(node: &Node, code: &str) {
+pub fn assert_problem(node: &Node, code: &str) {
     wait_until(&format!("{} warns of {code} alone", node.name), TIMEOUT, || {
         (list_codes(node) == [code] && count_warnings(node, code) > 0).then_some(())
     });
@@ -89,7 +91,7 @@ fn assert_problem(node: &Node, code: &str) {
 }
 
 #[track_caller]
-fn wait_for_members(node: &Node, description: &str, condition: impl Fn(&[Value]) -> bool) -> Vec<Value> {
+pub fn wait_for_members(node: &Node, description: &str, condition: impl Fn(&[Value]) -> bool) -> Vec<Value> {
     wait_until(description, TIMEOUT, || {
         let document = fetch_json(&format!("{}/v1/members", node.client_url))?;
         document["members"].as_array().cloned().filter(|members| condition(members))
@@ -210,7 +212,15 @@ fn copy_of_a_live_validator_exits_and_both_say_why() {
     nodes[0].wait_for_height(5);
     let config = nodes[0].load_config();
     let create_address = |offset| ([127, 0, 0, 1], devnet.ports.base_port + offset).into();
+    let peer_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = peer_listener.local_addr().unwrap().to_string();
+    let committee = read_genesis_file(&config.genesis_file).unwrap().committee;
     let copy_config = NodeConfig {
+        peer_addresses: committee.get_members()[1..]
+            .iter()
+            .map(|member| (member.transport_key, peer_address.clone()))
+            .collect(),
+        seeds: vec![peer_address],
         data_directory: devnet.workspace.join("copy"),
         peer_listen: create_address(90),
         client_listen: create_address(91),
@@ -219,8 +229,10 @@ fn copy_of_a_live_validator_exits_and_both_say_why() {
     };
     devnet.workspace.write_file("copy.toml", copy_config.encode_toml());
     let mut copy = devnet.workspace.spawn_command("node --config copy.toml", "copy.log");
-    assert_eq!(copy.wait_for_exit().code(), Some(1));
+    assert_eq!(copy.wait_for_exit().code(), Some(4));
     assert!(copy.read_log().contains("another process with this identity_file answers"));
+    peer_listener.set_nonblocking(true).unwrap();
+    assert!(peer_listener.accept().is_err(), "the copy dialed a peer");
     wait_until("the original warns", TIMEOUT, || {
         (count_warnings(&nodes[0], "another process runs with") > 0).then_some(())
     });

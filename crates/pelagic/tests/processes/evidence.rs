@@ -76,7 +76,9 @@ fn conflict_is_exported_from_a_node_that_refuses_to_start() {
     rival.block_hash[0] ^= 1;
     let blob = borsh::to_vec(&[chain.sign_height(3).encode(), chain.sign_body(rival).encode()]).unwrap();
     StoppedNode::open(&node.data_directory).unwrap().get_store().write_blob("conflict-3", &blob).unwrap();
-    node.restart().wait_for_output("conflict-3 holds two conflicting certificates");
+    let mut restarted = node.restart();
+    restarted.wait_for_output("conflict-3 holds two conflicting certificates");
+    assert_eq!(restarted.wait_for_exit().code(), Some(4));
 
     let arguments = "evidence --config devnet/validators/validator-0000/node.toml";
     assert_eq!(run_for_json(workspace, arguments)["evidence"][0]["id"], "conflict-3");

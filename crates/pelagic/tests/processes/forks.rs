@@ -176,7 +176,7 @@ fn conflicting_certificate_is_stored_as_evidence_and_stops_the_validator_for_goo
         for config in [format!("{config}relays = ['{}']", relay.url), config] {
             fs::write(&config_path, config).unwrap();
             let mut process = network.nodes[index].restart();
-            assert_eq!(process.wait_for_exit().code(), Some(1));
+            assert_eq!(process.wait_for_exit().code(), Some(4));
             process.wait_for_output(&format!("{blob_name} holds two conflicting certificates"));
         }
         let node = StoppedNode::open(&network.nodes[index].data_directory).unwrap();

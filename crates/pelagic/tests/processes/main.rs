@@ -14,6 +14,7 @@ mod forks;
 mod handoff;
 mod interrupted_ceremonies;
 mod operation;
+mod paths;
 mod shares;
 mod stored_bundles;
 mod stored_data;

@@ -6,6 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use pelagic_devnet::chain::{Block, derive_block};
+use pelagic_node::files::read_identity_file;
+use pelagic_protocol::PeerId;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -124,6 +126,10 @@ impl Network {
     /// Returns the path of `name` in the directory of the validator `index`.
     pub fn locate_file(&self, index: usize, name: impl AsRef<Path>) -> PathBuf {
         self.workspace.join(&self.nodes[index].name).join(name)
+    }
+
+    pub fn read_transport_key(&self, index: usize) -> PeerId {
+        read_identity_file(&self.locate_file(index, "identity.json")).unwrap().derive_peer_id()
     }
 
     /// Returns the files of the data directory's `subdirectory` whose names start with `prefix`.

@@ -121,6 +121,12 @@ impl Node {
         NodeConfig::load(&self.data_directory.with_file_name("node.toml")).unwrap()
     }
 
+    pub fn edit_config(&self, edit: impl FnOnce(&mut NodeConfig)) {
+        let mut config = self.load_config();
+        edit(&mut config);
+        std::fs::write(config.source_file.as_ref().unwrap(), config.encode_toml()).unwrap();
+    }
+
     /// Returns the status code and body of the first response, once the node listens.
     #[track_caller]
     pub fn call_chain_api(&self, method: &str, path: &str, body: &impl serde::Serialize) -> (u16, Value) {

@@ -1,0 +1,41 @@
+//! This validator's listed address, and whether it has been checked for another process with the same identity.
+
+use tokio::sync::watch;
+
+#[derive(Default)]
+struct Listing {
+    address: Option<String>,
+    awaits_check: bool,
+}
+
+/// Suspends dialing from each change of the address until its check (T5).
+#[derive(Default)]
+pub(crate) struct OwnAddress(watch::Sender<Listing>);
+
+impl OwnAddress {
+    pub(crate) fn set_address(&self, address: String) {
+        self.0.send_modify(|listing| {
+            if listing.address.as_ref() != Some(&address) {
+                *listing = Listing { address: Some(address), awaits_check: true };
+            }
+        });
+    }
+
+    /// Returns `None` while no known committee has listed this validator.
+    pub(crate) fn get_address(&self) -> Option<String> {
+        self.0.borrow().address.clone()
+    }
+
+    /// Records that no other process answers at `address`.
+    pub(crate) fn confirm_address(&self, address: &str) {
+        self.0.send_modify(|listing| listing.awaits_check &= listing.address.as_deref() != Some(address));
+    }
+
+    pub(crate) async fn wait_until_unchecked(&self) {
+        let _ = self.0.subscribe().wait_for(|listing| listing.awaits_check).await;
+    }
+
+    pub(super) async fn wait_until_checked(&self) {
+        let _ = self.0.subscribe().wait_for(|listing| !listing.awaits_check).await;
+    }
+}
