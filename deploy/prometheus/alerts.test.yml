@@ -12,8 +12,10 @@ tests:
         exp_samples: &faulty [{labels: '{instance="faulty"}', value: 1}]
   - interval: 30s
     input_series:
-      - {series: 'pelagic_final_height{instance="healthy"}', values: 0+60x60}
-      - {series: 'pelagic_final_height{instance="faulty"}', values: 7x60}
+      - {series: 'pelagic_final_height_age_seconds{instance="healthy"}', values: 380x60}
+      - {series: 'pelagic_final_height_age_seconds{instance="faulty"}', values: 61x60}
+      - {series: 'pelagic_max_block_interval_seconds{instance="healthy"}', values: 384x60}
+      - {series: 'pelagic_max_block_interval_seconds{instance="faulty"}', values: 0.5x60}
       - {series: 'pelagic_is_member{instance="healthy"}', values: 1x60}
       - {series: 'pelagic_is_member{instance="faulty"}', values: 1x60}
     promql_expr_test:
@@ -58,8 +60,8 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
-      - {series: 'pelagic_term{instance="healthy"}', values: 0x55 1x5}
-      - {series: 'pelagic_term{instance="faulty"}', values: 0+1x60}
+      - {series: 'pelagic_leader_changes_total{instance="healthy"}', values: 0x55 1x5}
+      - {series: 'pelagic_leader_changes_total{instance="faulty"}', values: 0x55 20x5}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="PelagicCollectorUnstable",alertstate="firing"})
         eval_time: 30m
@@ -94,8 +96,10 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
-      - {series: 'pelagic_relay_final_height_age_seconds{instance="healthy"}', values: 1x60}
-      - {series: 'pelagic_relay_final_height_age_seconds{instance="faulty"}', values: 0+30x60}
+      - {series: 'pelagic_relay_final_height_age_seconds{instance="healthy"}', values: 380x60}
+      - {series: 'pelagic_relay_final_height_age_seconds{instance="faulty"}', values: 31x60}
+      - {series: 'pelagic_relay_max_block_interval_seconds{instance="healthy"}', values: 384x60}
+      - {series: 'pelagic_relay_max_block_interval_seconds{instance="faulty"}', values: 0x60}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="PelagicRelayStale",alertstate="firing"})
         eval_time: 30m
@@ -240,5 +244,31 @@ tests:
       - {series: 'pelagic_duplicate_handshakes_total{instance="faulty"}', values: 0x55 1x5}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="PelagicDuplicateIdentity",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="slow_finality"}', values: 0x60}
+      - {series: 'pelagic_problem{instance="faulty",code="slow_finality"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicFinalitySlow",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="volatile_storage"}', values: 0x60}
+      - {series: 'pelagic_problem{instance="faulty",code="volatile_storage"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicStorageVolatile",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_peer_stalled_connections_total{instance="healthy",lane="background"}', values: 0x55 17x5}
+      - {series: 'pelagic_peer_stalled_connections_total{instance="faulty",lane="background"}', values: 0x55 200x5}
+      - {series: 'pelagic_committee_size{instance="healthy"}', values: 400x60}
+      - {series: 'pelagic_committee_size{instance="faulty"}', values: 400x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicTransfersStalled",alertstate="firing"})
         eval_time: 30m
         exp_samples: *faulty

@@ -11,11 +11,11 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes"
 
       - alert: PelagicFinalityStalled
-        expr: changes(pelagic_final_height[1m]) == 0 and pelagic_is_member == 1
+        expr: pelagic_final_height_age_seconds > pelagic_max_block_interval_seconds + 60 and pelagic_is_member == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has seen no new final height for a minute"
+          summary: "{{ $labels.instance }} has seen no new final height for {{ $value | humanizeDuration }}"
 
       - alert: PelagicShareMarginLow
         expr: >-
@@ -45,7 +45,7 @@ groups:
           summary: "{{ $labels.instance }} received invalid signatures from members"
 
       - alert: PelagicCollectorUnstable
-        expr: changes(pelagic_term[10m]) > 10
+        expr: round(increase(pelagic_leader_changes_total[10m])) > 10
         labels: {severity: warning}
         annotations:
           summary: "The leader changed {{ $value }} times in 10 minutes"
@@ -72,6 +72,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reaches a quorum, but its next block does not become final"
+
+      - alert: PelagicFinalitySlow
+        expr: pelagic_problem{code="slow_finality"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a backlog of blocks, because finality is slower than its chain"
+
+      - alert: PelagicStorageVolatile
+        expr: pelagic_problem{code="volatile_storage"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} would lose its share at a reboot or with its container"
 
       - alert: PelagicNoBlocks
         expr: pelagic_problem{code="no_blocks"} == 1
@@ -143,6 +156,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach {{ $value }} new addresses of the last roster"
 
+      - alert: PelagicTransfersStalled
+        expr: >-
+          sum without (lane) (increase(pelagic_peer_stalled_connections_total[30m])) > pelagic_committee_size / 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Transfers from {{ $labels.instance }} to many peers stalled; its path may drop large packets"
+
       - alert: PelagicWireVersionMismatch
         expr: pelagic_peers_with_other_wire_version > pelagic_committee_size / 10
         for: 2m
@@ -168,7 +188,7 @@ groups:
   - name: pelagic-relay
     rules:
       - alert: PelagicRelayStale
-        expr: pelagic_relay_final_height_age_seconds > 30
+        expr: pelagic_relay_final_height_age_seconds > pelagic_relay_max_block_interval_seconds + 30
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -333,6 +333,7 @@ fn build_config(plan: &Plan, validator: u32, ports: Ports) -> NodeConfig {
         seeds,
         upgrade_height: plan.upgrade_height,
         upgrade_binary: plan.upgrade_binary.clone(),
+        allow_volatile_storage: true,
         ..NodeConfig::default()
     }
 }

@@ -47,7 +47,6 @@ impl BodyFiles {
     }
 
     /// Returns the file and the offset that hold `slice`, if it is part of a body that has a file.
-    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     pub(crate) fn find_slice(&self, slice: &[u8]) -> Option<(Arc<File>, u64)> {
         let files = self.files.read();
         let (address, body) = files.range(..=slice.as_ptr().addr()).next_back()?;

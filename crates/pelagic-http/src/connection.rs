@@ -103,7 +103,6 @@ async fn serve_requests(state: &State, socket: &mut TcpStream, permit: &Connecti
             Err(error) => error.into_response().map(Either::Left),
         })
     });
-    #[cfg(target_os = "linux")]
     let socket = crate::socket::ResponseSocket::new(socket, &state.body_files);
     let connection = create_connection_builder(MAX_HEADER_SIZE)
         .timer(TokioTimer::new())

@@ -32,7 +32,6 @@ mod response;
 mod response_cache;
 mod routes;
 mod server;
-#[cfg(target_os = "linux")]
 mod socket;
 mod state;
 mod stream;
@@ -44,6 +43,6 @@ pub use error::ApiError;
 pub use host::Host;
 pub use hyper::StatusCode;
 pub use ipnet::IpNet;
-pub use metrics::{encode_metrics, write_metric};
+pub use metrics::encode_metrics;
 pub use rate_limit::{Rate, RateLimiter};
-pub use server::{Server, bind_listener};
+pub use server::{Server, bind_listener, lower_thread_priority};

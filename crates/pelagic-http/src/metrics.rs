@@ -50,9 +50,3 @@ pub fn encode_metrics(registry: &Registry) -> String {
     prometheus_text::encode(&mut text, registry).expect("writing to a string succeeds");
     text
 }
-
-/// Appends one metric to Prometheus `text`: a counter if `name` ends in `_total`, or else a gauge.
-pub fn write_metric(text: &mut String, name: &str, help: &str, value: impl std::fmt::Display) {
-    let metric_type = if name.ends_with("_total") { "counter" } else { "gauge" };
-    *text += &format!("# HELP {name} {help}\n# TYPE {name} {metric_type}\n{name} {value}\n");
-}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use pelagic_history::History;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot;
@@ -16,7 +17,6 @@ use crate::{Host, ServerConfig};
 
 /// Bounds the kernel memory of a client that does not read: this, plus one segment of 64 KiB. Unlike a
 /// fixed send buffer, it does not limit the rate of a distant client that does.
-#[cfg(target_os = "linux")]
 const MAX_UNSENT_SIZE: u32 = 128 * 1024;
 
 /// Binds `address` with the largest accept queue that the kernel allows, for reconnect storms.
@@ -93,7 +93,7 @@ impl Server {
         let niceness_increment = self.state.config.niceness_increment;
         let thread = thread::Builder::new().name("http-request".into()).spawn(move || {
             // The broadcast and sync threads are spawned from this one, and inherit its priority.
-            lower_thread_priority(niceness_increment);
+            apply_niceness(niceness_increment);
             let _ = runtime.block_on(stop_receiver);
         })?;
         self.request_threads.push((stop_sender, thread));
@@ -115,22 +115,22 @@ impl Drop for Server {
 fn configure_listener(listener: &TcpListener, config: &ServerConfig) -> io::Result<()> {
     let socket = SockRef::from(listener);
     // The kernel closes a connection whose peer stops reading or acknowledging.
-    #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(config.write_timeout))?;
     // A stream sends too few segments for fast retransmission, and exponential backoff would cost it seconds.
-    #[cfg(target_os = "linux")]
     socket.set_tcp_thin_linear_timeouts(true)?;
-    #[cfg(target_os = "linux")]
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SIZE)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_nonblocking(true)
 }
 
-fn lower_thread_priority(niceness_increment: u8) {
-    // Only Linux keeps a niceness per thread; elsewhere this call would slow the host too.
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(niceness_increment.into())
-    {
+/// Sets the nice value of the calling thread to that of the main thread plus `niceness_increment`.
+pub fn lower_thread_priority(niceness_increment: u8) -> io::Result<()> {
+    let main_niceness = getpriority_process(Some(getpid()))?;
+    Ok(setpriority_process(None, main_niceness + i32::from(niceness_increment))?)
+}
+
+fn apply_niceness(niceness_increment: u8) {
+    if let Err(error) = lower_thread_priority(niceness_increment) {
         tracing::warn!(%error, niceness_increment, "cannot lower the priority of the client API");
     }
 }

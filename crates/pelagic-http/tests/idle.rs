@@ -1,7 +1,5 @@
 //! Checks A5. It inspects the process's threads, so it is the only test in its binary.
 
-#![cfg(target_os = "linux")]
-
 use std::fs;
 
 use pelagic_test_support::*;

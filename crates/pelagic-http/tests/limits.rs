@@ -105,7 +105,6 @@ fn closes_idle_and_unfinished_requests() {
     assert!(exchange_bytes(&origin, b"GET /healthz HTTP/1.1\r\n\r\n").ends_with("ok\n"));
 }
 
-#[cfg(target_os = "linux")]
 #[test]
 fn closes_connection_that_stops_reading_a_range() {
     let chain = TestChain::new(1, 400);
@@ -117,7 +116,6 @@ fn closes_connection_that_stops_reading_a_range() {
     wait_until(|| fetch_metric(&origin.url, "pelagic_http_connections") == 1);
 }
 
-#[cfg(target_os = "linux")]
 #[test]
 fn bounds_the_kernel_memory_of_clients_that_do_not_read() {
     let chain = TestChain::new(1, 400);

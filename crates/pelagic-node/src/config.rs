@@ -36,6 +36,11 @@ pub struct NodeConfig {
     pub relays: Vec<String>,
     /// Whether to keep every dealing of recent ceremonies, for offline verification of their transcripts.
     pub retain_transcripts: bool,
+    /// The longest normal pause between the chain node's blocks. By default it is one round.
+    pub max_block_interval_ms: Option<u32>,
+    /// Whether `data_directory` may be on tmpfs or overlayfs. Only for a network whose group key may be lost.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_volatile_storage: bool,
     /// The node switches to `upgrade_binary` once this height is final.
     pub upgrade_height: Option<u64>,
     /// A `pelagic` binary with a higher wire version.
@@ -69,6 +74,8 @@ impl Default for NodeConfig {
             seeds: Vec::new(),
             relays: Vec::new(),
             retain_transcripts: false,
+            max_block_interval_ms: None,
+            allow_volatile_storage: false,
             upgrade_height: None,
             upgrade_binary: None,
             peer_addresses: BTreeMap::new(),

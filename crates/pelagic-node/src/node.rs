@@ -33,6 +33,7 @@ use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
 use crate::runtime::threads::{JobThreads, Priority, RuntimeThread, create_runtime};
 use crate::runtime::upgrade::{Confirmation, Upgrade, Upgrader};
+use crate::storage::protection::protect_secrets;
 use crate::storage::{DataDirectory, Owner, UpgradeRecord};
 use crate::telemetry::metrics::Metrics;
 use crate::transport::{ChainState, Credentials, KeyPair, Runtimes, Transport, TransportConfig, Version};
@@ -76,6 +77,7 @@ pub fn run_node_with<M: StateMachine>(
 
     create_directory(&config.data_directory).map_err(name_key("data_directory"))?;
     let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
+    protect_secrets(&config)?;
     let peer_listener = open_listener("peer_listen", config.peer_listen)?;
     let client_listener = open_listener("client_listen", config.client_listen)?;
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
@@ -156,8 +158,14 @@ pub fn run_node_with<M: StateMachine>(
 
     let chain_clock = Arc::new(ChainClock::new(schedule.round_interval));
     let feed = Arc::new(ChainFeed::new());
-    let diagnostics =
-        Arc::new(Diagnostics::new(driver_handle.clone(), metrics.clone(), feed.clone(), &genesis));
+    let diagnostics = Arc::new(Diagnostics::new(
+        driver_handle.clone(),
+        metrics.clone(),
+        monitor.clone(),
+        feed.clone(),
+        &genesis,
+        &config,
+    )?);
     let prober = Arc::new(MemberProber::new(driver_handle.clone(), monitor.clone(), credentials.clone()));
     listener.handle.spawn(diagnostics.clone().watch_problems(prober.clone()));
     let host = ClientApiHost {

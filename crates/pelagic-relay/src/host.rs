@@ -134,10 +134,13 @@ impl Host for RelayHost {
         let (snapshot, now) = (self.progress.get_snapshot(), Instant::now());
         let is_ready = find_own_problem(&snapshot, now).is_none();
         let final_age = snapshot.get_final_height_age(now);
+        let block_interval =
+            snapshot.find_live_status(now).map(|status| status.get_max_block_interval()).unwrap_or_default();
         let gauges = [
             ("ready", "1 if the relay has caught up and follows the chain", u64::from(is_ready)),
             ("final_height", "The highest stored height", snapshot.final_height.unwrap_or(0)),
             ("final_height_age_seconds", "Time since the final height advanced", final_age.as_secs()),
+            ("max_block_interval_seconds", "An upstream's longest normal pause", block_interval.as_secs()),
             ("upstreams", "Configured upstreams", self.upstreams.len() as u64),
             ("connected_upstreams", "Upstreams that answer", snapshot.count_connected_upstreams() as u64),
             ("live_upstreams", "Upstreams that follow the chain", snapshot.count_live_upstreams(now) as u64),

@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 /// Fields that only a node knows.
-const FORWARDED_FIELDS: [&str; 11] = [
+const FORWARDED_FIELDS: [&str; 12] = [
     "genesis_time_ms",
     "round_interval_ms",
+    "max_block_interval_ms",
     "committee_size",
     "ceremony",
     "recent_ceremonies",
@@ -19,13 +20,15 @@ const FORWARDED_FIELDS: [&str; 11] = [
     "collector_index",
     "collector_indices",
 ];
+/// Bounds the time by which an upstream can delay the alert for a stale relay. It covers two Ethereum epochs.
+const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(900);
 /// The problem of a relay with no live upstream.
 pub(crate) const UPSTREAMS_LOST: &str = "upstreams_lost";
 /// The problem of a server that has not caught up.
 pub(crate) const BEHIND: &str = "behind";
 /// Problems that concern the chain, and not only the server that reports them.
-const FORWARDED_PROBLEMS: [&str; 5] =
-    ["no_blocks", "no_quorum", "stalled", "roster_mismatch", "chain_diverged"];
+const FORWARDED_PROBLEMS: [&str; 6] =
+    ["no_blocks", "no_quorum", "stalled", "slow_finality", "roster_mismatch", "chain_diverged"];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Problem {
@@ -43,6 +46,12 @@ pub(crate) struct UpstreamStatus {
 }
 
 impl UpstreamStatus {
+    /// Returns the longest normal pause between blocks, which the upstream cannot raise above [`MAX_BLOCK_INTERVAL`].
+    pub(crate) fn get_max_block_interval(&self) -> Duration {
+        let milliseconds = self.forwarded_fields.get("max_block_interval_ms").and_then(Value::as_u64);
+        MAX_BLOCK_INTERVAL.min(Duration::from_millis(milliseconds.unwrap_or(0)))
+    }
+
     pub(crate) fn new(document: &Value) -> Self {
         let mut problems = Vec::<Problem>::deserialize(&document["problems"]).unwrap_or_default();
         let upstream_age = if document["role"] == "relay" {

@@ -76,7 +76,12 @@ impl Host for ClientApiHost {
             .as_ref()
             .map_or_else(|| json!({"state": "stopping"}), |diagnosis| json!(diagnosis.status));
         status["problems"] = json!(diagnosis.as_ref().map_or(&[][..], |diagnosis| &diagnosis.problems));
-        status["connected_peers"] = self.metrics.count_connected_peers().into();
+        status["connected_peers"] =
+            diagnosis.as_ref().map_or(0, |diagnosis| diagnosis.connected_peer_count).into();
+        if let Some(diagnosis) = &diagnosis {
+            status["finality_lag_ms"] = json!(diagnosis.finality_lag.as_millis());
+            status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
+        }
         status["round_interval_ms"] = json!(self.genesis.schedule.round_interval.as_millis());
         if let Some(genesis_time_ms) = self.chain_clock.estimate_genesis_time_ms() {
             status["genesis_time_ms"] = genesis_time_ms.into();
@@ -92,7 +97,8 @@ impl Host for ClientApiHost {
         let diagnosis = self.diagnose_with_timeout().await?;
         diagnosis
             .problems
-            .first()
+            .iter()
+            .find(|problem| problem.affects_readiness())
             .map_or(Ok(()), |problem| Err(ApiError::unavailable(problem.code, problem.message.clone())))
     }
 
@@ -127,10 +133,6 @@ impl Host for ClientApiHost {
     }
 
     async fn render_metrics(&self) -> String {
-        let diagnosis = self.diagnostics.diagnose_node().await.ok();
-        for (code, is_present) in diagnosis.iter().flat_map(|diagnosis| diagnosis.iterate_codes()) {
-            self.metrics.set_problem(code, is_present);
-        }
-        self.metrics.render_text(diagnosis.as_ref().map(|diagnosis| &diagnosis.status))
+        self.metrics.render_text(self.diagnostics.diagnose_node().await.ok())
     }
 }

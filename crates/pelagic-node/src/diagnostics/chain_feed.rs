@@ -1,5 +1,6 @@
 //! What the chain node has recently submitted.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ struct FeedState {
     report: FeedReport,
     changed_at: Instant,
     first_orphan_at: Instant,
+    /// When each height that may not be final yet was first submitted.
+    arrivals: BTreeMap<u64, Instant>,
 }
 
 pub(crate) struct ChainFeed(Mutex<FeedState>);
@@ -28,14 +31,22 @@ pub(crate) struct ChainFeed(Mutex<FeedState>);
 impl ChainFeed {
     pub(crate) fn new() -> Self {
         let now = Instant::now();
-        Self(Mutex::new(FeedState { report: FeedReport::default(), changed_at: now, first_orphan_at: now }))
+        Self(Mutex::new(FeedState {
+            report: FeedReport::default(),
+            changed_at: now,
+            first_orphan_at: now,
+            arrivals: BTreeMap::new(),
+        }))
     }
 
     /// Records a block of `height`, which contradicts the final block at `conflict_height` if that is set.
     /// It skips the block instead of making the protocol thread wait for a reader.
     pub(crate) fn observe_block(&self, height: u64, conflict_height: Option<u64>) {
         let (Some(mut state), now) = (self.0.try_lock(), Instant::now()) else { return };
-        let FeedState { report, changed_at, first_orphan_at } = &mut *state;
+        let FeedState { report, changed_at, first_orphan_at, arrivals } = &mut *state;
+        if conflict_height.is_none() {
+            arrivals.entry(height).or_insert(now);
+        }
         if report.last_height.replace(height) != Some(height) {
             *changed_at = now;
         }
@@ -44,6 +55,24 @@ impl ChainFeed {
             (*first_orphan_at, report.conflict_height) = (now, conflict_height.unwrap_or(0));
         }
         report.orphan_duration = now - *first_orphan_at;
+    }
+
+    /// Forgets the heights below `next_height`, and returns the time since that one was submitted. If it has no
+    /// block, finality has caught up with the chain, and what was submitted before `observed_at` is of a dead branch.
+    pub(super) fn update_lag(
+        &self,
+        next_height: u64,
+        has_next_block: bool,
+        observed_at: Instant,
+    ) -> Duration {
+        let arrivals = &mut self.0.lock().arrivals;
+        *arrivals = arrivals.split_off(&next_height);
+        if !has_next_block {
+            arrivals.retain(|_, arrival| *arrival >= observed_at);
+        }
+        arrivals
+            .first_key_value()
+            .map_or(Duration::ZERO, |(_, arrival)| observed_at.saturating_duration_since(*arrival))
     }
 
     pub(super) fn get_report(&self) -> FeedReport {

@@ -8,16 +8,20 @@ mod warnings;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Genesis, State, StatusReport};
+use pelagic_protocol::{Genesis, PeerId, State, StatusReport};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::chain_feed::ChainFeed;
 pub(crate) use self::members::MemberProber;
-use self::problems::{CHECKS, Observations, Problem};
+use self::problems::{CHECKS, Observations, Problem, compute_next_height};
 use self::warnings::Warnings;
+use crate::NodeConfig;
+use crate::files::FileError;
 use crate::runtime::commands::{DriverHandle, Stopped};
+use crate::storage::protection::find_volatile_file_system;
 use crate::telemetry::metrics::Metrics;
+use crate::transport::PeerMonitor;
 
 /// The least time between two status requests to the protocol thread, however many clients ask.
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
@@ -26,9 +30,18 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PAUSE_ROUND_COUNT: u32 = 10;
 const MIN_PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
 
+#[derive(Debug)]
 pub(crate) struct Diagnosis {
     pub(crate) status: StatusReport,
     pub(crate) problems: Vec<Problem>,
+    pub(crate) connected_peer_count: usize,
+    /// The time since the block that awaits finality was submitted.
+    pub(crate) finality_lag: Duration,
+    pub(crate) max_block_interval: Duration,
+    /// When the final height was first observed.
+    pub(crate) advanced_at: Instant,
+    /// The committee of `status.epoch`.
+    members: Arc<[PeerId]>,
     requested_at: Instant,
     /// Since when a block of the next height has awaited finality.
     waiting_since: Option<Instant>,
@@ -37,9 +50,13 @@ pub(crate) struct Diagnosis {
 pub(crate) struct Diagnostics {
     driver: DriverHandle,
     metrics: Arc<Metrics>,
+    monitor: Arc<PeerMonitor>,
     feed: Arc<ChainFeed>,
     quorum: usize,
     timeout: Duration,
+    round_interval: Duration,
+    max_block_interval: Duration,
+    volatile_file_system: Option<&'static str>,
     last_diagnosis: Mutex<Option<Arc<Diagnosis>>>,
     /// While finality is overdue, how many members answer probes. A paused process stays connected.
     responsive_count: parking_lot::Mutex<Option<usize>>,
@@ -56,18 +73,31 @@ impl Diagnostics {
     pub(crate) fn new(
         driver: DriverHandle,
         metrics: Arc<Metrics>,
+        monitor: Arc<PeerMonitor>,
         feed: Arc<ChainFeed>,
         genesis: &Genesis,
-    ) -> Self {
-        Self {
+        config: &NodeConfig,
+    ) -> Result<Self, FileError> {
+        let round_interval = genesis.schedule.round_interval;
+        let volatile_file_system = if config.allow_volatile_storage {
+            None
+        } else {
+            find_volatile_file_system(&config.data_directory)?
+        };
+        Ok(Self {
             driver,
             metrics,
+            monitor,
             feed,
             quorum: genesis.committee.get_quorum(),
-            timeout: MIN_PAUSE_TIMEOUT.max(genesis.schedule.round_interval * PAUSE_ROUND_COUNT),
+            timeout: MIN_PAUSE_TIMEOUT.max(round_interval * PAUSE_ROUND_COUNT),
+            round_interval,
+            max_block_interval: round_interval
+                .max(Duration::from_millis(config.max_block_interval_ms.unwrap_or(0).into())),
+            volatile_file_system,
             last_diagnosis: Mutex::default(),
             responsive_count: parking_lot::Mutex::default(),
-        }
+        })
     }
 
     /// Returns a diagnosis that was made after this call began.
@@ -90,12 +120,31 @@ impl Diagnostics {
             .symptoms
             .has_next_block
             .then(|| previous.and_then(|last| last.waiting_since).unwrap_or(requested_at));
-        let connected_count =
-            self.metrics.count_connected_peers() as usize + usize::from(status.member_index.is_some());
+        let advanced_at = match &*last_diagnosis {
+            Some(last) if last.status.final_height == status.final_height => last.advanced_at,
+            _ => requested_at,
+        };
+        let get_epochs = |status: &StatusReport| (status.epoch, status.sealed_epoch);
+        let members = match &*last_diagnosis {
+            Some(last) if get_epochs(&last.status) == get_epochs(&status) => last.members.clone(),
+            _ => {
+                self.driver.list_members().await?.members.iter().map(|member| member.transport_key).collect()
+            }
+        };
+        // Joiners and leavers are connected too, but count toward no quorum.
+        let connected_peers = self.monitor.list_connected_peers().await;
+        let connected_count = members.iter().filter(|member| connected_peers.contains(member)).count()
+            + usize::from(status.member_index.is_some());
+        let finality_lag =
+            self.feed.update_lag(compute_next_height(&status), status.symptoms.has_next_block, requested_at);
         let observations = Observations {
             status,
             quorum: self.quorum,
             timeout: self.timeout,
+            round_interval: self.round_interval,
+            max_block_interval: self.max_block_interval,
+            volatile_file_system: self.volatile_file_system,
+            finality_lag,
             feed: self.feed.get_report(),
             wait_duration: waiting_since.map_or(Duration::ZERO, |since| requested_at - since),
             reachable_count: self
@@ -106,7 +155,17 @@ impl Diagnostics {
             other_anchor_count: self.metrics.peers_with_other_anchor.get() as usize,
         };
         let problems = observations.list_problems();
-        let diagnosis = Diagnosis { status: observations.status, problems, requested_at, waiting_since };
+        let diagnosis = Diagnosis {
+            status: observations.status,
+            problems,
+            connected_peer_count: connected_peers.len(),
+            finality_lag,
+            max_block_interval: self.max_block_interval,
+            advanced_at,
+            members,
+            requested_at,
+            waiting_since,
+        };
         Ok(last_diagnosis.insert(Arc::new(diagnosis)).clone())
     }
 

@@ -9,21 +9,39 @@ use super::chain_feed::FeedReport;
 
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
+const VOLATILE_STORAGE: &str = "volatile_storage";
 
-/// A state that stops this member from signing, the chain from finalizing, or the next handoff.
+/// A state that stops this member from signing, the chain from finalizing, or the next handoff, or that endangers
+/// its share.
 #[derive(Debug, Clone, Serialize)]
 pub(crate) struct Problem {
     pub(crate) code: &'static str,
     pub(crate) message: String,
 }
 
+impl Problem {
+    /// Maintenance waits for readiness, and no wait changes the file system of a node that signs.
+    pub(crate) fn affects_readiness(&self) -> bool {
+        self.code != VOLATILE_STORAGE
+    }
+}
+
+pub(super) fn compute_next_height(status: &StatusReport) -> u64 {
+    status.final_height.map_or(status.handoff_height + 1 - status.epoch_length, |height| height + 1)
+}
+
 pub(super) struct Observations {
     pub(super) status: StatusReport,
     pub(super) quorum: usize,
-    /// How long blocks or finality may pause.
+    /// By how much a block or its finality may be overdue.
     pub(super) timeout: Duration,
+    pub(super) round_interval: Duration,
+    pub(super) max_block_interval: Duration,
+    pub(super) volatile_file_system: Option<&'static str>,
+    /// The time since the block that awaits finality was submitted.
+    pub(super) finality_lag: Duration,
     pub(super) feed: FeedReport,
-    /// For how long a block of the next height has awaited finality.
+    /// For how long that block has been the next one.
     pub(super) wait_duration: Duration,
     /// With this node.
     pub(super) reachable_count: usize,
@@ -35,8 +53,9 @@ pub(super) struct Observations {
 type Check = fn(&Observations) -> Option<String>;
 
 /// Each code with its check. Causes precede their effects, because `/readyz` reports the first code.
-pub(super) const CHECKS: [(&str, Check); 10] = [
+pub(super) const CHECKS: &[(&str, Check)] = &[
     ("wrong_anchor", Observations::check_anchor),
+    ("wrong_wire_version", Observations::check_wire_version),
     ("catching_up", Observations::check_recovery),
     ("no_quorum", Observations::check_quorum),
     ("behind", Observations::check_lag),
@@ -45,7 +64,9 @@ pub(super) const CHECKS: [(&str, Check); 10] = [
     ("no_blocks", Observations::check_blocks),
     ("roster_mismatch", Observations::check_roster),
     ("stalled", Observations::check_finality),
+    ("slow_finality", Observations::check_finality_lag),
     ("backfilling", Observations::check_history),
+    (VOLATILE_STORAGE, Observations::check_storage),
 ];
 
 impl Observations {
@@ -68,6 +89,13 @@ impl Observations {
                 "this node's anchor_file is wrong: {peer_count} peers have another group_public_key. Stop the node, \
                  replace that file, and remove only anchor.json and history/ from data_directory"
             )
+        })
+    }
+
+    fn check_wire_version(&self) -> Option<String> {
+        let peer_count = self.other_version_count;
+        (self.reachable_count < self.quorum && peer_count + self.quorum > self.status.committee_size.into()).then(|| {
+            format!("{peer_count} peers have another wire version, so this node's has no quorum; the log names both versions")
         })
     }
 
@@ -140,15 +168,18 @@ impl Observations {
         if !self.is_certifying() || self.status.symptoms.has_next_block || self.check_branch().is_some() {
             return None;
         }
-        if idle_duration >= self.timeout {
+        if idle_duration >= self.max_block_interval + self.timeout {
             return Some(format!(
-                "the chain node has submitted no new block for {} s",
-                idle_duration.as_secs()
+                "the chain node has submitted no new block for {} s, and max_block_interval_ms is {}",
+                idle_duration.as_secs(),
+                self.max_block_interval.as_millis()
             ));
         }
-        let StatusReport { final_height, handoff_height, epoch_length, .. } = self.status;
-        let next_height = final_height.unwrap_or(handoff_height - epoch_length) + 1;
-        let last_height = last_height.filter(|height| height.abs_diff(next_height) > MAX_LAG_HEIGHT_COUNT)?;
+        let next_height = compute_next_height(&self.status);
+        // Other chain nodes may submit a whole batch before this one does.
+        let batch_size = self.max_block_interval.div_duration_f64(self.round_interval) as u64;
+        let last_height =
+            last_height.filter(|height| height.abs_diff(next_height) >= MAX_LAG_HEIGHT_COUNT + batch_size)?;
         Some(format!(
             "the chain node last submitted height {last_height}, but the committee needs height {next_height} \
              on the final block"
@@ -175,6 +206,25 @@ impl Observations {
         })
     }
 
+    /// Only the wait behind lower heights counts, which a stall does not cause. A batch has until the next one.
+    fn check_finality_lag(&self) -> Option<String> {
+        let is_slow = self.finality_lag >= self.wait_duration + self.max_block_interval + self.timeout;
+        (is_slow && self.is_certifying() && self.check_lag().is_none()).then(|| {
+            format!(
+                "finality is {} s behind the chain node; look for overloaded members, slow links and packet loss",
+                self.finality_lag.as_secs()
+            )
+        })
+    }
+
+    fn check_storage(&self) -> Option<String> {
+        let file_system = self.volatile_file_system?;
+        Some(format!(
+            "data_directory is on {file_system}, so a reboot or a new container loses this member's share and votes; \
+             move it to a disk or a volume"
+        ))
+    }
+
     fn check_history(&self) -> Option<String> {
         let height_count = self.status.missing_height_count;
         (height_count > 0).then(|| {
@@ -190,6 +240,7 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(5);
+    const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
     /// Returns the codes of a healthy member of 7 after `change`.
     fn list_codes(change: fn(&mut Observations)) -> Vec<&'static str> {
@@ -202,6 +253,10 @@ mod tests {
             status: serde_json::from_value(status).unwrap(),
             quorum: 5,
             timeout: TIMEOUT,
+            round_interval: ROUND_INTERVAL,
+            max_block_interval: ROUND_INTERVAL,
+            volatile_file_system: None,
+            finality_lag: Duration::ZERO,
             feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
             wait_duration: Duration::ZERO,
             reachable_count: 7,
@@ -235,10 +290,38 @@ mod tests {
             list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
             ["chain_diverged"]
         );
-        assert_eq!(list_codes(|node| node.feed.idle_duration = TIMEOUT), ["no_blocks"]);
+        assert_eq!(list_codes(|node| node.feed.idle_duration = TIMEOUT + ROUND_INTERVAL), ["no_blocks"]);
         assert_eq!(list_codes(|node| node.feed.last_height = Some(30)), ["no_blocks"]);
         assert_eq!(list_codes(|node| node.feed.last_height = Some(70)), ["no_blocks"]);
         assert_eq!(list_codes(|node| node.status.missing_height_count = 1), ["backfilling"]);
+        assert_eq!(list_codes(|node| node.finality_lag = TIMEOUT + ROUND_INTERVAL), ["slow_finality"]);
+        assert_eq!(
+            list_codes(|node| (node.finality_lag, node.wait_duration) = (TIMEOUT * 2, TIMEOUT)),
+            ["stalled"]
+        );
+        assert_eq!(list_codes(|node| node.volatile_file_system = Some("tmpfs")), ["volatile_storage"]);
+    }
+
+    #[test]
+    fn wrong_wire_version_precedes_the_missing_quorum() {
+        assert_eq!(
+            list_codes(|node| (node.other_version_count, node.reachable_count) = (3, 4)),
+            ["wrong_wire_version", "no_quorum"]
+        );
+        assert_eq!(
+            list_codes(|node| (node.other_version_count, node.reachable_count) = (2, 4)),
+            ["no_quorum"]
+        );
+    }
+
+    #[test]
+    fn batch_may_be_awaited_missed_or_unfinished_for_one_interval() {
+        let codes = list_codes(|node| {
+            node.max_block_interval = ROUND_INTERVAL * 32;
+            (node.feed.idle_duration, node.finality_lag) = (node.max_block_interval, node.max_block_interval);
+            node.feed.last_height = Some(50 - 32);
+        });
+        assert!(codes.is_empty(), "{codes:?}");
     }
 
     #[test]
@@ -246,7 +329,7 @@ mod tests {
         assert!(list_codes(|node| (node.reachable_count, node.other_anchor_count) = (5, 2)).is_empty());
         assert!(list_codes(|node| node.feed.orphan_count = 100).is_empty());
         assert!(
-            list_codes(|node| (node.status.member_index, node.feed.idle_duration) = (None, TIMEOUT))
+            list_codes(|node| (node.status.member_index, node.feed.idle_duration) = (None, TIMEOUT * 2))
                 .is_empty()
         );
     }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use pelagic_http::lower_thread_priority;
 use pelagic_protocol::{Input, Job, JobQueue};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
@@ -13,7 +14,7 @@ use crate::runtime::commands::DriverHandle;
 use crate::storage::DataDirectory;
 
 /// How much nicer than the protocol thread a low-priority thread is.
-const BACKGROUND_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: u8 = 10;
 
 /// The scheduling priority of a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,12 +24,10 @@ pub(crate) enum Priority {
 }
 
 impl Priority {
-    /// Applies the priority to the calling thread, which inherited the process's.
+    /// Applies the priority to the calling thread. The value is absolute, because a thread inherits its creator's.
     fn apply_to_thread(self) {
-        // Only Linux keeps a nice value per thread.
         if self == Self::Low
-            && cfg!(target_os = "linux")
-            && let Err(error) = rustix::process::nice(BACKGROUND_NICENESS)
+            && let Err(error) = lower_thread_priority(BACKGROUND_NICENESS)
         {
             tracing::warn!(%error, "cannot lower the priority of a background thread");
         }
@@ -111,5 +110,22 @@ impl JobThreads {
         };
         // The thread is gone only after a failure, for which it has already stopped the node.
         let _ = queue.send(job);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::getpriority_process;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocking_task_of_a_low_priority_thread_has_the_same_nice_value() {
+        let read_nice_value = || getpriority_process(None).unwrap();
+        let expected = 19.min(read_nice_value() + i32::from(BACKGROUND_NICENESS));
+        let thread = RuntimeThread::spawn("background", Priority::Low).unwrap();
+        let task =
+            async move { [read_nice_value(), tokio::task::spawn_blocking(read_nice_value).await.unwrap()] };
+        assert_eq!(thread.handle.spawn(task).await.unwrap(), [expected; 2]);
     }
 }

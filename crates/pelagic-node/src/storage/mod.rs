@@ -16,6 +16,7 @@ pub mod files;
 pub mod identity_file;
 pub mod initial_key;
 mod journal;
+pub(crate) mod protection;
 mod upgrade_record;
 
 use std::fs::{File, TryLockError};

@@ -1,17 +1,18 @@
 //! The Prometheus metrics of a validator. `docs/configuration.md` lists them.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use pelagic_http::write_metric;
-use pelagic_protocol::{Lane, Phase, State, StatusReport};
-use prometheus_client::encoding::prometheus_text;
+use pelagic_http::encode_metrics;
+use pelagic_protocol::Lane;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::{Family, MetricConstructor};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
-use crate::files::FSYNC_COUNT;
+use super::collectors::{DiagnosisCollector, ProcessCollector};
+use crate::diagnostics::Diagnosis;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -30,7 +31,7 @@ pub(crate) struct LaneMetrics {
     pub(crate) connected_guests: Gauge,
 }
 
-/// Everything that is counted as it happens. The gauges of the protocol come from its status.
+/// Everything that is counted as it happens.
 pub(crate) struct Metrics {
     registry: Registry,
     lanes: [LaneMetrics; 2],
@@ -48,7 +49,6 @@ pub(crate) struct Metrics {
     pub(crate) erased_secrets: Counter,
     pub(crate) offenses: Counter,
     pub(crate) duplicate_handshakes: Counter,
-    problems: Family<Label, Gauge>,
     pub(crate) unreachable_roster_members: Gauge,
     pub(crate) peers_with_other_wire_version: Gauge,
     pub(crate) peers_with_other_anchor: Gauge,
@@ -71,8 +71,6 @@ impl Metrics {
         let offenses = counter("offenses", "Proofs of double votes and invalid dealings stored");
         let duplicate_handshakes =
             counter("duplicate_handshakes", "Handshakes with another process that has this identity");
-        let help = "1 while /v1/status lists the problem";
-        let problems = register_metric(&mut registry, "problem", help, Family::default());
         let help = "Duration of the last activated ceremony";
         let ceremony_duration =
             register_metric(&mut registry, "ceremony_duration_seconds", help, Gauge::default());
@@ -119,7 +117,6 @@ impl Metrics {
             erased_secrets,
             offenses,
             duplicate_handshakes,
-            problems,
         }
     }
 
@@ -127,33 +124,16 @@ impl Metrics {
         &self.lanes[usize::from(lane == Lane::Background)]
     }
 
-    /// Returns the number of admitted peers on the lane that has more of them.
-    pub(crate) fn count_connected_peers(&self) -> i64 {
-        self.lanes[0].connected_peers.get().max(self.lanes[1].connected_peers.get())
-    }
-
-    pub(crate) fn set_problem(&self, code: &'static str, is_present: bool) {
-        select_label(&self.problems, "code", code).set(is_present.into());
-    }
-
     /// Returns the text exposition.
-    pub(crate) fn render_text(&self, status: Option<&StatusReport>) -> String {
-        let mut text = String::new();
-        prometheus_text::encode(&mut text, &self.registry).expect("writing to a String is infallible");
-        let connected_peers = self.count_connected_peers();
-        write_metric(
-            &mut text,
-            "pelagic_connected_peers",
-            "Admitted peers that are connected.",
-            connected_peers,
-        );
-        let help = "Syncs of the journal, blobs, secrets and their directories.";
-        write_metric(&mut text, "pelagic_fsyncs_total", help, FSYNC_COUNT.load(Ordering::Relaxed));
-        write_process_metrics(&mut text);
-        if let Some(status) = status {
-            write_status_metrics(&mut text, status);
+    pub(crate) fn render_text(&self, diagnosis: Option<Arc<Diagnosis>>) -> String {
+        let mut collectors = Registry::default();
+        collectors.register_collector(Box::new(ProcessCollector));
+        if let Some(diagnosis) = diagnosis {
+            collectors
+                .sub_registry_with_prefix("pelagic")
+                .register_collector(Box::new(DiagnosisCollector(diagnosis)));
         }
-        text
+        encode_metrics(&self.registry) + &encode_metrics(&collectors)
     }
 }
 
@@ -218,64 +198,4 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             connected_guests,
         }
     })
-}
-
-fn write_status_metrics(text: &mut String, status: &StatusReport) {
-    let ceremony = status.ceremony.as_ref();
-    let phase: u8 = match ceremony.map(|ceremony| ceremony.phase) {
-        None | Some(Phase::Activated | Phase::Abandoned) => 0,
-        Some(Phase::Deal) => 1,
-        Some(Phase::Respond) => 2,
-        Some(Phase::Derive) => 3,
-    };
-    let dealer_count = ceremony.map_or(0, |ceremony| ceremony.dealers.len());
-    let disqualified_count = ceremony.map_or(0, |ceremony| ceremony.disqualifications.len());
-    let gauges: [(&str, &str, i128); 14] = [
-        ("final_height", "The highest final height, or 0.", status.final_height.unwrap_or(0).into()),
-        ("epoch", "The epoch of the next height.", status.epoch.into()),
-        ("handoff_height", "The last height of the epoch.", status.handoff_height.into()),
-        ("committee_size", "The number of members.", status.committee_size.into()),
-        (
-            "is_member",
-            "1 if this validator is in the sitting committee.",
-            status.member_index.is_some().into(),
-        ),
-        (
-            "is_recovering",
-            "1 while this validator is catching up.",
-            (status.state == State::Recovering).into(),
-        ),
-        ("has_share", "1 if this validator holds a current share.", status.has_share.into()),
-        ("term", "Changes of the leader since the start.", status.term.into()),
-        ("share_holder_margin", "Known share holders minus the quorum.", status.share_holder_margin.into()),
-        ("carried_over", "1 if the newest sealed epoch carried over.", status.carried_over.into()),
-        ("missing_heights", "Heights still to be backfilled.", status.missing_height_count.into()),
-        ("ceremony_phase", "0 idle, 1 deal, 2 respond, 3 derive.", phase.into()),
-        ("ceremony_dealers", "Dealers of the running or last ceremony.", dealer_count as i128),
-        (
-            "disqualified_dealers",
-            "Disqualified dealers of the running or last ceremony.",
-            disqualified_count as i128,
-        ),
-    ];
-    for (name, help, value) in gauges {
-        write_metric(text, &format!("pelagic_{name}"), help, value);
-    }
-}
-
-fn write_process_metrics(text: &mut String) {
-    let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    let cpu_seconds = cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9;
-    write_metric(text, "process_cpu_seconds_total", "User and system CPU time.", cpu_seconds);
-    let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    for (field, name, help) in [
-        ("VmRSS:", "process_resident_memory_bytes", "Resident memory."),
-        ("VmHWM:", "pelagic_peak_resident_memory_bytes", "The highest resident memory since the start."),
-    ] {
-        let value =
-            process_status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
-        if let Some(kibibytes) = value.and_then(|value| value.parse::<u64>().ok()) {
-            write_metric(text, name, help, kibibytes << 10);
-        }
-    }
 }

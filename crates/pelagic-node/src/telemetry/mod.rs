@@ -1,4 +1,5 @@
 //! Logs and metrics.
 
+mod collectors;
 pub(crate) mod events;
 pub(crate) mod metrics;

@@ -4,9 +4,11 @@ use tokio::sync::Semaphore;
 
 use super::address::Address;
 use super::handshake::{Credentials, Purpose};
+use super::socket::SegmentSize;
 
 /// Returns the unverified certificate that the node at `address` announces to the wire version of `credentials`.
 pub(crate) async fn fetch_announced_certificate(credentials: &Credentials, address: &str) -> Option<Vec<u8>> {
-    let stream = Address::new(address).connect_socket(&Semaphore::new(1)).await.ok()?;
+    let stream =
+        Address::new(address).connect_socket(&Semaphore::new(1), SegmentSize::Conservative).await.ok()?;
     credentials.initiate_handshake(stream, Purpose::Probe, None).await.ok()?.announcement.final_certificate
 }

@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
+use super::connected_peers::ConnectedPeers;
 use super::error::TransportError;
 use super::handshake::Credentials;
 use super::limits::{LaneLimits, Rate, RateLimiter};
@@ -32,6 +33,7 @@ pub(super) struct LaneContext {
     pub(super) inbox: mpsc::Sender<Vec<Input>>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
     pub(super) announced_certificates: mpsc::Sender<Vec<u8>>,
+    pub(super) connected_peers: ConnectedPeers,
     pub(super) metrics: LaneMetrics,
     pub(super) duplicate_handshakes: Counter,
     pub(super) max_guest_count: usize,

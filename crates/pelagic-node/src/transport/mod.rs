@@ -19,6 +19,7 @@ mod address;
 mod announcement;
 mod backoff;
 mod certificate_probe;
+mod connected_peers;
 mod connection;
 mod dialer;
 mod error;
@@ -51,6 +52,7 @@ use tokio::time::Instant;
 
 pub use self::announcement::Version;
 pub(crate) use self::certificate_probe::fetch_announced_certificate;
+use self::connected_peers::ConnectedPeers;
 pub(crate) use self::handshake::{ChainState, Credentials};
 use self::lane::LaneContext;
 use self::limits::{RateLimiter, get_limits};
@@ -128,6 +130,7 @@ impl Transport {
                 handshake_runtime: handshake_runtime.clone(),
                 inbox: sender,
                 announced_certificates: config.announced_certificates.clone(),
+                connected_peers: ConnectedPeers::new(metrics.get_lane(lane).connected_peers.clone()),
                 metrics: metrics.get_lane(lane).clone(),
                 duplicate_handshakes: metrics.duplicate_handshakes.clone(),
                 max_guest_count: config.connection_limits.guests,
@@ -148,7 +151,11 @@ impl Transport {
 
         let metrics = metrics.clone();
         let transport = Self {
-            monitor: Arc::new(PeerMonitor::new(certification.clone(), config.address_overrides)),
+            monitor: Arc::new(PeerMonitor::new(
+                certification.clone(),
+                background.context.clone(),
+                config.address_overrides,
+            )),
             max_pending_handshakes: config.connection_limits.pending_handshakes,
             certification,
             background,

@@ -1,6 +1,6 @@
 //! What other threads may ask about peers: their state, and whether an address answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use super::connection::Direction;
 use super::dialer::{CONNECT_TIMEOUT, open_session};
 use super::error::TransportError;
 use super::handshake::Purpose;
+use super::lane::LaneContext;
 use super::own_address::OwnAddress;
 use super::router::Router;
 
@@ -36,13 +37,18 @@ pub(crate) struct PeerReport {
 /// Its work runs on the listener thread, so a low-priority caller holds no lock that the protocol thread needs.
 pub(crate) struct PeerMonitor {
     router: Arc<Router>,
+    background: Arc<LaneContext>,
     address_overrides: BTreeMap<PeerId, String>,
     probe_permits: Semaphore,
 }
 
 impl PeerMonitor {
-    pub(super) fn new(router: Arc<Router>, address_overrides: BTreeMap<PeerId, String>) -> Self {
-        Self { router, address_overrides, probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES) }
+    pub(super) fn new(
+        router: Arc<Router>,
+        background: Arc<LaneContext>,
+        address_overrides: BTreeMap<PeerId, String>,
+    ) -> Self {
+        Self { router, background, address_overrides, probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES) }
     }
 
     /// Replaces the addresses that the configuration overrides.
@@ -71,6 +77,15 @@ impl PeerMonitor {
             reports.collect()
         });
         task.await.unwrap_or_default()
+    }
+
+    /// Returns the admitted peers with a connection on either lane.
+    pub(crate) async fn list_connected_peers(&self) -> HashSet<PeerId> {
+        let (context, mut ids) = (self.router.context.clone(), self.background.connected_peers.list_peers());
+        let task =
+            self.router.context.handshake_runtime.spawn(async move { context.connected_peers.list_peers() });
+        ids.extend(task.await.unwrap_or_default());
+        ids
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.

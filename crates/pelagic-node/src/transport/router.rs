@@ -80,7 +80,8 @@ impl Router {
         }
         evict_guests(table, self.context.max_guest_count);
         let is_connected = |peer: &&Arc<Peer>| !peer.state.lock().connections.is_empty();
-        self.context.metrics.connected_peers.set(table.admitted.values().filter(is_connected).count() as i64);
+        let connected_ids = table.admitted.values().filter(is_connected).map(|peer| peer.id).collect();
+        self.context.connected_peers.update_peers(|ids| *ids = connected_ids);
         self.context.metrics.connected_guests.set(table.guests.len() as i64);
     }
 
@@ -188,8 +189,8 @@ impl Router {
         let connection = Arc::new(connection);
         {
             let mut state = peer.state.lock();
-            if is_admitted && state.connections.is_empty() {
-                self.context.metrics.connected_peers.inc();
+            if is_admitted {
+                self.context.connected_peers.update_peers(|ids| ids.insert(peer_id));
             }
             close_connections(&mut state, Closure::Immediate, |other| other.direction == direction);
             state.connections.push(connection.clone());
@@ -245,7 +246,7 @@ impl Router {
             table.guests.remove(&peer.id);
             self.context.metrics.connected_guests.set(table.guests.len() as i64);
         } else {
-            self.context.metrics.connected_peers.dec();
+            self.context.connected_peers.update_peers(|ids| ids.remove(&peer.id));
             let is_network_failure = result.is_err_and(|error| error.is_network_failure());
             let was_stable = connection.established.elapsed() >= STABLE_CONNECTION_AGE;
             state.backoff.record_failure(Instant::now(), is_network_failure, was_stable);
@@ -273,7 +274,7 @@ impl Router {
         };
         while let Some(address) = poll_address() {
             let disconnected_count =
-                self.table.lock().admitted.len() as i64 - self.context.metrics.connected_peers.get();
+                self.table.lock().admitted.len().saturating_sub(self.context.connected_peers.count_peers());
             let stagger =
                 Duration::from_micros(fastrand::u64(STAGGER_PER_PEER_US)) * disconnected_count.max(1) as u32;
             let Some(result) = dial_peer(&self.context, &peer, &address, stagger).await else { continue };

@@ -21,8 +21,9 @@ struct PeerState {
     polled_at: Duration,
     nonce: Option<Bytes<16>>,
     sharings: Option<Vec<Hash>>,
-    /// The time of the first probe since `heard_at`.
+    /// The time of the first heartbeat or probe since the peer last showed that it receives messages.
     unanswered_since: Option<Duration>,
+    /// Of the last probe.
     round_trip: Option<Duration>,
 }
 
@@ -49,7 +50,7 @@ impl Peers {
     /// Records a message from `peer`. Returns whether to handle it.
     pub fn admit_message(&mut self, now: Duration, peer: &PeerId) -> bool {
         if let Some(state) = self.admitted.get_mut(peer) {
-            (state.heard_at, state.unanswered_since) = (Some(now), None);
+            state.heard_at = Some(now);
         }
         self.banned.get(peer).is_none_or(|until| now >= *until)
     }
@@ -61,19 +62,22 @@ impl Peers {
         }
     }
 
+    /// A peer reports its sharings only after a poll, a handshake or a ceremony, so it receives messages.
     pub fn record_sharings(&mut self, peer: &PeerId, sharings: &[Hash]) {
         if let Some(state) = self.admitted.get_mut(peer) {
             state.sharings = Some(sharings.iter().copied().take(MAX_CLAIMED_SHARINGS).collect());
+            state.unanswered_since = None;
         }
     }
 
-    /// Returns how many other members of `committee` were heard recently, and claim a share of `root`.
+    /// Returns how many other members of `committee` were heard recently, answer polls, and claim a share of `root`.
     pub fn count_holders(&self, context: &Context, committee: &Committee, root: &Hash) -> usize {
-        let is_present = |heard_at| context.now < heard_at + context.config.presence_timeout;
+        let is_recent = |time| context.now < time + context.config.presence_timeout;
         let states = committee.iterate_peers().filter_map(|peer| self.admitted.get(&peer));
         states
             .filter(|state| {
-                state.heard_at.is_some_and(is_present)
+                state.heard_at.is_some_and(is_recent)
+                    && state.unanswered_since.is_none_or(is_recent)
                     && state.sharings.iter().any(|roots| roots.contains(root))
             })
             .count()
@@ -106,12 +110,8 @@ impl Peers {
         answer.map(|(state, (_, probed_at))| state.round_trip = Some(now - probed_at)).is_some()
     }
 
-    pub fn is_responsive(&self, now: Duration, peer: &PeerId) -> bool {
-        self.admitted.get(peer).is_some_and(|state| {
-            state.heard_at.is_some() && state.unanswered_since.is_none_or(|time| now < time + PROBE_TIMEOUT)
-        })
-    }
-
+    /// Returns the round trip of the last probe, if `peer` has answered it. No other message shows that both
+    /// directions work.
     pub fn find_round_trip(&self, peer: &PeerId) -> Option<Duration> {
         self.admitted.get(peer)?.round_trip
     }
@@ -126,12 +126,14 @@ impl Peers {
         let random_peer = context.sample_peers(self.admitted.keys().copied(), 1).pop();
         let (nonce, timeout) = (Bytes(context.rng.generate_array()), context.config.presence_timeout);
         let is_quiet = |state: &PeerState| {
-            now >= (state.heard_at.unwrap_or_default() + timeout * 2 / 3).max(state.polled_at + timeout / 4)
+            let present_at = state.heard_at.unwrap_or_default().min(state.unanswered_since.unwrap_or(now));
+            now >= (present_at + timeout * 2 / 3).max(state.polled_at + timeout / 4)
         };
         let mut recipients = Vec::new();
         for (peer, state) in &mut self.admitted {
             if Some(*peer) == random_peer || is_quiet(state) {
                 (state.polled_at, state.nonce) = (now, Some(nonce));
+                state.unanswered_since.get_or_insert(now);
                 recipients.push(*peer);
             }
         }
@@ -160,6 +162,26 @@ mod tests {
         }
         context.now = Duration::from_secs(61);
         assert_eq!(peers.count_holders(&context, &fixture.genesis.committee, &Hash::ZERO), 1);
+    }
+
+    #[test]
+    fn holder_that_sends_but_answers_no_poll_is_not_counted() {
+        let (fixture, mut peers) = (Fixture::new(4), Peers::default());
+        let (mut context, peer) = (fixture.create_context(0), fixture.get_peer(1));
+        peers.set_admitted(&[peer]);
+        peers.record_sharings(&peer, &[Hash::ZERO]);
+        peers.send_heartbeats(&mut context);
+        for (second, has_answered, expected_count) in [(59, false, 1), (60, false, 0), (61, true, 1)] {
+            context.now = Duration::from_secs(second);
+            peers.admit_message(context.now, &peer);
+            if has_answered {
+                peers.record_sharings(&peer, &[Hash::ZERO]);
+            }
+            assert_eq!(
+                peers.count_holders(&context, &fixture.genesis.committee, &Hash::ZERO),
+                expected_count
+            );
+        }
     }
 
     #[test]

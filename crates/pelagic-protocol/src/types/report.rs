@@ -166,7 +166,7 @@ pub struct MemberReport {
     pub address: String,
     /// Identifies it.
     pub transport_key: PeerId,
-    /// Whether it has been heard, and has not left an [`crate::Input::ProbePeers`] unanswered since.
+    /// Whether it has answered the last [`crate::Input::ProbePeers`].
     pub reachable: bool,
     /// How long it took to answer the last probe.
     pub round_trip_ms: Option<f64>,

@@ -103,7 +103,7 @@ impl Observer {
                 index,
                 address: committee.get_members()[usize::from(index)].address.clone(),
                 transport_key: peer,
-                reachable: is_own || peers.is_responsive(context.now, &peer),
+                reachable: is_own || peers.find_round_trip(&peer).is_some(),
                 round_trip_ms: peers
                     .find_round_trip(&peer)
                     .map(|duration| duration.as_micros() as f64 / 1000.0),

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use pelagic_node::NodeConfig;
 use pelagic_node::files::read_genesis_file;
 use pelagic_protocol::{Block, Bytes};
-use pelagic_test_support::{fetch_metric, fetch_url};
+use pelagic_test_support::{fetch_float_metric, fetch_metric, fetch_url};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::devnet::Devnet;
+use crate::support::network::{CURRENT_BINARY, Network};
 use crate::support::node::{Node, fetch_json};
 use crate::support::process::{Process, send_signal};
 use crate::support::{TIMEOUT, wait_until};
@@ -35,10 +37,15 @@ fn create_child(parent: &Block, branch: u8) -> Block {
 
 impl ManualChain {
     fn start(options: &str) -> Self {
+        Self::start_with_config(options, |_| {})
+    }
+
+    fn start_with_config(options: &str, edit: fn(&mut NodeConfig)) -> Self {
         let mut devnet = Devnet::start(options);
         let nodes = devnet.list_nodes();
         nodes[0].wait_for_height(1);
         devnet.process.stop(Signal::TERM);
+        nodes.iter().for_each(|node| node.edit_config(edit));
         let processes = nodes.iter().map(Node::restart).collect();
         // The devnet may have given its last blocks to only some validators.
         let pending: Vec<Block> = nodes.iter().flat_map(Node::list_blocks).collect();
@@ -63,7 +70,7 @@ impl ManualChain {
     }
 }
 
-fn list_codes(node: &Node) -> Vec<String> {
+pub fn list_codes(node: &Node) -> Vec<String> {
     let status = node.wait_for_status("answers", TIMEOUT, |_| true);
     status["problems"]
         .as_array()
@@ -73,7 +80,7 @@ fn list_codes(node: &Node) -> Vec<String> {
         .collect()
 }
 
-fn count_warnings(node: &Node, code: &str) -> usize {
+pub fn count_warnings(node: &Node, code: &str) -> usize {
     let read_log = |name| fs::read_to_string(node.data_directory.with_file_name(name)).unwrap_or_default();
     let log = read_log("node.log") + &read_log("restart.log");
     log.lines().filter(|line| line.contains("WARN") && line.contains(code)).count()
@@ -172,6 +179,78 @@ fn silent_and_diverged_chain_nodes_are_named() {
     wait_until("no problem remains", TIMEOUT, || {
         chain.finalize_block(7);
         chain.nodes.iter().all(|node| list_codes(node).is_empty()).then_some(())
+    });
+}
+
+#[test]
+fn connected_joiner_is_not_counted_as_a_reachable_member() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    network.nodes[1].edit_config(|config| config.allow_volatile_storage = true);
+    network.start_nodes(0..5);
+    network.wait_for_shares(0..4);
+    network.wait_for_seal(0);
+    network.submit_roster();
+    network.kill_nodes(2..4);
+    for code in ["no_quorum", "catching_up"] {
+        let status =
+            network.nodes[1].wait_for_status("is connected to member 0 and the joiner", TIMEOUT, |status| {
+                status["connected_peers"] == 2 && status["problems"][0]["code"] == code
+            });
+        let message = status["problems"][0]["message"].as_str().unwrap();
+        assert!(message.contains("2 of 4 members are reachable"), "{message}");
+        network.kill_nodes([1]);
+        network.start_nodes([1]);
+    }
+}
+
+#[test]
+fn finality_that_is_slower_than_the_chain_is_named() {
+    let mut chain = ManualChain::start(&format!("--validators 4 {LONG_EPOCH}"));
+    let mut leading_tip = chain.tip;
+    // The other chain nodes submit one block in the time in which that of member 0 submits three.
+    wait_until("member 0 warns", TIMEOUT, || {
+        for _ in 0..3 {
+            leading_tip = create_child(&leading_tip, 0);
+            chain.nodes[0].submit_block(&leading_tip);
+        }
+        chain.finalize_block(4);
+        std::thread::sleep(Duration::from_millis(300));
+        (count_warnings(&chain.nodes[0], "slow_finality") > 0).then_some(())
+    });
+    assert_problem(&chain.nodes[0], "slow_finality");
+    assert!(fetch_float_metric(&chain.nodes[0].client_url, "pelagic_finality_lag_seconds") > 5.0);
+    wait_until("the backlog drains", TIMEOUT, || {
+        chain.finalize_block(4);
+        list_codes(&chain.nodes[0]).is_empty().then_some(())
+    });
+}
+
+#[test]
+fn validators_stay_ready_between_batches_of_32_blocks() {
+    let mut chain = ManualChain::start_with_config(&format!("--validators 4 {LONG_EPOCH}"), |config| {
+        config.max_block_interval_ms = Some(384_000)
+    });
+    assert_eq!(fetch_float_metric(&chain.nodes[0].client_url, "pelagic_max_block_interval_seconds"), 384.0);
+    // The chain node of member 3 has yet to submit the second batch.
+    for node_count in [4, 3] {
+        for _ in 0..32 {
+            chain.tip = create_child(&chain.tip, 0);
+            chain.nodes[..node_count].iter().for_each(|node| node.submit_block(&chain.tip));
+        }
+        chain.nodes.iter().for_each(|node| _ = node.wait_for_height(chain.tip.height));
+    }
+    chain.nodes.iter().for_each(Node::wait_until_ready);
+    let start = Instant::now();
+    wait_until("the default timeout has passed", TIMEOUT, || {
+        for node in &chain.nodes {
+            assert_eq!(
+                fetch_url(format!("{}/readyz", node.client_url)).status,
+                200,
+                "{:?}",
+                list_codes(node)
+            );
+        }
+        (start.elapsed() > Duration::from_secs(6)).then_some(())
     });
 }
 

@@ -15,6 +15,7 @@ mod handoff;
 mod interrupted_ceremonies;
 mod operation;
 mod paths;
+mod protection;
 mod shares;
 mod stored_bundles;
 mod stored_data;

@@ -43,6 +43,7 @@ fn members_that_send_but_receive_nothing_are_unreachable() {
     let discard_flags: [Arc<AtomicBool>; 7] = Default::default();
     for (node, dialer_flag) in network.nodes.iter().zip(&discard_flags) {
         node.edit_config(|config| {
+            config.allow_volatile_storage = true;
             for (index, target_flag) in discard_flags.iter().enumerate() {
                 let target = network.nodes[index].load_config().peer_listen;
                 let proxy = start_proxy(target, dialer_flag.clone(), target_flag.clone());

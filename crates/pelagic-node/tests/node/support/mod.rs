@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU16, Ordering};
 
-use pelagic_node::files::{create_identity_file, read_genesis_file};
+use pelagic_node::files::{create_identity_file, create_secret_file, read_genesis_file};
 use pelagic_node::{NodeConfig, create_random_generator};
 use pelagic_protocol::{GENESIS_VERSION, GenesisFile, Hash, IdentityKeys, PeerId, PublicIdentity};
 use pelagic_test_support::fetch_metric;
@@ -67,12 +67,18 @@ impl Member {
         std::fs::create_dir(&directory).unwrap();
         let [peer_listen, client_listen, chain_listen] = [(); 3].map(|()| allocate_address());
         let config_file = directory.join("node.toml");
-        let config = NodeConfig { peer_listen, client_listen, chain_listen, ..NodeConfig::default() };
+        let config = NodeConfig {
+            peer_listen,
+            client_listen,
+            chain_listen,
+            allow_volatile_storage: true,
+            ..NodeConfig::default()
+        };
         std::fs::write(&config_file, config.encode_toml()).unwrap();
         let config = NodeConfig::load(&config_file).unwrap();
         let keys = IdentityKeys::generate(&mut create_random_generator());
         create_identity_file(&config.identity_file, &keys).unwrap();
-        std::fs::write(&config.chain_token_file, format!("\u{feff}{TOKEN}\r\n")).unwrap();
+        create_secret_file(&config.chain_token_file, format!("\u{feff}{TOKEN}\r\n").as_bytes()).unwrap();
         Self { config, config_file, identity: keys.derive_public_identity(peer_listen.to_string()) }
     }
 

@@ -1,0 +1,104 @@
+//! Keeps secrets from other users, from storage that a restart discards, and from backups.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use rustix::fs::FsWord;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FileError, IoContext, allow_missing, encode_json, read_json_file};
+use crate::initial_key::locate_initial_key;
+use crate::{NodeConfig, NodeError};
+
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
+const RAMFS_MAGIC: FsWord = 0x8584_58f6;
+const OVERLAYFS_SUPER_MAGIC: FsWord = 0x794c_7630;
+/// The files by which tar, restic, Borg and others skip a directory.
+const EXCLUSION_MARKERS: [(&str, &str); 2] = [
+    (
+        "CACHEDIR.TAG",
+        "Signature: 8a477f597d28d172789f06886806bc55\n\
+         # This directory holds a validator's share. Never back it up, and do not delete it.\n",
+    ),
+    (".nobackup", ""),
+];
+const ORIGIN_FILE: &str = "origin-v1.json";
+
+/// What no copy of a file preserves.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Origin {
+    inode: u64,
+    created_at: Option<SystemTime>,
+}
+
+/// Refuses secrets that other users can access, and marks the open data directory against backups.
+pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
+    let name_key = NodeError::attribute_to_key;
+    let [identity_path, token_path] = config.locate_credentials();
+    check_mode(&identity_path, 0o600).map_err(name_key("identity_file"))?;
+    // The chain node may run as another user of the file's group.
+    check_mode(&token_path, 0o640).map_err(name_key("chain_token_file"))?;
+    check_mode(&locate_initial_key(&config.identity_file), 0o600)?;
+    let secrets_directory = config.data_directory.join("secrets");
+    for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
+        check_mode(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
+    }
+    for (name, content) in EXCLUSION_MARKERS {
+        write_if_changed(&config.data_directory.join(name), content.as_bytes())?;
+    }
+    if update_origin(&config.data_directory.join(ORIGIN_FILE))? {
+        tracing::warn!(
+            path = %config.data_directory.display(),
+            "data_directory was copied or restored from a backup; destroy every other copy, because this node cannot \
+             erase the shares in them"
+        );
+    }
+    Ok(())
+}
+
+/// Fails if `path` is a regular file that gives its group or others more access than `max_mode` does.
+fn check_mode(path: &Path, max_mode: u32) -> Result<(), FileError> {
+    let Some(metadata) = allow_missing(fs::metadata(path).add_context("read", path))? else { return Ok(()) };
+    let mode = metadata.mode() & 0o777;
+    // systemd passes a credential to the service's user by an ACL, whose mask shows as the group's bits.
+    let is_credential = (metadata.uid(), metadata.gid(), mode) == (0, 0, 0o440);
+    if metadata.is_file() && mode & 0o077 & !max_mode != 0 && !is_credential {
+        let reason = format!(
+            "its mode {mode:04o} gives other users access to a secret; run `chmod {max_mode:o}` on it, and treat the \
+             secret as leaked if they may have read it"
+        );
+        return Err(FileError::invalid(path, reason));
+    }
+    Ok(())
+}
+
+/// Makes the file at `path` describe itself. Returns whether it described another file.
+fn update_origin(path: &Path) -> Result<bool, FileError> {
+    let file = fs::OpenOptions::new().append(true).create(true).open(path);
+    let metadata = file.and_then(|file| file.metadata()).add_context("create", path)?;
+    let actual = Origin { inode: metadata.ino(), created_at: metadata.created().ok() };
+    let is_copy = read_json_file::<Origin>(path).is_ok_and(|recorded| recorded != actual);
+    write_if_changed(path, &encode_json(&actual))?;
+    Ok(is_copy)
+}
+
+/// Writes in place and without a sync, because the next start repairs the file.
+fn write_if_changed(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    if fs::read(path).is_ok_and(|stored| stored == content) {
+        return Ok(());
+    }
+    fs::write(path, content).add_context("write", path)
+}
+
+/// Returns the type of the file system of `path`, if a reboot or the replacement of a container discards it.
+pub(crate) fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
+    let statistics = rustix::fs::statfs(path).map_err(std::io::Error::from).add_context("read", path)?;
+    Ok(match statistics.f_type {
+        TMPFS_MAGIC => Some("tmpfs"),
+        RAMFS_MAGIC => Some("ramfs"),
+        OVERLAYFS_SUPER_MAGIC => Some("overlayfs"),
+        _ => None,
+    })
+}

@@ -1,0 +1,85 @@
+//! What a validator does about secrets that are exposed, volatile or restored.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::diagnostics::{count_warnings, list_codes};
+use crate::support::network::{CURRENT_BINARY, Network};
+use crate::support::{TIMEOUT, wait_until};
+
+const COPY_WARNING: &str = "copied or restored from a backup";
+
+#[test]
+fn validator_refuses_secrets_that_other_users_can_read() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let share_path = network.list_files(0, "secrets", "share-").remove(0);
+    for (index, path, refused_mode, accepted_mode) in [
+        (0, network.locate_file(0, "identity.json"), 0o644, 0o400),
+        (0, network.locate_file(0, "identity.json"), 0o640, 0o400),
+        (0, network.locate_file(0, "chain-token"), 0o644, 0o640),
+        (0, share_path, 0o644, 0o600),
+        (4, network.locate_file(4, "initial-key.json"), 0o604, 0o600),
+    ] {
+        fs::set_permissions(&path, Permissions::from_mode(refused_mode)).unwrap();
+        let mut process = network.nodes[index].restart();
+        process.wait_for_output(&format!("{} is invalid: its mode {refused_mode:04o}", path.display()));
+        assert_eq!(process.wait_for_exit().code(), Some(1));
+        fs::set_permissions(&path, Permissions::from_mode(accepted_mode)).unwrap();
+    }
+    network.start_nodes([0]);
+    network.wait_for_shares([0]);
+}
+
+#[test]
+fn backups_can_skip_the_data_directory_and_a_restored_one_causes_a_warning() {
+    let mut network = Network::start(4);
+    let directory = network.workspace.join("");
+    let run_tar = |arguments: &str| {
+        let output = Command::new("tar").args(arguments.split(' ')).current_dir(&directory).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let count_warnings_of_next_start = |network: &mut Network| {
+        network.start_nodes([0]);
+        network.wait_for_shares([0]);
+        network.processes[0].as_mut().unwrap().wait_for_output("the validator started");
+        network.kill_nodes([0]);
+        count_warnings(&network.nodes[0], COPY_WARNING)
+    };
+    network.kill_nodes([0]);
+    assert_eq!(count_warnings_of_next_start(&mut network), 0);
+    for option in ["--exclude-caches", "--exclude-tag=.nobackup"] {
+        let names = run_tar(&format!("--create --verbose {option} --file backup.tar validator-0"));
+        assert!(names.contains("/identity.json") && !names.contains("secrets"), "{names}");
+    }
+
+    assert!(run_tar("--create --verbose --file backup.tar validator-0").contains("secrets/share-"));
+    fs::remove_dir_all(directory.join("validator-0")).unwrap();
+    run_tar("--extract --file backup.tar");
+    assert_eq!(count_warnings_of_next_start(&mut network), 1);
+    assert_eq!(count_warnings_of_next_start(&mut network), 0);
+}
+
+#[test]
+fn data_directory_on_tmpfs_is_a_problem_unless_allowed() {
+    let tmpfs_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    for (node, is_allowed) in network.nodes.iter().zip([false, true]) {
+        let target = tmpfs_directory.path().join(&node.name);
+        node.edit_config(|config| {
+            (config.data_directory, config.allow_volatile_storage) = (target, is_allowed)
+        });
+    }
+    network.start_nodes(0..4);
+    let mut height = 0;
+    wait_until("only member 0 has the problem, and is ready", TIMEOUT, || {
+        height += 1;
+        network.finalize_height(height);
+        let node = &network.nodes[0];
+        let is_reported = list_codes(node) == ["volatile_storage"] && count_warnings(node, "is on tmpfs") > 0;
+        let is_ready = pelagic_test_support::fetch_url(format!("{}/readyz", node.client_url)).status == 200;
+        (is_reported && is_ready && list_codes(&network.nodes[1]).is_empty()).then_some(())
+    });
+}
