@@ -72,6 +72,7 @@ impl Fixture {
             dealers: committee.get_root(),
             receivers: committee.get_root(),
             source: Bytes([0; 32]),
+            identity_table: None,
         };
         let keys = CHAIN
             .secrets

@@ -10,7 +10,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::{
     Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, IdentityKeys, Input, Lane,
-    SecretName, Startup, StateMachine, Store, Validator, register_initial_key,
+    SecretName, Startup, StateMachine, Store, Validator, Validity, sign_identity,
 };
 
 use crate::store::MemoryStore;
@@ -52,9 +52,7 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
         .map(|_| (Arc::new(IdentityKeys::generate(rng)), DecryptionKey::generate(rng)))
         .collect();
     let members = secrets.iter().enumerate().map(|(index, (keys, initial_key))| {
-        let mut member = keys.derive_public_identity(format!("validator-{index}.invalid:7400"));
-        member.initial_key = Some(register_initial_key(keys, initial_key));
-        member
+        sign_identity(keys, format!("validator-{index}.invalid:7400"), initial_key, Validity::new(1, 0))
     });
     let file = GenesisFile {
         version: GENESIS_VERSION,
@@ -73,7 +71,7 @@ pub static TRACE: LazyLock<Trace> = LazyLock::new(|| run_network(|_| Vec::new())
 
 fn start_validator(index: u16) -> (Validator, MemoryStore) {
     let ((keys, initial_key), store) = (&CHAIN.secrets[usize::from(index)], MemoryStore::default());
-    let name = SecretName::from_initial_key(initial_key).to_string();
+    let name = SecretName::from_initial_key(initial_key, Some(Validity::new(1, 0))).to_string();
     store.write_secret(&name, &*initial_key.to_bytes()).unwrap();
     let startup = Startup {
         genesis: CHAIN.genesis.clone(),

@@ -18,9 +18,9 @@ use pelagic_node::files::create_chain_token;
 pub use pelagic_node::files::create_private_directory as create_directory;
 use pelagic_node::files::{read_json_file, read_text_file, replace_file};
 use pelagic_node::identity_file::{create_identity_file, read_identity_file};
-use pelagic_node::initial_key::provide_initial_key;
+use pelagic_node::initial_key::create_signed_identity;
 use pelagic_node::{NodeConfig, create_random_generator};
-use pelagic_protocol::{GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys, PublicIdentity};
+use pelagic_protocol::{GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys, PublicIdentity, Validity};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,25 @@ impl Deployment {
             )?;
         }
         Ok(read_json_file(&path)?)
+    }
+
+    /// Signs a new identity for the local `joiner` unless its present one lasts until `epoch`, and returns the result.
+    pub fn renew_identity(&self, joiner: u32, epoch: u64) -> Result<PublicIdentity> {
+        let identity = self.get_identity(joiner)?;
+        if identity.validity.is_some_and(|validity| epoch <= validity.last_epoch) {
+            return Ok(identity);
+        }
+        let validity = Validity::new(identity.validity.map_or(1, |validity| validity.sequence + 1), epoch);
+        let path = NodeConfig::load(&self.get_config_path(joiner))?.identity_file;
+        let (keys, mut rng) = (read_identity_file(&path)?, create_random_generator());
+        let identity = create_signed_identity(Some(&path), &keys, identity.address, validity, &mut rng)?;
+        self.store_identity(joiner, &identity)?;
+        Ok(identity)
+    }
+
+    /// Makes this host's rosters list `identity` for `joiner`.
+    pub fn store_identity(&self, joiner: u32, identity: &PublicIdentity) -> Result<()> {
+        Ok(write_json(&locate_identity_file(&self.directory, joiner), identity)?)
     }
 
     fn build_joiner_config(&self, validator: u32) -> Result<NodeConfig> {
@@ -310,9 +329,11 @@ fn provision_validator(
         }
         replace_file(&directory.join(CONFIG_FILE), config.encode_toml().as_bytes())?;
     }
-    let initial_key = Some(provide_initial_key(identity_path.as_deref(), &keys, &mut key_rng)?);
     let address = plan.get_host(validator).format_address(config.peer_listen.port());
-    Ok(PublicIdentity { initial_key, ..keys.derive_public_identity(address) })
+    // A joiner's epoch is at least the number of handoffs before its own.
+    let joined_count = validator.saturating_sub(plan.get_committee_size().into());
+    let validity = Validity::new(1, joined_count.checked_div(plan.churn.into()).unwrap_or(0).into());
+    Ok(create_signed_identity(identity_path.as_deref(), &keys, address, validity, &mut key_rng)?)
 }
 
 /// Returns the addresses that a validator with `config` listens on.

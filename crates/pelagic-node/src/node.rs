@@ -24,7 +24,7 @@ use crate::files::{
     IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_identity_file,
     restore_genesis_file, write_anchor_file,
 };
-use crate::initial_key::import_initial_key;
+use crate::initial_key::import_initial_keys;
 use crate::runtime::commands::DriverHandle;
 use crate::runtime::committer::Committer;
 use crate::runtime::driver::{Driver, Resources};
@@ -98,7 +98,7 @@ pub fn run_node_with<M: StateMachine>(
         }
         directory.write_format(owner)?;
     }
-    import_initial_key(&config.identity_file, &*directory)?;
+    import_initial_keys(&config.identity_file, &*directory)?;
     let (journal, journal_records) = directory.open_journal()?;
     let (schedule, genesis_committee) = (genesis.schedule, genesis.committee.clone());
     let startup = Startup {

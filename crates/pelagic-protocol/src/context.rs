@@ -16,6 +16,7 @@ use crate::types::completion::CeremonyParameters;
 use crate::types::genesis::Genesis;
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::PeerId;
+use crate::types::identity::PublicKeys;
 use crate::types::message::{Lane, Message};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::store::Store;
@@ -25,6 +26,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub genesis: Arc<Genesis>,
     pub own_peer: PeerId,
+    pub own_keys: PublicKeys,
     /// The members and joiners other than this validator, in ascending order.
     pub admitted_peers: Arc<[PeerId]>,
     pub rng: RandomGenerator,
@@ -42,7 +44,7 @@ impl Context {
         now: Duration,
         config: Config,
         genesis: Arc<Genesis>,
-        own_peer: PeerId,
+        own_keys: PublicKeys,
         seed: [u8; 32],
     ) -> Self {
         Self {
@@ -50,7 +52,8 @@ impl Context {
             config,
             hasher: Hasher::new(genesis.clone()),
             genesis,
-            own_peer,
+            own_peer: own_keys.transport_key,
+            own_keys,
             admitted_peers: Arc::default(),
             rng: RandomGenerator::from_seed(seed),
             timers: TimerTable::default(),

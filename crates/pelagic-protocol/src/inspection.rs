@@ -12,13 +12,17 @@ use crate::reconfiguration::Reports;
 use crate::types::bytes::{Bytes, Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::completion::{CeremonyParameters, Completion};
-use crate::types::entry::{Activation, CompleteDealing, Entry, Open, OpenHeader, compute_ceremony_hash};
+use crate::types::entry::{
+    Activation, CompleteDealing, Entry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
+};
 use crate::types::genesis::Schedule;
 use crate::types::identifiers::{CeremonyId, ControlLogId};
+use crate::types::identity_table::IdentityTable;
 use crate::types::log_file::LogFile;
 use crate::types::object::{EncodedObject, ObjectId, ObjectKind, Origin};
 use crate::types::report::{CeremonyKind, CeremonyReport, EpochReport};
 use crate::types::sharing::{Sharing, VersionedTranscript};
+use crate::types::sharing_with_open::SharingWithOpen;
 use crate::types::store::{Store, tolerate_error};
 
 /// Why a transcript does not verify.
@@ -45,6 +49,16 @@ pub enum TranscriptError {
     Ceremony(#[from] CeremonyError),
     #[error("the dealings do not yield the sharing of transcript_root {root}")]
     RootMismatch { root: Hash },
+}
+
+/// What a roster builder needs to know about a sealed epoch. It is the same on every validator.
+pub struct SealedIdentities {
+    /// The members.
+    pub committee: Arc<Committee>,
+    /// The signed identities that have been used.
+    pub table: Arc<IdentityTable>,
+    /// The members that registered no key in the committee's handoff or genesis, ascending.
+    pub absent_indices: Vec<u16>,
 }
 
 /// The data directory may be another validator's, so all points are checked.
@@ -152,6 +166,36 @@ pub fn read_epoch_report(
         members: borsh::from_slice(&members.into_bytes())?,
         ceremonies,
     }))
+}
+
+/// Returns the identities of `epoch`, if this validator holds them intact.
+pub fn read_sealed_identities(store: &dyn Store, epoch: u64) -> io::Result<Option<SealedIdentities>> {
+    let Some(file) = LogFile::read_from(store, ControlLogId::from_epoch(epoch))? else { return Ok(None) };
+    let mut read_result = Ok(());
+    let mut load_object = |id| match EncodedObject::read_from(store, id) {
+        Ok(encoded) => encoded?.decode(Origin::OwnStore),
+        Err(error) => {
+            read_result = Err(error);
+            None
+        }
+    };
+    let mut load_identities = || {
+        let committee = Committee::extract(&load_object(ObjectId::Committee(file.committee))?)?;
+        let mut sharing = SharingWithOpen::load_from(file.sharing, &mut load_object)?;
+        let table = sharing.find_sealed_table()?;
+        while let Some(source) = sharing.find_refresh_source() {
+            sharing = SharingWithOpen::load_from(source, &mut load_object)?;
+        }
+        let keys = (0..).zip(sharing.get_open().into_iter().flat_map(|open| &open.keys));
+        let inherited = keys.filter(|(_, key)| matches!(key, ReceiverKey::Inherited(_)));
+        Some(SealedIdentities {
+            committee,
+            table,
+            absent_indices: inherited.map(|(index, _)| index).collect(),
+        })
+    };
+    let identities = load_identities();
+    read_result.map(|()| identities)
 }
 
 /// Verifies again the dealings, completions and complaints behind `root`, and derives the sharing from them.

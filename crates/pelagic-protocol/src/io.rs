@@ -50,7 +50,7 @@ pub enum Input {
         peer: PeerId,
         /// The lane that carried it.
         lane: Lane,
-        /// The encoded [`crate::message::Message`].
+        /// The encoded `Message`.
         payload: Vec<u8>,
     },
     /// A connection was established, in either direction. Seeds and guests count. The validator sends again
@@ -84,7 +84,7 @@ pub enum Effect {
         recipients: Vec<PeerId>,
         /// The lane to use.
         lane: Lane,
-        /// The encoded [`crate::message::Message`].
+        /// The encoded `Message`.
         payload: Arc<[u8]>,
     },
     /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes the answer.
@@ -157,6 +157,9 @@ pub enum RosterError {
     /// Retryable.
     #[error("the committee preceding epoch {epoch} is not sealed or not yet known here; retry later")]
     PredecessorUnknown { epoch: u64 },
+    /// Retryable, normally within milliseconds.
+    #[error("the identity table preceding epoch {epoch} is still being loaded; retry later")]
+    IdentityTableLoading { epoch: u64 },
 }
 
 /// Why a validator cannot start.

@@ -45,22 +45,29 @@ mod validator;
 
 pub use collector::{rank_collectors, rank_members};
 pub use config::{Config, Limits};
-pub use inspection::{TranscriptError, load_ceremony, read_epoch_report, verify_transcript};
+pub use inspection::{
+    SealedIdentities, TranscriptError, load_ceremony, read_epoch_report, read_sealed_identities,
+    verify_transcript,
+};
 pub use io::{Effect, Event, Input, RosterError, StartError, Startup};
 pub use job::{Job, JobOutput, JobQueue};
 pub use monitoring::{
     EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence,
 };
-pub use safety::{SecretName, register_initial_key, rules};
+pub use safety::{SecretName, rules, sign_identity};
 pub use state_machine::StateMachine;
 pub use sync::PROBE_TIMEOUT;
+pub use types::address::is_valid_address;
 pub use types::block::{Block, BlockError, Submission};
 pub use types::bytes::{Bytes, Hash, HexError};
-pub use types::committee::{Committee, CommitteeError, compute_committee_root, is_valid_address};
+pub use types::committee::{Committee, CommitteeError, compute_committee_root};
 pub use types::evidence::EvidenceId;
 pub use types::genesis::{GENESIS_VERSION, Genesis, GenesisError, GenesisFile, Schedule};
 pub use types::identifiers::PeerId;
-pub use types::identity::{IdentityKeys, InitialKey, PublicIdentity};
+pub use types::identity::{
+    IdentityError, IdentityKeys, InitialKey, PublicIdentity, Validity, check_peer_address,
+};
+pub use types::identity_table::{IdentityTable, RosterRole};
 pub use types::message::{Lane, WIRE_VERSION};
 pub use types::record::{JournalWrite, read_journal_certificates};
 pub use types::report::{

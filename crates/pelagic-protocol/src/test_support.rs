@@ -32,7 +32,7 @@ use crate::types::statement::{QuorumCertificate, Statement, Value, Vote, build_b
 use crate::types::verified::Verified;
 use crate::{
     Block, Bytes, CeremonyKind, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys,
-    PeerId, SecretName, Store,
+    IdentityTable, PeerId, SecretName, Store,
 };
 
 /// The root of the sharing of epoch 0.
@@ -55,13 +55,15 @@ pub struct MemoryStore {
 pub struct SharingHistory {
     pub epochs: Epochs,
     pub sharings: Vec<SharingWithOpen>,
+    /// What the next Opens name.
+    pub identity_table: Option<Arc<IdentityTable>>,
     fixture: Fixture,
 }
 
 impl SharingHistory {
     pub fn new() -> Self {
         let fixture = Fixture::new(4);
-        Self { epochs: fixture.create_epochs(), sharings: Vec::new(), fixture }
+        Self { epochs: fixture.create_epochs(), sharings: Vec::new(), identity_table: None, fixture }
     }
 
     /// Decides an Open that names `key`.
@@ -72,6 +74,7 @@ impl SharingHistory {
             dealers: Hash::ZERO,
             receivers: Hash::ZERO,
             source: Hash::ZERO,
+            identity_table: self.identity_table.as_ref().map(|table| table.compute_hash()),
         };
         let entry = Entry::Open(Open { header, keys: vec![ReceiverKey::Inherited(key)] });
         self.epochs.record_entry(&entry);
@@ -97,6 +100,7 @@ impl SharingHistory {
         });
         self.sharings.extend(SharingWithOpen::load_from(root, |id| match id {
             ObjectId::Sharing(_) => Some(Object::Sharing(sharing.clone())),
+            ObjectId::IdentityTable(_) => self.identity_table.clone().map(Object::IdentityTable),
             _ => Some(Object::Entry(open.clone())),
         }));
         SecretName::Share { ceremony, root }
@@ -167,8 +171,9 @@ impl Fixture {
 
     pub fn create_context(&self, index: u16) -> Context {
         let own_peer = self.get_peer(index);
+        let own_keys = self.keys[usize::from(index)].derive_public_keys();
         let mut context =
-            Context::new(Duration::ZERO, Config::default(), self.genesis.clone(), own_peer, [2; 32]);
+            Context::new(Duration::ZERO, Config::default(), self.genesis.clone(), own_keys, [2; 32]);
         let mut peers: Vec<PeerId> =
             self.genesis.committee.iterate_peers().filter(|peer| *peer != own_peer).collect();
         peers.sort_unstable();
@@ -187,7 +192,12 @@ impl Fixture {
     /// Returns epoch 0 with the sharing [`SHARING`].
     pub fn create_epochs(&self) -> Epochs {
         let mut epochs = Epochs::default();
-        epochs.insert_epoch(ControlLogId(1), self.genesis.committee.clone(), SHARING, &self.get_peer(0));
+        epochs.insert_epoch(
+            ControlLogId(1),
+            self.genesis.committee.clone(),
+            SHARING,
+            &self.keys[0].derive_public_keys(),
+        );
         epochs
     }
 
@@ -196,7 +206,9 @@ impl Fixture {
         let file =
             LogFile { committee: self.genesis.committee.get_root(), sharing: SHARING, decisions: Vec::new() };
         file.write_to(store, ControlLogId(1)).unwrap();
-        ControlLog::read_from(context, store, ControlLogId(1)..=ControlLogId(1), None).unwrap()
+        let mut log = ControlLog::read_from(context, store, ControlLogId(1)..=ControlLogId(1), None).unwrap();
+        log.succession.set_sealed_table(Arc::default());
+        log
     }
 
     /// Returns a recovered signer with the journal `records`, and an arbitrary share of [`SHARING`].

@@ -403,7 +403,10 @@ impl Simulation {
         {
             let result = self.submit_roster(index, epoch, roster);
             assert!(
-                matches!(result, Ok(()) | Err(RosterError::AlreadyFixed { .. })),
+                matches!(
+                    result,
+                    Ok(()) | Err(RosterError::AlreadyFixed { .. } | RosterError::IdentityTableLoading { .. })
+                ),
                 "roster: node {index} refused the valid roster of epoch {epoch}: {result:?}"
             );
         }

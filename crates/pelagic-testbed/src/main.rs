@@ -14,7 +14,12 @@ use pelagic_testbed::{
     disk::damage::remove_directory,
     faulty_node::run_faulty_node,
     record::read_records,
-    runner::{PartOptions, layout::Layout, provision::provision_with_program, record_census, run_part},
+    runner::{
+        PartOptions,
+        layout::Layout,
+        provision::{provision_with_program, renew_joiners},
+        record_census, run_part,
+    },
     scenario::Scenario,
 };
 
@@ -55,6 +60,9 @@ enum Command {
         /// Gets one subdirectory per host, named by its address.
         #[arg(long)]
         output_directory: PathBuf,
+        /// Gives the joiners identities of this release, for a network that is upgraded before they join.
+        #[arg(long)]
+        sign_joiners: bool,
         #[command(flatten)]
         options: RunOptions,
     },
@@ -177,17 +185,17 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Run { scenarios, directory, ignore_latency, loopback, options } => {
             run_scenarios(&scenarios, &directory, ignore_latency, &format!("127.0.0.{loopback}"), &options)
         }
-        Command::Provision { scenario, hosts, output_directory, options } => {
+        Command::Provision { scenario, hosts, output_directory, sign_joiners, options } => {
             let layout = Layout::parse(
                 &read_text_file(&hosts)?,
                 &options.load_scenario(&scenario)?,
                 options.base_port,
-            );
-            provision_with_program(
-                &layout.context("invalid hosts file")?,
-                &options.program.resolve_path()?,
-                &output_directory,
-            )?;
+            )
+            .context("invalid hosts file")?;
+            provision_with_program(&layout, &options.program.resolve_path()?, &output_directory)?;
+            if sign_joiners {
+                renew_joiners(&layout, &output_directory)?;
+            }
             Ok(true)
         }
         Command::Part { scenario, hosts, host, start_time, directories, options } => {

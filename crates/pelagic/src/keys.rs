@@ -3,38 +3,48 @@
 use std::io::{Write, stdin, stdout};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use pelagic_node::config::select_listen_address;
 use pelagic_node::files::{
-    create_chain_token, create_private_directory, encode_json, read_json_file, read_text, read_text_file,
-    replace_file, write_json,
+    allow_missing, create_chain_token, create_private_directory, encode_json, read_json_file, read_text,
+    read_text_file, replace_file, write_json,
 };
 use pelagic_node::identity_file::{create_identity_file, read_identity_file};
-use pelagic_node::initial_key::{locate_initial_key, provide_initial_key};
+use pelagic_node::initial_key::{create_signed_identity, find_sealed_epoch};
 use pelagic_node::{NodeConfig, create_random_generator};
 use pelagic_protocol::{
     Committee, CommitteeError, GENESIS_VERSION, Genesis, GenesisError, GenesisFile, IdentityKeys,
-    PublicIdentity, is_valid_address,
+    PublicIdentity, Validity, check_peer_address, is_valid_address,
 };
 
 use crate::exit::UsageContext;
 
 const CONFIG_FILE: &str = "node.toml";
 const PUBLIC_IDENTITY_FILE: &str = "public-identity.json";
+/// Keeps the range exact in programs that read JSON numbers as doubles.
+const MAX_FIRST_EPOCH: u64 = 1 << 52;
 
 #[derive(Args)]
 pub struct KeygenArguments {
     /// Receives the secrets identity.json, initial-key.json and chain-token, and public-identity.json and node.toml
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
-    /// Where the other validators reach this one
-    #[arg(long, value_name = "HOST:PORT", value_parser = parse_peer_address)]
-    address: String,
-    /// Keep the keys in the directory, and derive the public identity again, such as for a new address
+    /// Where the other validators reach this one [default with --reuse-keys: unchanged]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_peer_address, required_unless_present = "reuse_keys")]
+    address: Option<String>,
+    /// Keep the keys in the directory, and sign a new public identity: for a new address, or to join again
     #[arg(long)]
     reuse_keys: bool,
+    /// Read the keys from this file instead of DIR/identity.json
+    #[arg(long, value_name = "FILE", requires = "reuse_keys")]
+    identity_file: Option<PathBuf>,
+    /// The first of the 1024 epochs in which the identity can enter a roster [default: 0; with --reuse-keys, the
+    /// node's newest epoch]
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..MAX_FIRST_EPOCH))]
+    first_epoch: Option<u64>,
 }
 
 #[derive(Args)]
@@ -82,21 +92,45 @@ pub fn run_verify_identity(arguments: &VerifyIdentityArguments) -> Result<()> {
     let identity: PublicIdentity = serde_json::from_str(&text.mark_usage_error()?)
         .with_context(|| format!("invalid identity: expected the content of a {PUBLIC_IDENTITY_FILE}"))?;
     Committee::check_member(&identity).map_err(|reason| anyhow!("invalid identity: {reason}"))?;
-    Ok(writeln!(stdout(), "valid: address {}, transport_key {}", identity.address, identity.transport_key)?)
+    let scope = match identity.validity {
+        Some(Validity { sequence, first_epoch, last_epoch }) => {
+            format!("sequence {sequence}, for the rosters of epochs {first_epoch} to {last_epoch}")
+        }
+        None => "unsigned, so only for a current member at that address".into(),
+    };
+    Ok(writeln!(
+        stdout(),
+        "valid: address {}, transport_key {}, {scope}",
+        identity.address,
+        identity.transport_key
+    )?)
 }
 
 fn parse_peer_address(address: &str) -> Result<String> {
     ensure!(is_valid_address(address), "expected HOST:PORT with a port from 1 to 65535");
+    check_peer_address(address)?;
     Ok(address.to_owned())
 }
 
 pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {
     let directory = &arguments.directory;
-    let config = build_config(&arguments.address)?;
+    let (public_path, config_path) = (directory.join(PUBLIC_IDENTITY_FILE), directory.join(CONFIG_FILE));
+    let previous: Option<PublicIdentity> = if arguments.reuse_keys {
+        allow_missing(read_json_file(&public_path)).mark_usage_error()?
+    } else {
+        None
+    };
+    let address = arguments.address.as_ref().or(previous.as_ref().map(|previous| &previous.address));
+    let address = address
+        .with_context(|| format!("{} is missing, so --address is required", public_path.display()))
+        .and_then(|address| parse_peer_address(address))
+        .mark_usage_error()?;
+    let validity = select_validity(arguments, previous.and_then(|previous| previous.validity))?;
+    let config = build_config(&address)?;
     let identity_path = directory.join(&config.identity_file);
     let mut rng = create_random_generator();
     let keys = if arguments.reuse_keys {
-        read_identity_file(&identity_path).mark_usage_error()?
+        read_identity_file(arguments.identity_file.as_ref().unwrap_or(&identity_path)).mark_usage_error()?
     } else {
         ensure!(
             !identity_path.exists(),
@@ -108,22 +142,47 @@ pub fn run_keygen(arguments: &KeygenArguments) -> Result<()> {
         create_identity_file(&identity_path, &keys)?;
         keys
     };
-    let (token_path, config_path) = (directory.join(&config.chain_token_file), directory.join(CONFIG_FILE));
-    if !token_path.exists() {
+    let token_path = directory.join(&config.chain_token_file);
+    // A host that keeps its keys elsewhere does so with its token too.
+    if !token_path.exists() && arguments.identity_file.is_none() {
         create_chain_token(&token_path, &mut rng)?;
     }
     if !config_path.exists() {
         replace_file(&config_path, config.encode_toml().as_bytes())?;
     }
-    let initial_key = Some(provide_initial_key(Some(&identity_path), &keys, &mut rng)?);
-    let identity = PublicIdentity { initial_key, ..keys.derive_public_identity(arguments.address.clone()) };
-    write_json(&directory.join(PUBLIC_IDENTITY_FILE), &identity)?;
-    eprintln!("Back up {} and keep it secret. Share only {PUBLIC_IDENTITY_FILE}.", identity_path.display());
+    let identity = create_signed_identity(Some(&identity_path), &keys, address, validity, &mut rng)?;
+    write_json(&public_path, &identity)?;
+    if arguments.reuse_keys {
+        eprintln!("Register the new {PUBLIC_IDENTITY_FILE} with the chain, and restart the node.");
+    } else {
+        eprintln!(
+            "Back up {} and keep it secret. Share only {PUBLIC_IDENTITY_FILE}.",
+            identity_path.display()
+        );
+    }
     eprintln!(
         "Never copy {}: the node moves it into its data directory.",
-        locate_initial_key(&identity_path).display()
+        directory.join("initial-key*.json").display()
+    );
+    eprintln!(
+        "The identity can enter a roster in epochs {} to {}; --first-epoch moves that range.",
+        validity.first_epoch, validity.last_epoch
     );
     Ok(stdout().write_all(&encode_json(&identity))?)
+}
+
+/// The sequence follows the clock, so that it also rises if the `previous` identity is lost.
+fn select_validity(arguments: &KeygenArguments, previous: Option<Validity>) -> Result<Validity> {
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let sequence = unix_seconds.max(previous.map_or(0, |previous| previous.sequence.saturating_add(1)));
+    let mut first_epoch = arguments.first_epoch;
+    if first_epoch.is_none()
+        && arguments.reuse_keys
+        && let Some(config) = allow_missing(NodeConfig::load(&arguments.directory.join(CONFIG_FILE)))?
+    {
+        first_epoch = find_sealed_epoch(&config.data_directory)?;
+    }
+    Ok(Validity::new(sequence, first_epoch.or(previous.map(|previous| previous.first_epoch)).unwrap_or(0)))
 }
 
 /// Listens for peers on the port of `address`, and puts the two APIs on the next ports, on loopback.
@@ -152,8 +211,7 @@ pub fn run_genesis(arguments: GenesisArguments) -> Result<()> {
         phase_window_ms: arguments.phase_window_ms,
         members: arguments.members.read_identities()?,
     };
-    let genesis = Genesis::new(file.clone())
-        .and_then(|genesis| Ok(genesis.committee.check_endpoints().map(|()| genesis)?));
+    let genesis = Genesis::new(file.clone()).and_then(|genesis| genesis.check_new_chain().map(|()| genesis));
     let genesis = genesis.map_err(|error| match error {
         GenesisError::Committee(error) => arguments.members.explain_error(error),
         error => error.into(),
@@ -167,6 +225,12 @@ pub fn run_genesis(arguments: GenesisArguments) -> Result<()> {
         None => stdout().write_all(&encode_json(&file))?,
     }
     eprintln!("Genesis {} has {} members.", genesis.hash, file.members.len());
+    eprintln!(
+        "An epoch lasts {:?}. Its handoff has {:?}, in which each phase waits up to {:?} for absent members.",
+        genesis.schedule.compute_epoch_duration(),
+        genesis.schedule.compute_handoff_duration(),
+        genesis.schedule.phase_window
+    );
     Ok(())
 }
 
@@ -189,6 +253,7 @@ impl RosterArguments {
             CommitteeError::Duplicate { index, .. }
             | CommitteeError::InvalidKey { index, .. }
             | CommitteeError::InvalidAddress { index, .. }
+            | CommitteeError::InvalidMember { index, .. }
             | CommitteeError::InvalidProofOfPossession { index } => {
                 anyhow!("{}: {error}", self.identity_files[usize::from(index)].display())
             }

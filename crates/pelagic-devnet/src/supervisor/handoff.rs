@@ -81,6 +81,9 @@ impl Supervisor {
             .filter(|&node| node < committee.start);
         let conflicting_leavers: Vec<u32> = leavers.filter(is_in_conflict).collect();
         self.remove_nodes(&conflicting_leavers).await;
+        for joiner in (committee.end..next_committee.end).filter(|&joiner| self.deployment.is_local(joiner)) {
+            self.deployment.renew_identity(joiner, next_epoch)?;
+        }
         let roster = self.deployment.get_roster(handoff_count + 1)?;
         self.start_nodes(&joiners)?;
         if next_committee != committee {

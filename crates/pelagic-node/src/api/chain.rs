@@ -80,7 +80,7 @@ impl From<Refusal> for ApiError {
             Refusal::Rejected(error) => error,
         };
         let (status, code) = match error {
-            RosterError::PredecessorUnknown { .. } => {
+            RosterError::PredecessorUnknown { .. } | RosterError::IdentityTableLoading { .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "predecessor_unknown")
             }
             RosterError::AlreadyFixed { .. } => (StatusCode::CONFLICT, "roster_fixed"),
@@ -102,6 +102,14 @@ fn convert_block_error(error: BlockError) -> ApiError {
 
 fn create_malformed_error(cause: impl ToString) -> ApiError {
     ApiError::new(StatusCode::BAD_REQUEST, "malformed_body", cause.to_string())
+}
+
+fn create_parameter_error(message: &str) -> ApiError {
+    ApiError::new(StatusCode::BAD_REQUEST, "invalid_parameter", message)
+}
+
+fn parse_epoch(text: &str) -> Result<u64, ApiError> {
+    text.parse().map_err(|_| create_parameter_error("epoch is not an unsigned 64-bit integer"))
 }
 
 pub(crate) struct ChainApi {
@@ -183,11 +191,16 @@ impl ChainApi {
         let (head, body) = request.into_parts();
         let path = head.uri.path();
         let result = match path.strip_prefix("/v1/rosters/") {
-            Some(epoch) if head.method == Method::PUT => self.submit_roster(epoch, body).await,
-            Some(_) => return refuse_method("PUT"),
+            Some(suffix) => match suffix.strip_suffix("/candidates") {
+                Some(epoch) if head.method == Method::POST => self.check_candidates(epoch, body).await,
+                Some(_) => return refuse_method("POST"),
+                None if head.method == Method::PUT => self.submit_roster(suffix, body).await,
+                None if head.method == Method::GET => self.read_roster(suffix).await,
+                None => return refuse_method("GET, PUT"),
+            },
             None if path != "/v1/blocks" => Err(ApiError::not_found(
                 "not_found",
-                "the chain API has only GET and POST /v1/blocks, and PUT /v1/rosters/{epoch}",
+                "the chain API has only GET and POST /v1/blocks, GET and PUT /v1/rosters/{epoch}, and POST /v1/rosters/{epoch}/candidates",
             )),
             None if head.method == Method::POST => self.submit_block(body).await,
             None if head.method == Method::GET => self.list_blocks().await,
@@ -239,14 +252,26 @@ impl ChainApi {
         Ok(certificate.map(|certificate| pelagic_protocol::Bytes(certificate.body.block_hash)))
     }
 
+    async fn check_candidates(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {
+        let epoch = parse_epoch(epoch)?;
+        if epoch == 0 {
+            return Err(create_parameter_error("epoch 0 has no roster; the genesis file lists its members"));
+        }
+        let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
+        Ok(self.rosters.check_candidates(epoch, read_body(body, MAX_ROSTER_SIZE).await?).await?)
+    }
+
+    async fn read_roster(&self, epoch: &str) -> Result<Value, ApiError> {
+        let epoch = parse_epoch(epoch)?;
+        let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
+        let stored = self.rosters.read_roster(epoch).await?;
+        stored.and_then(|stored| serde_json::from_slice(&stored).ok()).ok_or_else(|| {
+            ApiError::not_found("unknown_roster", format!("this node stores no roster of epoch {epoch}"))
+        })
+    }
+
     async fn submit_roster(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {
-        let epoch: u64 = epoch.parse().map_err(|_| {
-            ApiError::new(
-                StatusCode::BAD_REQUEST,
-                "invalid_parameter",
-                "epoch is not an unsigned 64-bit integer",
-            )
-        })?;
+        let epoch = parse_epoch(epoch)?;
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
         self.rosters.clone().submit_roster(epoch, read_body(body, MAX_ROSTER_SIZE).await?).await?;
         Ok(json!({"epoch": epoch}))

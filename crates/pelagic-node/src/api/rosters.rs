@@ -4,11 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Committee, PublicIdentity, RosterError, State};
+use pelagic_protocol::{Committee, PublicIdentity, RosterError, State, read_sealed_identities};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep};
 
+use super::candidates::check_candidates;
 use crate::NodeError;
 use crate::files::FileError;
 use crate::runtime::commands::{DriverHandle, Stopped};
@@ -16,6 +19,9 @@ use crate::runtime::peer_checks::LatestRoster;
 use crate::storage::DataDirectory;
 
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a submission waits for the identity table, which the protocol loads after each start and seal.
+const TABLE_TIMEOUT: Duration = Duration::from_secs(2);
+const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How many epochs below the newest roster a stored one can still matter.
 const RETAINED_EPOCH_COUNT: u64 = 2;
 
@@ -77,11 +83,23 @@ impl Rosters {
         task.await.map_err(|_| Stopped)?
     }
 
+    /// Judges each candidate of the JSON `body` for the roster of `epoch`, which is at least 1.
+    pub(crate) async fn check_candidates(&self, epoch: u64, body: Vec<u8>) -> Result<Value, Refusal> {
+        let read_sealed = move |directory: &DataDirectory| {
+            read_sealed_identities(directory, epoch - 1).map_err(NodeError::Storage)
+        };
+        let Some(sealed) = self.access_disk(read_sealed).await? else {
+            return Err(Refusal::Rejected(RosterError::PredecessorUnknown { epoch }));
+        };
+        let task = self.background.spawn_blocking(move || check_candidates(&sealed, epoch, &body));
+        task.await.map_err(|_| Stopped)?.map_err(Refusal::Malformed)
+    }
+
     /// Submits each stored roster whose epoch is not yet sealed, once the protocol can judge it.
     pub(crate) async fn resubmit_rosters(self: Arc<Self>) -> Result<(), Stopped> {
         for epoch in self.access_disk(list_epochs).await? {
             while !self.resubmit_roster(epoch).await? {
-                tokio::time::sleep(RESUBMISSION_INTERVAL).await;
+                sleep(RESUBMISSION_INTERVAL).await;
             }
         }
         Ok(())
@@ -98,15 +116,20 @@ impl Rosters {
         }
         let mut last_roster = self.last_roster.lock().await;
         let Some(body) = self.read_roster(epoch).await? else { return Ok(true) };
-        match self.deliver_roster(&mut last_roster, epoch, body).await {
-            Ok(_) => tracing::info!(epoch, "resubmitted the stored roster"),
-            Err(Refusal::Rejected(RosterError::PredecessorUnknown { .. })) => return Ok(false),
-            Err(Refusal::Rejected(error)) => {
-                tracing::warn!(epoch, %error, "the stored roster no longer applies")
+        let error = match self.deliver_roster(&mut last_roster, epoch, body).await {
+            Ok(_) => {
+                tracing::info!(epoch, "resubmitted the stored roster");
+                return Ok(true);
             }
-            Err(Refusal::Malformed(error)) => tracing::warn!(epoch, %error, "the stored roster is malformed"),
+            Err(Refusal::Rejected(
+                RosterError::PredecessorUnknown { .. } | RosterError::IdentityTableLoading { .. },
+            )) => return Ok(false),
+            Err(Refusal::Rejected(error)) => error.to_string(),
+            Err(Refusal::Malformed(error)) => error.to_string(),
             Err(Refusal::Stopped) => return Err(Stopped),
-        }
+        };
+        tracing::warn!(epoch, error, "discarding the stored roster, which no longer applies");
+        self.access_disk(move |directory| directory.rosters.delete_blob(&epoch.to_string())).await?;
         Ok(true)
     }
 
@@ -131,14 +154,21 @@ impl Rosters {
         });
         let roster = validation.await.map_err(|_| Stopped)??;
         *last_roster = roster.clone();
-        self.driver.submit_roster(epoch, roster.clone()).await?.map_err(Refusal::Rejected)?;
+        let deadline = Instant::now() + TABLE_TIMEOUT;
+        while let Err(error) = self.driver.submit_roster(epoch, roster.clone()).await? {
+            if !matches!(error, RosterError::IdentityTableLoading { .. }) || Instant::now() >= deadline {
+                return Err(Refusal::Rejected(error));
+            }
+            sleep(TABLE_POLL_INTERVAL).await;
+        }
         self.accepted_roster.send_if_modified(|accepted| {
             std::mem::replace(accepted, (epoch, roster.clone())).1.get_root() != roster.get_root()
         });
         Ok(roster)
     }
 
-    async fn read_roster(&self, epoch: u64) -> Result<Option<Vec<u8>>, Stopped> {
+    /// Returns the JSON of the last roster that was accepted for `epoch`.
+    pub(crate) async fn read_roster(&self, epoch: u64) -> Result<Option<Vec<u8>>, Stopped> {
         self.access_disk(move |directory| match directory.rosters.read_blob(&epoch.to_string()) {
             Err(error @ FileError::Invalid { .. }) => {
                 tracing::warn!(epoch, %error, "discarding a corrupt roster; the chain node must submit it again");
@@ -150,15 +180,15 @@ impl Rosters {
     }
 
     /// Runs `operation` on a blocking thread. Its failure stops the node.
-    async fn access_disk<T: Send + 'static>(
+    async fn access_disk<T: Send + 'static, E: Into<NodeError> + Send + 'static>(
         &self,
-        operation: impl FnOnce(&DataDirectory) -> Result<T, FileError> + Send + 'static,
+        operation: impl FnOnce(&DataDirectory) -> Result<T, E> + Send + 'static,
     ) -> Result<T, Stopped> {
         let directory = self.directory.clone();
         let result =
             self.background.spawn_blocking(move || operation(&directory)).await.map_err(|_| Stopped)?;
         result.map_err(|error| {
-            self.driver.stop_node(Err(NodeError::File(error)));
+            self.driver.stop_node(Err(error.into()));
             Stopped
         })
     }

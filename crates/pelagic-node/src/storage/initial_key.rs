@@ -1,27 +1,33 @@
-//! The file in which a validator's initial decryption key waits, beside `identity.json`, for the node's first start.
+//! The files in which a validator's initial decryption keys wait, beside `identity.json`, for the node's next start.
 //!
-//! The node then moves the key into its data directory, where it is erased like any other secret.
+//! The node then moves each key into its data directory, where it is erased like any other secret.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
-use pelagic_protocol::{Bytes, IdentityKeys, InitialKey, SecretName, Store, register_initial_key};
+use pelagic_protocol::types::log_file::LogFile;
+use pelagic_protocol::{Bytes, IdentityKeys, PublicIdentity, SecretName, Store, Validity, sign_identity};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use super::blobs::erase_file;
+use super::blobs::{BlobDirectory, erase_file};
 use crate::NodeError;
-use crate::files::{FileError, allow_missing, create_secret_file, read_text_file};
+use crate::files::{
+    FileError, IoContext, allow_missing, create_secret_file, get_parent_directory, read_text_file,
+};
 
-const FILE_NAME: &str = "initial-key.json";
-const VERSION: u32 = 1;
+const FILE_STEM: &str = "initial-key";
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "the initial key that `pelagic keygen` writes")]
 struct InitialKeyFile {
     version: u32,
     decryption_key: Bytes<32>,
+    /// That of the identity which names the key. Version 1 lacks it.
+    validity: Option<Validity>,
 }
 
 impl Drop for InitialKeyFile {
@@ -30,64 +36,89 @@ impl Drop for InitialKeyFile {
     }
 }
 
-/// Returns the path of the initial key that belongs to the identity file at `identity_path`.
-pub fn locate_initial_key(identity_path: &Path) -> PathBuf {
-    identity_path.with_file_name(FILE_NAME)
-}
-
-/// Returns the public form of the initial key beside `identity_path`, which is created if there is none.
+/// Returns the public identity of `keys` with a new initial key, which is durably stored beside `identity_path`.
 /// Without a path nothing is stored, and the result is what another host derives from the same `rng`.
-pub fn provide_initial_key(
+pub fn create_signed_identity(
     identity_path: Option<&Path>,
     keys: &IdentityKeys,
+    address: String,
+    validity: Validity,
     rng: &mut RandomGenerator,
-) -> Result<InitialKey, FileError> {
-    let mut key = DecryptionKey::generate(rng);
-    if let Some(path) = identity_path.map(locate_initial_key) {
-        match read_key(&path)? {
-            Some(stored) => key = stored,
-            None => write_key(&path, &key)?,
-        }
+) -> Result<PublicIdentity, FileError> {
+    let key = DecryptionKey::generate(rng);
+    if let Some(identity_path) = identity_path {
+        write_key(identity_path, &key, validity)?;
     }
-    Ok(register_initial_key(keys, &key))
+    Ok(sign_identity(keys, address, &key, validity))
 }
 
-/// Moves the initial key beside `identity_path`, if there is one, into `store`.
-pub(crate) fn import_initial_key(identity_path: &Path, store: &dyn Store) -> Result<(), NodeError> {
-    let path = locate_initial_key(identity_path);
-    if let Some(key) = read_key(&path)? {
-        let is_share = |name: &str| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }));
-        if store.read_secrets().map_err(NodeError::Storage)?.iter().any(|(name, _)| is_share(name)) {
-            // A validator that holds a share would erase the key at once.
-            tracing::warn!(path = %path.display(), "the initial key is not imported while this validator holds a share; restart it once it has retired");
-            return Ok(());
-        }
-        let name = SecretName::from_initial_key(&key).to_string();
-        store.write_secret(&name, &*key.to_bytes()).map_err(NodeError::Storage)?;
+/// Keeps the keys that are already beside `identity_path`, since a roster may name them.
+fn write_key(identity_path: &Path, key: &DecryptionKey, validity: Validity) -> Result<(), FileError> {
+    let mut path = identity_path.with_file_name(format!("{FILE_STEM}.json"));
+    let mut number = 1;
+    while path.exists() {
+        number += 1;
+        path.set_file_name(format!("{FILE_STEM}-{number}.json"));
     }
-    Ok(erase_file(&path)?)
+    let file =
+        InitialKeyFile { version: VERSION, decryption_key: Bytes(*key.to_bytes()), validity: Some(validity) };
+    let mut content = Zeroizing::new(Vec::with_capacity(512));
+    serde_json::to_writer(&mut *content, &file).expect("strings and integers serialize");
+    create_secret_file(&path, &content)
 }
 
-/// Returns `None` if the file is missing, or holds the zeros of an interrupted erasure.
-fn read_key(path: &Path) -> Result<Option<DecryptionKey>, FileError> {
-    let text = allow_missing(read_text_file(path))?;
-    let Some(text) = text.filter(|text| text.bytes().any(|byte| byte != 0)) else { return Ok(None) };
+/// Returns the newest sealed epoch in `data_directory`, at which the range of a new key starts. Its node may be running.
+pub fn find_sealed_epoch(data_directory: &Path) -> Result<Option<u64>, FileError> {
+    let names = allow_missing(BlobDirectory::new(data_directory.join("blobs")).list_blobs(""))?;
+    Ok(names.iter().flatten().filter_map(|name| LogFile::parse_blob_name(name)?.get_epoch()).max())
+}
+
+/// Moves the initial keys beside `identity_path` into `store`.
+pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn Store) -> Result<(), NodeError> {
+    for path in list_key_files(identity_path)? {
+        if let Some((key, validity)) = read_key(&path)? {
+            let name = SecretName::from_initial_key(&key, validity).to_string();
+            store.write_secret(&name, &*key.to_bytes()).map_err(NodeError::Storage)?;
+        }
+        erase_file(&path)?;
+    }
+    Ok(())
+}
+
+/// Returns the paths of the initial keys beside `identity_path`.
+pub(super) fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileError> {
+    let directory = get_parent_directory(identity_path);
+    let is_key_file = |name: &str| {
+        let suffix = name.strip_prefix(FILE_STEM).and_then(|name| name.strip_suffix(".json"));
+        suffix.is_some_and(|suffix| suffix.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()))
+    };
+    let mut paths = Vec::new();
+    for entry in allow_missing(fs::read_dir(directory).add_context("list", directory))?.into_iter().flatten()
+    {
+        let entry = entry.add_context("list", directory)?;
+        if entry.file_name().to_str().is_some_and(is_key_file) {
+            paths.push(entry.path());
+        }
+    }
+    Ok(paths)
+}
+
+/// Returns `None` if the file holds the zeros of an interrupted erasure.
+fn read_key(path: &Path) -> Result<Option<(DecryptionKey, Option<Validity>)>, FileError> {
+    let text = read_text_file(path)?;
+    if text.bytes().all(|byte| byte == 0) {
+        return Ok(None);
+    }
     let file: InitialKeyFile =
         serde_json::from_str(&text).map_err(|error| FileError::invalid(path, error))?;
-    if file.version != VERSION {
-        return Err(FileError::invalid(
-            path,
-            format!("version {} is unsupported; expected {VERSION}", file.version),
-        ));
+    if !(1..=VERSION).contains(&file.version) {
+        let reason = format!("version {} is unsupported; expected 1 to {VERSION}", file.version);
+        return Err(FileError::invalid(path, reason));
     }
-    let key = DecryptionKey::from_bytes(&file.decryption_key.0);
-    key.map(Some).ok_or_else(|| FileError::invalid(path, "decryption_key is not a valid scalar"))
-}
-
-fn write_key(path: &Path, key: &DecryptionKey) -> Result<(), FileError> {
-    let file = InitialKeyFile { version: VERSION, decryption_key: Bytes(*key.to_bytes()) };
-    let mut content = Zeroizing::new(Vec::with_capacity(256));
-    serde_json::to_writer(&mut *content, &file).expect("strings and integers serialize");
-    erase_file(path)?;
-    create_secret_file(path, &content)
+    if file.version > 1 && file.validity.is_none() {
+        return Err(FileError::invalid(path, "missing field `validity`"));
+    }
+    let key = DecryptionKey::from_bytes(&file.decryption_key.0)
+        .ok_or_else(|| FileError::invalid(path, "decryption_key is not a valid scalar"))?;
+    Ok(Some((key, file.validity)))
 }

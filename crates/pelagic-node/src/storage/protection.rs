@@ -9,7 +9,7 @@ use rustix::fs::FsWord;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, IoContext, allow_missing, encode_json, read_json_file};
-use crate::initial_key::locate_initial_key;
+use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -40,7 +40,9 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     check_mode(&identity_path, 0o600).map_err(name_key("identity_file"))?;
     // The chain node may run as another user of the file's group.
     check_mode(&token_path, 0o640).map_err(name_key("chain_token_file"))?;
-    check_mode(&locate_initial_key(&config.identity_file), 0o600)?;
+    for path in list_key_files(&config.identity_file)? {
+        check_mode(&path, 0o600)?;
+    }
     let secrets_directory = config.data_directory.join("secrets");
     for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
         check_mode(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;

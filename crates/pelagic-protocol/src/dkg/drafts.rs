@@ -42,7 +42,7 @@ impl Drafts<'_> {
     /// Returns the key of a receiver that has not registered: its own in the source sharing, or a joiner's initial one.
     fn find_inherited_key(&self, member: &PublicIdentity) -> ReceiverKey {
         let source = self.opening.as_ref().and_then(|(_, source)| source.as_ref());
-        ReceiverKey::Inherited(match source.zip(self.dealers.find_identity(member)) {
+        ReceiverKey::Inherited(match source.zip(self.dealers.find_member(&member.get_keys())) {
             Some((source, index)) => source.find_encryption_key(index),
             None => member.initial_key.map(|key| key.get_encryption_key()),
         })
@@ -67,6 +67,7 @@ impl Drafts<'_> {
             self.registry.find_registration(&receivers.get_peer(*index)) != Some(registration)
         });
         let (open, genesis_hash, mut rng) = (open.clone(), context.genesis.hash, context.rng.fork());
+        let identity_table = plan.identity_table.clone();
         let dealer_keys = self.dealers.get_authentication_keys().to_vec();
         Preparation::Ready(Box::new(move |store| {
             let is_valid = is_well_formed
@@ -77,6 +78,7 @@ impl Drafts<'_> {
                 return Ok(None);
             }
             EncodedObject::from_committee(&receivers).write_to(store)?;
+            EncodedObject::from_identity_table(&identity_table).write_to(store)?;
             CheckedEntry::store_entry(store, &Entry::Open(open)).map(Some)
         }))
     }

@@ -196,6 +196,7 @@ impl Ceremonies {
         (objects, fetcher): (&mut Objects, &mut Fetcher),
     ) {
         self.follow_head(context, log);
+        log.succession.load_table(context, objects);
         self.shares.advance_shares(context, signer, log, objects);
         if !signer.can_sign() {
             return;
@@ -207,7 +208,8 @@ impl Ceremonies {
             session.set_superseded(plan.is_some());
         }
         let due_plan = plan.as_ref().filter(|plan| self.registry.poll_demand(context, plan));
-        let is_receiver = due_plan.is_some_and(|plan| plan.receivers.find_index(&context.own_peer).is_some());
+        let is_receiver =
+            due_plan.is_some_and(|plan| plan.receivers.find_member(&context.own_keys).is_some());
         let needs_share = plan.as_ref().is_some_and(|OpenPlan { header, .. }| {
             header.kind == CeremonyKind::Refresh && self.shares.is_unobtainable(&header.source)
         });

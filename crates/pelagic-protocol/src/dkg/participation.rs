@@ -77,7 +77,7 @@ impl Participation {
 
     pub fn handle_prepared(&mut self, context: &Context, parameters: Arc<CeremonyParameters>) {
         if matches!(self.stage, Stage::Preparing(ceremony) if ceremony == parameters.get_id()) {
-            self.stage = Stage::Running(Box::new(Session::new(parameters, &context.own_peer)));
+            self.stage = Stage::Running(Box::new(Session::new(parameters, &context.own_keys)));
             for (sender, contribution) in std::mem::take(&mut self.mailbox) {
                 if context.admitted_peers.binary_search(&sender).is_ok() {
                     self.handle_contribution(context, sender, contribution);
@@ -142,7 +142,7 @@ fn prepare_session(
     running: &RunningCeremony,
 ) -> Option<CeremonyId> {
     let (dealers, receivers) = (log.get_current_epoch().committee.clone(), running.receivers.clone());
-    dealers.find_index(&context.own_peer).or(receivers.find_index(&context.own_peer))?;
+    dealers.find_member(&context.own_keys).or(receivers.find_member(&context.own_keys))?;
     let source = match running.header.source {
         Hash::ZERO => None,
         root => Some(objects.request_object::<Sharing>(context, root, None)?.public.clone()),

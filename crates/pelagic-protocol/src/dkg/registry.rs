@@ -121,6 +121,12 @@ impl Registry {
     /// Verifies the registrations of the receivers of `plan`. Returns whether its Open is called for.
     pub fn poll_demand(&mut self, context: &mut Context, plan: &OpenPlan) -> bool {
         let (position, is_idle, receivers) = (self.position, !self.is_verifying, plan.receivers.clone());
+        // A receiver may have copied this validator's transport key.
+        if receivers.find_member(&context.own_keys).is_none()
+            && receivers.find_index(&context.own_peer).is_some()
+        {
+            self.inbox.remove(&context.own_peer);
+        }
         let is_due = |owner: &PeerId, (registered_for, _): &mut (LogPosition, _)| {
             is_idle && *registered_for == position && receivers.find_index(owner).is_some()
         };

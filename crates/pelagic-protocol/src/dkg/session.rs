@@ -20,6 +20,7 @@ use crate::types::completion::{CeremonyParameters, Completion};
 use crate::types::entry::{CompleteDealing, Draft, Entry};
 use crate::types::evidence::Offense;
 use crate::types::identifiers::{CeremonyId, PeerId};
+use crate::types::identity::PublicKeys;
 use crate::types::message::{Contribution, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::report::{DealingStatus, Phase};
@@ -54,17 +55,17 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(parameters: Arc<CeremonyParameters>, own_peer: &PeerId) -> Self {
+    pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys) -> Self {
         Self {
-            board: Board::new(parameters.clone(), parameters.dealers.find_index(own_peer)),
+            board: Board::new(parameters.clone(), parameters.dealers.find_member(own_keys)),
             complaints: Complaints::new(parameters.clone()),
             dealer: parameters
                 .dealers
-                .find_index(own_peer)
+                .find_member(own_keys)
                 .map(|index| Dealer::new(parameters.clone(), index)),
             receiver: parameters
                 .receivers
-                .find_index(own_peer)
+                .find_member(own_keys)
                 .map(|index| Receiver::new(parameters.clone(), index)),
             own_complaints: Vec::new(),
             complete: None,

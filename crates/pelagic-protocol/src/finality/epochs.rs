@@ -10,7 +10,8 @@ use pelagic_certificate::CertificateBody;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 use crate::types::entry::Entry;
-use crate::types::identifiers::{ControlLogId, LogPosition, PeerId};
+use crate::types::identifiers::{ControlLogId, LogPosition};
+use crate::types::identity::PublicKeys;
 
 /// The committee of one control log.
 pub(crate) struct Epoch {
@@ -60,10 +61,10 @@ impl Epochs {
         log: ControlLogId,
         committee: Arc<Committee>,
         sharing: Hash,
-        own_peer: &PeerId,
+        own_keys: &PublicKeys,
     ) {
         let epoch = Epoch {
-            own_index: committee.find_index(own_peer),
+            own_index: committee.find_member(own_keys),
             committee,
             entry_count: 0,
             running_index: None,
@@ -157,7 +158,12 @@ mod tests {
     fn final_height_supersedes_only_earlier_sharings() {
         let (fixture, mut epochs, log) = (Fixture::new(4), Epochs::default(), ControlLogId(1));
         let roots = [1, 2, 3].map(|byte| Bytes([byte; 32]));
-        epochs.insert_epoch(log, fixture.genesis.committee.clone(), roots[0], &fixture.get_peer(0));
+        epochs.insert_epoch(
+            log,
+            fixture.genesis.committee.clone(),
+            roots[0],
+            &fixture.keys[0].derive_public_keys(),
+        );
         roots[1..].iter().for_each(|root| epochs.activate_refresh(log, *root, Duration::ZERO));
         for (height, root, expected) in [(1, 0, 0), (2, 1, 1), (3, 0, 1), (101, 2, 3)] {
             let body = fixture.create_final(height).into_inner().body;

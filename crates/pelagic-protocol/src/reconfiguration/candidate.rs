@@ -19,7 +19,7 @@ enum State {
     /// It was first able to propose at this time.
     Waiting(Duration),
     Proposed {
-        draft: Draft,
+        draft: Box<Draft>,
         hash: Hash,
         announce_at: Duration,
     },
@@ -77,7 +77,7 @@ impl CandidateProposer {
         let hash = draft.compute_hash();
         endorser.handle_candidate(context.own_peer, self.position, hash);
         endorser.insert_draft(hash, draft.clone());
-        self.state = State::Proposed { draft, hash, announce_at: context.now };
+        self.state = State::Proposed { draft: Box::new(draft), hash, announce_at: context.now };
     }
 
     /// Announces the candidate at intervals, and sends everyone its endorsement quorum.

@@ -10,6 +10,7 @@ use pelagic_certificate::CertificateBody;
 use pelagic_dkg::Complaint;
 
 use super::reports::Reports;
+use super::succession::Succession;
 use crate::context::Context;
 use crate::finality::{Epoch, Epochs};
 use crate::io::{Event, RosterError};
@@ -69,8 +70,7 @@ pub(crate) struct ControlLog {
     unapplied: BTreeMap<InstanceId, QuorumCertificate>,
     epochs: Epochs,
     running: Option<RunningCeremony>,
-    /// The chain's newest roster, and the log that would seal it.
-    roster: Option<(ControlLogId, Arc<Committee>)>,
+    pub succession: Succession,
     /// The newest applied decision, which may have sealed the preceding log.
     last_decision: Option<QuorumCertificate>,
     group_key: Option<Bytes<96>>,
@@ -111,7 +111,7 @@ impl ControlLog {
             unapplied: BTreeMap::new(),
             epochs: Epochs::default(),
             running: None,
-            roster: None,
+            succession: Succession::new(context.genesis.committee.clone()),
             last_decision: None,
             group_key: None,
             has_carried_over: false,
@@ -247,7 +247,7 @@ impl ControlLog {
 
     /// Returns the chain's roster for the epoch that the newest log seals.
     pub fn get_roster(&self) -> Option<&Arc<Committee>> {
-        self.roster.as_ref().filter(|(log, _)| *log == self.id).map(|(_, roster)| roster)
+        self.succession.find_roster(self.id.0)
     }
 
     /// Returns the commit quorum of `position`, if that is the newest applied one.
@@ -286,9 +286,7 @@ impl ControlLog {
         if sealing_log > self.id.max(ControlLogId(1)) {
             return Err(RosterError::PredecessorUnknown { epoch });
         }
-        self.get_current_epoch().committee.check_successor(&roster)?;
-        let previous = self.roster.replace((sealing_log, roster.clone()));
-        Ok(previous.is_none_or(|(_, previous)| previous.get_root() != roster.get_root()))
+        self.succession.submit_roster(roster)
     }
 
     /// Returns whether a quorum on the commit or endorsement `statement` for the head would be new.
@@ -474,7 +472,12 @@ impl ControlLog {
         self.reports.retain_newest(REPORTED_CEREMONY_COUNT);
         self.group_key = entry.get_activation().map(|activation| activation.group_key).or(self.group_key);
         if let Some((committee, sharing)) = self.find_successor(&entry) {
+            let table =
+                self.succession.find_next_table(&entry, self.running.as_ref().map(|running| &running.header));
             self.start_log(context, self.id + 1, committee, sharing);
+            if let Some(table) = table {
+                self.succession.set_sealed_table(table);
+            }
             self.has_carried_over = *entry == Entry::CarryOver;
         } else if let Some(activation) = entry.get_activation() {
             self.epochs.activate_refresh(self.id, activation.transcript_root, context.now);
@@ -487,7 +490,8 @@ impl ControlLog {
     fn start_log(&mut self, context: &Context, id: ControlLogId, committee: Arc<Committee>, sharing: Hash) {
         self.file = LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() };
         (self.id, self.running, self.has_carried_over) = (id, None, false);
-        self.epochs.insert_epoch(id, committee, sharing, &context.own_peer);
+        self.succession.start_log(id, committee.clone(), sharing);
+        self.epochs.insert_epoch(id, committee, sharing, &context.own_keys);
     }
 }
 

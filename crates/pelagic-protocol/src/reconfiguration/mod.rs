@@ -5,6 +5,7 @@ mod candidate;
 mod endorsement;
 mod log;
 mod reports;
+mod succession;
 
 pub(crate) use agenda::{OpenPlan, list_entry_candidates, poll_open_plan};
 pub(crate) use candidate::CandidateProposer;

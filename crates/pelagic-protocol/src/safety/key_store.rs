@@ -12,7 +12,8 @@ use super::secrets::{DealerKey, NewSecret, ReceiverKey, Secret, SecretName, Stor
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::entry::OpenHeader;
 use crate::types::identifiers::{CeremonyId, LogPosition};
-use crate::types::identity::IdentityKeys;
+use crate::types::identity::{IdentityKeys, PublicKeys};
+use crate::types::identity_table::IdentityTable;
 use crate::types::message::MAX_CLAIMED_SHARINGS;
 use crate::types::report::CeremonyKind;
 use crate::types::store::Store;
@@ -22,6 +23,7 @@ pub(crate) struct Erasure(Vec<SecretName>);
 
 pub(crate) struct KeyStore {
     identity: Arc<IdentityKeys>,
+    owner: PublicKeys,
     secrets: BTreeMap<SecretName, Secret>,
     /// The secrets that a job is writing or erasing.
     in_flight: BTreeSet<SecretName>,
@@ -44,7 +46,12 @@ impl KeyStore {
                 || io::Error::new(io::ErrorKind::InvalidData, format!("secret {name} is malformed"));
             decode_secret(&name, &contents).ok_or_else(create_error)
         });
-        Ok(Self { identity, secrets: secrets.collect::<io::Result<_>>()?, in_flight: BTreeSet::new() })
+        Ok(Self {
+            owner: identity.derive_public_keys(),
+            identity,
+            secrets: secrets.collect::<io::Result<_>>()?,
+            in_flight: BTreeSet::new(),
+        })
     }
 
     /// Generates the secret `name`, unless it exists or is being written.
@@ -67,6 +74,11 @@ impl KeyStore {
     /// Returns whether the disk holds no secret.
     pub fn is_empty(&self) -> bool {
         self.secrets.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether a secret is the initial key of an identity that a roster after `table` may still add.
+    pub fn has_unspent_initial_key(&self, table: &IdentityTable) -> bool {
+        self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { validity, .. } if !table.is_spent(&self.owner, *validity)))
     }
 
     /// Returns the roots of the newest shares held.
@@ -115,18 +127,10 @@ impl KeyStore {
             .any(|name| matches!(name, SecretName::Share { ceremony: other, .. } if *other == ceremony))
     }
 
-    /// Applies S10. `genesis_key` is this validator's initial key in the genesis file.
-    pub(super) fn take_obsolete(
-        &mut self,
-        retention: &Retention<'_>,
-        genesis_key: Option<Bytes<48>>,
-    ) -> Option<Erasure> {
-        // The Open of a sharing that has signed names this validator's key from then on, and `recover_share` has
-        // copied the initial key if it is that one.
-        let has_successor = retention.get_final_root().is_some_and(|root| self.has_share(&root));
-        let is_spent = |key| has_successor || (genesis_key == Some(key) && retention.is_key_superseded(key));
+    /// Applies S10.
+    pub(super) fn take_obsolete(&mut self, retention: &Retention<'_>) -> Option<Erasure> {
         let superseded =
-            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, is_spent));
+            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, &self.owner));
         let names: Vec<SecretName> = superseded.map(|(name, _)| name).collect();
         self.in_flight.extend(&names);
         (!names.is_empty()).then_some(Erasure(names))
@@ -146,6 +150,7 @@ impl KeyStore {
 mod tests {
     use super::*;
     use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
+    use crate::{Committee, Validity, sign_identity};
 
     fn create_key_store(names: &[SecretName]) -> KeyStore {
         let (store, identity, mut rng) =
@@ -157,13 +162,9 @@ mod tests {
         KeyStore::read_from(&store, identity).unwrap()
     }
 
-    fn list_erased(
-        keys: &mut KeyStore,
-        history: &SharingHistory,
-        genesis_key: Option<Bytes<48>>,
-    ) -> Vec<SecretName> {
+    fn list_erased(keys: &mut KeyStore, history: &SharingHistory) -> Vec<SecretName> {
         let retention = Retention::new(&history.epochs, &history.sharings);
-        keys.take_obsolete(&retention, genesis_key).map_or_else(Vec::new, |erasure| erasure.0)
+        keys.take_obsolete(&retention).map_or_else(Vec::new, |erasure| erasure.0)
     }
 
     fn get_first_key(keys: &KeyStore) -> Option<Bytes<48>> {
@@ -175,10 +176,10 @@ mod tests {
         let mut history = SharingHistory::new();
         let shares = [(); 3].map(|()| history.activate_refresh(None));
         let mut keys = create_key_store(&shares);
-        assert_eq!(list_erased(&mut keys, &SharingHistory::new(), None), []);
-        assert_eq!(list_erased(&mut keys, &history, None), []);
+        assert_eq!(list_erased(&mut keys, &SharingHistory::new()), []);
+        assert_eq!(list_erased(&mut keys, &history), []);
         history.finalize_sharing(1);
-        assert_eq!(list_erased(&mut keys, &history, None), [shares[0]]);
+        assert_eq!(list_erased(&mut keys, &history), [shares[0]]);
     }
 
     #[test]
@@ -187,33 +188,36 @@ mod tests {
         let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
         history.activate_refresh(get_first_key(&keys));
         history.open_ceremony(None);
-        assert_eq!(list_erased(&mut keys, &history, None), [names[1]]);
+        assert_eq!(list_erased(&mut keys, &history), [names[1]]);
         history.activate_refresh(get_first_key(&keys));
-        assert_eq!(list_erased(&mut keys, &history, None), [names[2]]);
+        assert_eq!(list_erased(&mut keys, &history), [names[2]]);
         history.finalize_sharing(1);
-        assert_eq!(list_erased(&mut keys, &history, None), [names[3]]);
+        assert_eq!(list_erased(&mut keys, &history), [names[3]]);
     }
 
     #[test]
-    fn erases_genesis_key_of_a_member_that_never_held_a_share() {
-        let initial = SecretName::InitialKey(Bytes([0; 8]));
-        let (mut keys, mut history) = (create_key_store(&[initial]), SharingHistory::new());
-        let key = get_first_key(&keys);
-        history.activate_refresh(key);
+    fn erases_an_initial_key_once_a_final_sharing_has_spent_it_and_does_not_name_it() {
+        let [used, renewed] = [1, 2].map(|sequence| Validity::new(sequence, 0));
+        let names = [Some(used), Some(renewed), None].map(|validity| SecretName::InitialKey {
+            prefix: Bytes([u8::from(validity.is_none()); 8]),
+            validity,
+        });
+        let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
+        // After an Open of version 0.2, another such Open may introduce an unsigned key.
         history.activate_refresh(None);
         history.finalize_sharing(0);
-        assert_eq!(list_erased(&mut keys, &history, key), []);
-        history.finalize_sharing(1);
-        assert_eq!(list_erased(&mut keys, &history, None), []);
-        assert_eq!(list_erased(&mut keys, &history, key), [initial]);
-    }
 
-    #[test]
-    fn keeps_initial_key_until_a_held_sharing_has_signed() {
-        let (initial, mut history) = (SecretName::InitialKey(Bytes([0; 8])), SharingHistory::new());
-        let mut keys = create_key_store(&[initial, history.activate_refresh(None)]);
-        assert_eq!(list_erased(&mut keys, &history, None), []);
-        history.finalize_sharing(0);
-        assert_eq!(list_erased(&mut keys, &history, None), [initial]);
+        let mut members = Fixture::new(4).genesis.committee.get_members().to_vec();
+        let used_key = keys.iterate_receiver_keys().next().unwrap().key;
+        members[0] = sign_identity(&keys.identity, "host:1".into(), &used_key, used);
+        let table = IdentityTable::default().derive_successor(&Committee::new(members).unwrap(), 0);
+        history.identity_table = Some(Arc::new(table));
+        history.activate_refresh(get_first_key(&keys));
+        history.activate_refresh(None);
+        assert_eq!(list_erased(&mut keys, &history), []);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history), [names[2]]);
+        history.finalize_sharing(2);
+        assert_eq!(list_erased(&mut keys, &history), [names[0]]);
     }
 }

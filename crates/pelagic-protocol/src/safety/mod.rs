@@ -24,5 +24,5 @@ mod signer;
 mod wal;
 
 pub(crate) use secrets::{Acknowledgement, DealerKey, StoredSecret};
-pub use secrets::{SecretName, register_initial_key};
+pub use secrets::{SecretName, sign_identity};
 pub(crate) use signer::{Delivery, Signer, SigningRequest};

@@ -5,8 +5,8 @@
 
 use super::secrets::{Secret, SecretName};
 use crate::finality::Epochs;
-use crate::types::bytes::{Bytes, Hash};
 use crate::types::identifiers::{CeremonyId, ControlLogId};
+use crate::types::identity::PublicKeys;
 use crate::types::sharing_with_open::SharingWithOpen;
 
 pub(super) struct Retention<'a> {
@@ -22,24 +22,14 @@ impl<'a> Retention<'a> {
         Self { epochs, final_sharing: finalized.max_by_key(|sharing| sharing.get_ceremony()) }
     }
 
-    pub fn get_final_root(&self) -> Option<Hash> {
-        self.final_sharing.map(SharingWithOpen::get_root)
-    }
-
     /// Returns whether `ceremony` has no live sharing, and never will have.
     pub fn is_ceremony_obsolete(&self, ceremony: CeremonyId) -> bool {
         self.epochs.is_abandoned(ceremony)
             || self.final_sharing.is_some_and(|sharing| ceremony < sharing.get_ceremony())
     }
 
-    /// Returns whether the secret `name` is obsolete. `is_spent` says whether no further Open can introduce an
-    /// initial key.
-    pub fn is_obsolete(
-        &self,
-        name: SecretName,
-        secret: &Secret,
-        is_spent: impl Fn(Bytes<48>) -> bool,
-    ) -> bool {
+    /// Returns whether the secret `name` of the validator `owner` is obsolete.
+    pub fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
         let key = secret.get_encryption_key();
         let is_unnamed = |sharing: &SharingWithOpen| key.is_some_and(|key| !sharing.names_key(key));
         match name {
@@ -52,16 +42,14 @@ impl<'a> Retention<'a> {
                         .final_sharing
                         .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && is_unnamed(sharing))
             }
-            SecretName::InitialKey(_) => key.is_some_and(is_spent),
+            SecretName::InitialKey { validity, .. } => self.final_sharing.is_some_and(|sharing| {
+                is_unnamed(sharing)
+                    && sharing.get_identity_table().is_some_and(|table| table.is_spent(owner, validity))
+            }),
             SecretName::DealerSeed(ceremony) => {
                 self.epochs.is_abandoned(ceremony) || self.epochs.get_head().log > ControlLogId::GENESIS
             }
             SecretName::KeyV1(_) => true,
         }
-    }
-
-    /// Returns whether a height is final under a sharing whose Open does not name `key`.
-    pub fn is_key_superseded(&self, key: Bytes<48>) -> bool {
-        self.final_sharing.is_some_and(|sharing| !sharing.names_key(key))
     }
 }

@@ -12,7 +12,7 @@ use crate::types::bytes::{Bytes, Hash};
 use crate::types::completion::{CeremonyParameters, Completion};
 use crate::types::entry::KeyRegistration;
 use crate::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
-use crate::types::identity::{IdentityKeys, InitialKey};
+use crate::types::identity::{IdentityKeys, InitialKey, PublicIdentity, Validity};
 use crate::types::statement::Claim;
 use crate::types::store::Store;
 
@@ -24,9 +24,10 @@ pub enum SecretName {
     Share { ceremony: CeremonyId, root: Hash },
     /// The decryption key that was registered for an Open at this position.
     FreshKey(LogPosition),
-    /// The decryption key that `keygen` made. The bytes start its encryption key.
-    InitialKey(Bytes<8>),
-    /// A copy of the initial key, which this ceremony named. It is erased like a fresh key.
+    /// The decryption key that `keygen` made. `prefix` starts its encryption key. `validity` is that of its
+    /// identity; version 0.2 signed none.
+    InitialKey { prefix: Bytes<8>, validity: Option<Validity> },
+    /// The copy that version 0.2 made of an initial key which this ceremony named. It is erased like a fresh key.
     InheritedKey(CeremonyId),
     /// The secret from which the dealing of this genesis ceremony derives.
     DealerSeed(CeremonyId),
@@ -68,18 +69,26 @@ pub(crate) struct Acknowledgement {
     pub(super) signature: Bytes<96>,
 }
 
-/// Returns the field of the public identity of `identity` that makes `key` its initial key.
-pub fn register_initial_key(identity: &IdentityKeys, key: &DecryptionKey) -> InitialKey {
-    // The nonces also depend on the keys, so a fixed seed only makes the result reproducible.
+/// Returns the public identity of `keys` that has `address`, `validity` and the initial key `initial_key`.
+pub fn sign_identity(
+    keys: &IdentityKeys,
+    address: String,
+    initial_key: &DecryptionKey,
+    validity: Validity,
+) -> PublicIdentity {
+    let identity = PublicIdentity { validity: Some(validity), ..keys.derive_public_identity(address) };
+    // The nonces also depend on the keys and the message, so a fixed seed only makes the result reproducible.
     let rng = &mut RandomGenerator::from_seed([0; 32]);
-    let context = InitialKey::compute_context(&identity.derive_peer_id());
-    InitialKey::from_registration(&Registration::create(&context, key, &identity.authentication_key, rng))
+    let registration =
+        Registration::create(&identity.compute_signed_context(), initial_key, &keys.authentication_key, rng);
+    PublicIdentity { initial_key: Some(InitialKey::from_registration(&registration)), ..identity }
 }
 
 impl SecretName {
-    /// Returns the name under which a driver stores the initial `key` before the validator's first start.
-    pub fn from_initial_key(key: &DecryptionKey) -> Self {
-        Self::InitialKey(Bytes(*key.get_encryption_key().first_chunk().expect("a point has 8 bytes")))
+    /// Returns the name under which a driver stores the initial `key` of an identity that has `validity`.
+    pub fn from_initial_key(key: &DecryptionKey, validity: Option<Validity>) -> Self {
+        let prefix = Bytes(*key.get_encryption_key().first_chunk().expect("a point has 8 bytes"));
+        Self::InitialKey { prefix, validity }
     }
 
     /// Parses the result of `to_string`.
@@ -92,7 +101,15 @@ impl SecretName {
                 Self::Share { ceremony: parse_position(log, index)?, root: root.parse().ok()? }
             }
             ["fresh", log, index] => Self::FreshKey(parse_position(log, index)?),
-            ["initial", prefix] => Self::InitialKey(prefix.parse().ok()?),
+            ["initial", prefix] => Self::InitialKey { prefix: prefix.parse().ok()?, validity: None },
+            ["initial", prefix, sequence, first_epoch, last_epoch] => Self::InitialKey {
+                prefix: prefix.parse().ok()?,
+                validity: Some(Validity {
+                    sequence: sequence.parse().ok()?,
+                    first_epoch: first_epoch.parse().ok()?,
+                    last_epoch: last_epoch.parse().ok()?,
+                }),
+            },
             ["inherited", log, index] => Self::InheritedKey(parse_position(log, index)?),
             ["seed", log, index] => Self::DealerSeed(parse_position(log, index)?),
             ["key", log, index] => Self::KeyV1(parse_position(log, index)?),
@@ -106,7 +123,10 @@ impl fmt::Display for SecretName {
         match self {
             Self::Share { ceremony, root } => write!(formatter, "share-{ceremony}-{root}"),
             Self::FreshKey(position) => write!(formatter, "fresh-{position}"),
-            Self::InitialKey(prefix) => write!(formatter, "initial-{prefix}"),
+            Self::InitialKey { prefix, validity: None } => write!(formatter, "initial-{prefix}"),
+            Self::InitialKey { prefix, validity: Some(Validity { sequence, first_epoch, last_epoch }) } => {
+                write!(formatter, "initial-{prefix}-{sequence}-{first_epoch}-{last_epoch}")
+            }
             Self::InheritedKey(ceremony) => write!(formatter, "inherited-{ceremony}"),
             Self::DealerSeed(ceremony) => write!(formatter, "seed-{ceremony}"),
             Self::KeyV1(ceremony) => write!(formatter, "key-{ceremony}"),
@@ -222,10 +242,8 @@ impl ReceiverKey {
         sources: &ShareSources<'_>,
     ) -> io::Result<Vec<StoredSecret>> {
         let Ok(share) = sources.recover_share(&self.key) else { return Ok(Vec::new()) };
-        let inherited = matches!(self.name, SecretName::InitialKey(_))
-            .then(|| NewSecret(SecretName::InheritedKey(ceremony), Secret::Key(self.key.clone())));
         let share = NewSecret(SecretName::Share { ceremony, root }, Secret::from_scalar(share));
-        inherited.into_iter().chain([share]).map(|secret| secret.write_to(store)).collect()
+        Ok(vec![share.write_to(store)?])
     }
 }
 

@@ -11,6 +11,7 @@ use crate::timer::Timer;
 use crate::types::bytes::Bytes;
 use crate::types::committee::Committee;
 use crate::types::identifiers::{ControlLogId, LogPosition, PeerId};
+use crate::types::identity::PublicKeys;
 use crate::types::message::{Lane, Message, PeerStatus};
 use crate::types::statement::QuorumCertificate;
 
@@ -89,8 +90,8 @@ impl Recovery {
     }
 
     /// Returns whether a quorum of `committee`, with this validator, has answered.
-    pub fn has_quorum(&self, committee: &Committee, own_peer: &PeerId) -> bool {
-        let own_count = usize::from(committee.find_index(own_peer).is_some());
+    pub fn has_quorum(&self, committee: &Committee, own_keys: &PublicKeys) -> bool {
+        let own_count = usize::from(committee.find_member(own_keys).is_some());
         self.iterate_replies(committee).count() + own_count >= committee.get_quorum()
     }
 
@@ -102,8 +103,8 @@ impl Recovery {
 
     /// Returns whether a quorum of `committee`, with this validator, has reported no log beyond `head`. The only
     /// correct member that knows of a height may be the one that reports more, so such a reply does not count yet.
-    pub fn has_level_quorum(&self, committee: &Committee, own_peer: &PeerId, head: LogPosition) -> bool {
-        let own_count = usize::from(committee.find_index(own_peer).is_some());
+    pub fn has_level_quorum(&self, committee: &Committee, own_keys: &PublicKeys, head: LogPosition) -> bool {
+        let own_count = usize::from(committee.find_member(own_keys).is_some());
         self.iterate_replies(committee).filter(|reply| reply.log_position <= head).count() + own_count
             >= committee.get_quorum()
     }
@@ -147,10 +148,10 @@ mod tests {
             recovery.record_reply(fixture.get_peer(index), status.clone());
             assert!(!recovery.is_expected(&fixture.get_peer(index), &status));
             [
-                recovery.has_quorum(committee, &context.own_peer),
+                recovery.has_quorum(committee, &context.own_keys),
                 recovery.has_intact_witnesses(committee),
-                recovery.has_level_quorum(committee, &context.own_peer, create_position(0, 0)),
-                recovery.has_level_quorum(committee, &context.own_peer, create_position(1, 0)),
+                recovery.has_level_quorum(committee, &context.own_keys, create_position(0, 0)),
+                recovery.has_level_quorum(committee, &context.own_keys, create_position(1, 0)),
             ]
         });
         assert_eq!(verdicts, [[false; 4], [true, false, false, true], [true, true, false, true]]);

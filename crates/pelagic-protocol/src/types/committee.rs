@@ -1,7 +1,6 @@
 //! A validated, ordered set of validators.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
@@ -12,12 +11,12 @@ use pelagic_crypto::schnorr::AuthenticationKey;
 use pelagic_crypto::threshold::{KeySet, decode_public_keys, verify_possessions};
 use pelagic_dkg::Registration;
 
+use super::address::{MAX_ADDRESS_LENGTH, is_printable_address, is_valid_address};
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::PeerId;
-use super::identity::{InitialKey, PublicIdentity};
+use super::identity::{IdentityError, PublicIdentity, PublicKeys};
 
 const SIZE_RANGE: RangeInclusive<usize> = 4..=1000;
-const MAX_ADDRESS_LENGTH: usize = 260;
 
 /// Why a list of identities is not a committee, or cannot succeed another.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -33,8 +32,8 @@ pub enum CommitteeError {
     InvalidAddress { address: String, index: u16 },
     #[error("proof_of_possession of member {index} is invalid")]
     InvalidProofOfPossession { index: u16 },
-    #[error("initial_key of member {index} is not a key that this member has signed and proved")]
-    InvalidInitialKey { index: u16 },
+    #[error("member {index} is invalid: {cause}")]
+    InvalidMember { index: u16, cause: IdentityError },
     #[error("member_count {member_count} differs from the committee size {expected}")]
     WrongSize { member_count: u16, expected: u16 },
     #[error("the roster replaces {replaced_count} members, above the churn limit {limit}")]
@@ -77,27 +76,29 @@ impl Committee {
         Ok(())
     }
 
-    /// Applies to `member` each check of a new roster that does not depend on the other members.
-    pub fn check_member(member: &PublicIdentity) -> Result<(), String> {
-        let describe_key = |field| format!("{field} is not a valid point of the prime-order subgroup");
+    /// Applies to `member` each check of a new roster that depends neither on the other members nor on the chain.
+    pub fn check_member(member: &PublicIdentity) -> Result<(), IdentityError> {
         if !is_valid_address(&member.address) {
-            let address: String = member.address.chars().take(MAX_ADDRESS_LENGTH).collect();
-            return Err(format!("address {address:?} is not of the form host:port"));
+            return Err(IdentityError::from_invalid_address(&member.address));
         }
         if !member.has_valid_transport_key() {
-            return Err(describe_key("transport_key"));
+            return Err(IdentityError::InvalidKey { field: "transport_key" });
         }
+        let vote_key = PublicKey::from_bytes(&member.vote_key.0)
+            .map_err(|_| IdentityError::InvalidKey { field: "vote_key" })?;
+        if !Signature::from_bytes(&member.proof_of_possession.0)
+            .is_ok_and(|proof| vote_key.verify_possession(&proof))
+        {
+            return Err(IdentityError::InvalidProofOfPossession);
+        }
+        member.check_signed_fields()?;
         for key in AuthenticationKey::decode_batch(&[member.authentication_key.0]) {
-            let key = key.map_err(|_| describe_key("authentication_key"))?;
+            let key = key.map_err(|_| IdentityError::InvalidKey { field: "authentication_key" })?;
             if find_invalid_initial_key([(0, member, &key)].into_iter()).is_some() {
-                return Err("initial_key is not a key that this identity has signed and proved".into());
+                return Err(IdentityError::InvalidSignature);
             }
         }
-        let vote_key = PublicKey::from_bytes(&member.vote_key.0).map_err(|_| describe_key("vote_key"))?;
-        match Signature::from_bytes(&member.proof_of_possession.0) {
-            Ok(proof) if vote_key.verify_possession(&proof) => Ok(()),
-            _ => Err("proof_of_possession is invalid".into()),
-        }
+        Ok(())
     }
 
     fn validate_members(
@@ -123,14 +124,19 @@ impl Committee {
             let (index, _) = new_members[invalid.expect("a failed batch contains an invalid proof")];
             return Err(CommitteeError::InvalidProofOfPossession { index });
         }
-        committee.verify_initial_keys(validated)?;
+        committee.verify_signatures(validated)?;
         Ok(Self { vote_keys: KeySet::new(keys.into_iter().flatten().collect()).into(), ..committee })
     }
 
-    fn verify_initial_keys(&self, validated: Option<&Self>) -> Result<(), CommitteeError> {
+    fn verify_signatures(&self, validated: Option<&Self>) -> Result<(), CommitteeError> {
+        for (index, member) in (0..).zip(&self.members) {
+            member.check_signed_fields().map_err(|cause| CommitteeError::InvalidMember { index, cause })?;
+        }
         let is_validated = |member: &PublicIdentity| {
             validated.is_some_and(|known| {
-                known.find_identity(member).is_some_and(|index| known.members[usize::from(index)] == *member)
+                known
+                    .find_member(&member.get_keys())
+                    .is_some_and(|index| known.members[usize::from(index)] == *member)
             })
         };
         let members = (0..)
@@ -138,7 +144,8 @@ impl Committee {
             .zip(&self.authentication_keys)
             .map(|((index, member), key)| (index, member, key));
         let invalid = find_invalid_initial_key(members.filter(|(_, member, _)| !is_validated(member)));
-        invalid.map_or(Ok(()), |index| Err(CommitteeError::InvalidInitialKey { index }))
+        let cause = IdentityError::InvalidSignature;
+        invalid.map_or(Ok(()), |index| Err(CommitteeError::InvalidMember { index, cause }))
     }
 
     /// Returns the decoded vote key of `member` if this committee has it with the same proof of possession.
@@ -195,7 +202,7 @@ impl Committee {
                 expected: self.get_size(),
             });
         }
-        let is_retained = |member: &&PublicIdentity| self.find_identity(member).is_some();
+        let is_retained = |member: &&PublicIdentity| self.find_member(&member.get_keys()).is_some();
         let replaced_count = self.get_size() - successor.members.iter().filter(is_retained).count() as u16;
         let limit = self.get_size().div_ceil(10);
         if replaced_count > limit {
@@ -234,12 +241,10 @@ impl Committee {
         self.indices.get(peer).copied()
     }
 
-    /// Returns the index of the member that has the long-lived keys of `member`.
-    pub(crate) fn find_identity(&self, member: &PublicIdentity) -> Option<u16> {
-        self.find_index(&member.transport_key).filter(|index| {
-            let known = &self.members[usize::from(*index)];
-            known.vote_key == member.vote_key && known.authentication_key == member.authentication_key
-        })
+    /// Returns the index of the member that has all of `keys`.
+    pub fn find_member(&self, keys: &PublicKeys) -> Option<u16> {
+        self.find_index(&keys.transport_key)
+            .filter(|index| self.members[usize::from(*index)].get_keys() == *keys)
     }
 
     /// Returns whether `bitmap` names a quorum, and `signature` is the sum of their signatures on `message`.
@@ -281,37 +286,19 @@ pub fn compute_committee_root(members: &[PublicIdentity]) -> Hash {
     Bytes(pelagic_certificate::compute_committee_root(members.iter().map(encode_value)))
 }
 
-/// Returns whether `address` is a host name, an IPv4 address or a bracketed IPv6 address, then `:` and a nonzero port.
-pub fn is_valid_address(address: &str) -> bool {
-    let is_number = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-    let is_label = |label: &str| {
-        (1..=63).contains(&label.len())
-            && !label.contains([':', '[', ']'])
-            && label.trim_matches('-') == label
-    };
-    let is_host = |host: &str| {
-        if let Some(literal) = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
-            return literal.parse::<Ipv6Addr>().is_ok();
+/// Returns the address of each transport key in `committees`, which come oldest first. Only an identity with the same
+/// keys replaces an address, so a joiner that copies a leaver's transport key cannot redirect its peers.
+pub(crate) fn collect_addresses<'a>(
+    committees: impl Iterator<Item = &'a Committee>,
+) -> BTreeMap<PeerId, String> {
+    let mut identities = BTreeMap::new();
+    for member in committees.flat_map(Committee::get_members) {
+        let known = identities.entry(member.transport_key).or_insert(member);
+        if known.get_keys() == member.get_keys() {
+            *known = member;
         }
-        let mut labels = host.strip_suffix('.').unwrap_or(host).rsplit('.');
-        if labels.clone().next().is_some_and(is_number) {
-            host.parse::<Ipv4Addr>().is_ok()
-        } else {
-            labels.all(is_label)
-        }
-    };
-    is_printable_address(address)
-        && address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_number(port))
-}
-
-/// Returns whether `address` has a bounded length, only the characters of a host, and a nonzero port.
-fn is_printable_address(address: &str) -> bool {
-    address.len() <= MAX_ADDRESS_LENGTH
-        && address.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty()
-                && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte))
-                && port.parse::<u16>().is_ok_and(|port| port != 0)
-        })
+    }
+    identities.into_iter().map(|(peer, member)| (peer, member.address.clone())).collect()
 }
 
 /// Returns the index of the first of `members` whose initial key does not verify under its authentication key.
@@ -320,7 +307,7 @@ fn find_invalid_initial_key<'a>(
 ) -> Option<u16> {
     let (owners, claims): (Vec<_>, Vec<_>) = members
         .filter_map(|(index, member, key)| {
-            let context = InitialKey::compute_context(&member.transport_key);
+            let context = member.compute_signed_context();
             Some(((index, key), (context, member.initial_key?.to_registration(), member.authentication_key)))
         })
         .unzip();
@@ -361,38 +348,70 @@ fn index_members<K: Ord>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::IdentityKeys;
+    use crate::{IdentityKeys, Validity, sign_identity};
 
-    #[test]
-    fn rejects_the_initial_key_of_another_identity() {
-        let mut rng = RandomGenerator::from_seed([3; 32]);
-        let mut members = [(); 4].map(|()| {
-            let keys = IdentityKeys::generate(&mut rng);
-            let initial_key =
-                crate::register_initial_key(&keys, &pelagic_dkg::DecryptionKey::generate(&mut rng));
-            PublicIdentity { initial_key: Some(initial_key), ..keys.derive_public_identity("host:1".into()) }
-        });
-        let validated = Committee::new(members.to_vec()).unwrap();
-        members[2].initial_key = members[1].initial_key;
-        assert_eq!(compute_committee_root(&members), validated.get_root());
-        let error = Committee::new_incremental(members.to_vec(), &validated).err();
-        assert_eq!(error, Some(CommitteeError::InvalidInitialKey { index: 2 }));
-        assert_eq!(
-            members.each_ref().map(|member| Committee::check_member(member).is_ok()),
-            [true, true, false, true]
-        );
+    fn create_signed_members(address: &str, validity: Validity) -> [PublicIdentity; 5] {
+        let rng = &mut RandomGenerator::from_seed([3; 32]);
+        [(); 5].map(|()| {
+            let keys = IdentityKeys::generate(rng);
+            sign_identity(&keys, address.into(), &pelagic_dkg::DecryptionKey::generate(rng), validity)
+        })
     }
 
     #[test]
-    fn validates_address_syntax() {
-        for address in ["a:1", "a_b.example.org.:65535", "192.0.2.1:7400", "[2001:db8::1]:7400"] {
-            assert!(is_valid_address(address), "{address}");
+    fn signature_covers_every_field_of_an_identity() {
+        let [valid @ .., other] =
+            create_signed_members("host:1", Validity { sequence: 1, first_epoch: 0, last_epoch: 9 });
+        let validated = Committee::new(valid.to_vec()).unwrap();
+        assert_eq!(Committee::check_member(&valid[2]), Ok(()));
+        let mutations: [fn(&mut PublicIdentity, &PublicIdentity); 10] = [
+            |member, _| member.address = "host:2".into(),
+            |member, other| {
+                (member.vote_key, member.proof_of_possession) = (other.vote_key, other.proof_of_possession)
+            },
+            |member, other| member.transport_key = other.transport_key,
+            |member, other| member.authentication_key = other.authentication_key,
+            |member, other| member.initial_key = other.initial_key,
+            |member, _| member.initial_key = None,
+            |member, _| member.validity = None,
+            |member, _| member.validity.as_mut().unwrap().sequence += 1,
+            |member, _| member.validity.as_mut().unwrap().first_epoch += 1,
+            |member, _| member.validity.as_mut().unwrap().last_epoch += 1,
+        ];
+        for mutate in mutations {
+            let (mut members, cause) = (valid.to_vec(), IdentityError::InvalidSignature);
+            mutate(&mut members[2], &other);
+            assert_eq!(Committee::check_member(&members[2]), Err(cause.clone()));
+            let error = Committee::new_incremental(members, &validated).err();
+            assert_eq!(error, Some(CommitteeError::InvalidMember { index: 2, cause }));
         }
-        for address in
-            ["::::1", "a:1:1", "::1:1", "[a]:1", "a..b:1", "-a:1", "1.2.3.256:1", "a:+1", "a:0", ".:1", "a"]
-        {
-            assert!(!is_valid_address(address), "{address}");
+    }
+
+    #[test]
+    fn rejects_a_signed_identity_with_an_invalid_range_or_an_unreachable_address() {
+        let check_fields = |address, first_epoch, last_epoch| {
+            let members = create_signed_members(address, Validity { sequence: 1, first_epoch, last_epoch });
+            let result = Committee::check_member(&members[0]).map_err(|error| error.get_code());
+            assert_eq!(Committee::new(members.to_vec()).is_ok(), result.is_ok());
+            result
+        };
+        assert_eq!(check_fields("host:1", 1, 1024), Ok(()));
+        assert_eq!(check_fields("host:1", 1, 1025), Err("invalid_range"));
+        assert_eq!(check_fields("host:1", 1, 0), Err("invalid_range"));
+        for address in ["0.0.0.0:1", "[::]:1", "[::ffff:0.0.0.0]:1", "224.0.0.1:1", "255.255.255.255:1"] {
+            assert_eq!(check_fields(address, 0, 0), Err("invalid_address"), "{address}");
         }
+    }
+
+    #[test]
+    fn only_an_identity_with_the_same_keys_replaces_an_address() {
+        let [old, mut new] =
+            ["old:1", "new:1"].map(|address| create_signed_members(address, Validity::new(1, 0)));
+        new[4].transport_key = old[0].transport_key;
+        let committees =
+            [&old[..4], &new[1..]].map(|members| Committee::restore_unchecked(members.to_vec()).unwrap());
+        let addresses = collect_addresses(committees.iter());
+        assert_eq!([0, 1].map(|index| &addresses[&old[index].transport_key]), ["old:1", "new:1"]);
     }
 
     #[test]

@@ -1,11 +1,16 @@
 //! Control log entries, and the drafts from which members derive them.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_dkg::{Complaint, Registration};
 
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::{CeremonyId, LogPosition, PeerId};
 use super::report::CeremonyKind;
+
+/// Precedes an [`OpenHeader`] that names an identity table. Older headers start with their [`CeremonyKind`].
+const HEADER_V3_TAG: u8 = 0x83;
 
 /// One decision of the current committee. The `V1` variants are those of version 0.1: they are read from stored
 /// logs, and decided if they had a vote quorum at the upgrade, but never proposed.
@@ -29,7 +34,7 @@ pub enum Entry {
 }
 
 /// The parameters of a ceremony.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct OpenHeader {
     /// Why it runs.
     pub kind: CeremonyKind,
@@ -41,6 +46,8 @@ pub struct OpenHeader {
     pub receivers: Hash,
     /// The transcript root of the newest activated sharing; zero at genesis.
     pub source: Hash,
+    /// The hash of the receivers' [`super::identity_table::IdentityTable`]. Versions 0.1 and 0.2 named none.
+    pub identity_table: Option<Hash>,
 }
 
 /// The entry that starts a ceremony.
@@ -128,6 +135,28 @@ pub(crate) fn compute_entry_hash(encoded: &[u8]) -> Hash {
 /// Returns the identifier to which dealings are bound. The Open's registrations bind it to the chain.
 pub fn compute_ceremony_hash(open_hash: &Hash) -> Hash {
     Hash::compute_tagged("PELAGIC-CEREMONY-V1", open_hash)
+}
+
+impl BorshSerialize for OpenHeader {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(hash) = self.identity_table {
+            (HEADER_V3_TAG, hash).serialize(writer)?;
+        }
+        (self.kind, self.ceremony, self.dealers, self.receivers, self.source).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OpenHeader {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (identity_table, kind) = match u8::deserialize_reader(reader)? {
+            HEADER_V3_TAG => {
+                (Some(Hash::deserialize_reader(reader)?), CeremonyKind::deserialize_reader(reader)?)
+            }
+            kind => (None, borsh::from_slice(&[kind])?),
+        };
+        let (ceremony, dealers, receivers, source) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { kind, ceremony, dealers, receivers, source, identity_table })
+    }
 }
 
 impl Open {

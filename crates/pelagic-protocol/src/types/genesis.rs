@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::bytes::Hash;
 use super::committee::{Committee, CommitteeError};
 use super::identifiers::{ControlLogId, Height, Position};
-use super::identity::PublicIdentity;
+use super::identity::{IdentityError, PublicIdentity, Validity};
 
 /// The format version of the genesis file.
 pub const GENESIS_VERSION: u32 = 1;
@@ -19,6 +19,8 @@ const MAX_DURATION_MS: u64 = 86_400_000;
 const MAX_HANDOFF_LEAD_MS: u64 = 1_800_000;
 /// A CarryOver takes about ten fsyncs in sequence, however short the rounds are.
 const MIN_CARRY_OVER_MARGIN_MS: u64 = 1000;
+/// If a member is absent, a handoff waits one phase window each for registrations, acknowledgements and completions.
+const MIN_HANDOFF_WINDOW_COUNT: u32 = 3;
 
 /// The contents of a genesis file. Every validator of a chain uses the same one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,12 @@ pub enum GenesisError {
     UnsupportedVersion { version: u32 },
     #[error("{parameter} is {value}, outside the range 1 to {maximum}")]
     OutOfRange { parameter: &'static str, value: u64, maximum: u64 },
+    #[error(
+        "epoch_length and round_interval_ms leave a handoff {handoff_duration:?}, which must exceed \
+         {MIN_HANDOFF_WINDOW_COUNT} phase windows of {phase_window:?}, or one absent member makes every epoch carry \
+         over; raise epoch_length or lower phase_window_ms"
+    )]
+    HandoffTooShort { handoff_duration: Duration, phase_window: Duration },
     #[error(transparent)]
     Committee(#[from] CommitteeError),
 }
@@ -111,6 +119,22 @@ impl Genesis {
         restored.map_or_else(|| Self::new(file), Ok)
     }
 
+    /// Applies the checks for a new chain. An existing chain cannot change its genesis, so a node omits them.
+    pub fn check_new_chain(&self) -> Result<(), GenesisError> {
+        self.committee.check_endpoints()?;
+        for (index, member) in (0..).zip(self.committee.get_members()) {
+            if member.initial_key.is_none() {
+                return Err(CommitteeError::InvalidMember { index, cause: IdentityError::Unsigned }.into());
+            }
+        }
+        let (handoff_duration, phase_window) =
+            (self.schedule.compute_handoff_duration(), self.schedule.phase_window);
+        if handoff_duration <= phase_window * MIN_HANDOFF_WINDOW_COUNT {
+            return Err(GenesisError::HandoffTooShort { handoff_duration, phase_window });
+        }
+        Ok(())
+    }
+
     fn from_file(
         file: GenesisFile,
         create_committee: fn(Vec<PublicIdentity>) -> Result<Committee, CommitteeError>,
@@ -132,6 +156,12 @@ impl Genesis {
             }
         }
         let committee = Arc::new(create_committee(file.members)?);
+        for (index, member) in (0..).zip(committee.get_members()) {
+            if let Some(Validity { first_epoch: first_epoch @ 1.., .. }) = member.validity {
+                let cause = IdentityError::NotYetValid { first_epoch, epoch: 0 };
+                return Err(CommitteeError::InvalidMember { index, cause }.into());
+            }
+        }
         let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
         let hash = compute_genesis_hash(&file.chain_id, parameters, committee.get_root());
         let schedule = Schedule {
@@ -170,6 +200,21 @@ impl Schedule {
             Position::Height(height) => ControlLogId::from_epoch(self.compute_epoch(height.0)),
             Position::Entry(position) => position.log,
         }
+    }
+
+    /// Returns the duration of an epoch in which every round has a block.
+    pub fn compute_epoch_duration(&self) -> Duration {
+        self.compute_duration(self.epoch_length)
+    }
+
+    /// Returns the time in such an epoch from the opening of the handoff to the carry-over deadline.
+    pub fn compute_handoff_duration(&self) -> Duration {
+        let deadlines = self.compute_deadlines(0);
+        self.compute_duration(deadlines.carry_over.0 - deadlines.supplied_roster.0)
+    }
+
+    fn compute_duration(&self, round_count: u64) -> Duration {
+        Duration::from_millis(round_count.saturating_mul(self.round_interval.as_millis() as u64))
     }
 
     pub(crate) fn compute_deadlines(&self, epoch: u64) -> HandoffDeadlines {

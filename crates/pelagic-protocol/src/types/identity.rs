@@ -1,5 +1,7 @@
 //! A validator's long-lived keys and its public identity.
 
+use std::net::{Ipv4Addr, SocketAddr};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_crypto::bls::{PublicKey, prove_possession};
 use pelagic_crypto::random::RandomGenerator;
@@ -9,6 +11,7 @@ use pelagic_crypto::x25519::X25519SecretKey;
 use pelagic_dkg::Registration;
 use serde::{Deserialize, Serialize};
 
+use super::address::{MAX_ADDRESS_LENGTH, is_valid_address};
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::PeerId;
 
@@ -36,22 +39,130 @@ pub struct PublicIdentity {
     pub transport_key: PeerId,
     /// Compressed G1 point.
     pub authentication_key: Bytes<48>,
-    /// Receives this validator's first share if it is absent from that ceremony. It is not part of the Borsh
-    /// encoding, and so not of `committee_root`. Identities of version 0.1 have none.
+    /// Receives this validator's first share if it is absent from that ceremony. Its signature covers every other
+    /// field. It is not part of the Borsh encoding, and so not of `committee_root`. Identities of version 0.1 have none.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_key: Option<InitialKey>,
+    /// Not part of the Borsh encoding either. Identities of version 0.2 have none, and sign only `transport_key`.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub validity: Option<Validity>,
+}
+
+/// When a signed identity may enter a roster. It stays in the committee for any number of epochs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+pub struct Validity {
+    /// Must exceed that of the owner's last sealed identity.
+    pub sequence: u64,
+    /// The lowest epoch whose roster may introduce the identity.
+    pub first_epoch: u64,
+    /// The highest such epoch.
+    pub last_epoch: u64,
+}
+
+/// The long-lived public keys, which only together identify a validator: anyone can copy a `transport_key`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+#[allow(missing_docs, reason = "`PublicIdentity` documents the fields")]
+pub struct PublicKeys {
+    pub vote_key: Bytes<96>,
+    pub transport_key: PeerId,
+    pub authentication_key: Bytes<48>,
+}
+
+/// Why an identity cannot be in a roster.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum IdentityError {
+    #[error("address {address:?} is not of the form host:port")]
+    InvalidAddress { address: String },
+    #[error("address {address} is a wildcard, multicast or broadcast address, to which no peer can connect")]
+    UnreachableAddress { address: SocketAddr },
+    #[error("{field} is not a valid point of the prime-order subgroup")]
+    InvalidKey { field: &'static str },
+    #[error("proof_of_possession is invalid")]
+    InvalidProofOfPossession,
+    #[error("initial_key does not hold the owner's signature on this address, these keys and this validity")]
+    InvalidSignature,
+    #[error(
+        "first_epoch {first_epoch} to last_epoch {last_epoch} is not a range of 1 to {} epochs",
+        Validity::MAX_EPOCH_COUNT
+    )]
+    InvalidRange { first_epoch: u64, last_epoch: u64 },
+    #[error(
+        "a joiner or a changed address needs initial_key and validity; its owner signs them with `pelagic keygen --reuse-keys`"
+    )]
+    Unsigned,
+    #[error("first_epoch {first_epoch} is after epoch {epoch}")]
+    NotYetValid { first_epoch: u64, epoch: u64 },
+    #[error(
+        "the identity has expired: last_epoch {last_epoch} is below {min_last_epoch}; its owner renews it with `pelagic keygen --reuse-keys --first-epoch {epoch}`"
+    )]
+    Expired { last_epoch: u64, min_last_epoch: u64, epoch: u64 },
+    #[error(
+        "initial_key was used in an earlier epoch; its owner makes a new one with `pelagic keygen --reuse-keys`"
+    )]
+    InitialKeyUsed,
+    #[error(
+        "sequence {sequence} does not exceed {sealed_sequence}, that of the owner's last sealed identity"
+    )]
+    StaleSequence { sequence: u64, sealed_sequence: u64 },
+    #[error("{field} is that of member {index} of the preceding committee, but another key differs")]
+    PartialKeyMatch { field: &'static str, index: u16 },
 }
 
 /// The encoded [`Registration`] of an encryption key that `keygen` made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InitialKey(pub Bytes<208>);
 
-impl InitialKey {
-    pub(crate) fn compute_context(owner: &PeerId) -> [u8; 32] {
-        Hash::compute_tagged("PELAGIC-INITIAL-KEY-V1", owner).0
+/// Checks that `address` is of the form `host:port`, and that peers can connect to such a host.
+pub fn check_peer_address(address: &str) -> Result<(), IdentityError> {
+    if !is_valid_address(address) {
+        return Err(IdentityError::from_invalid_address(address));
+    }
+    let Ok(address) = address.parse::<SocketAddr>() else { return Ok(()) };
+    let host = address.ip().to_canonical();
+    if host.is_unspecified() || host.is_multicast() || host == Ipv4Addr::BROADCAST {
+        return Err(IdentityError::UnreachableAddress { address });
+    }
+    Ok(())
+}
+
+impl Validity {
+    /// The longest range of epochs.
+    pub const MAX_EPOCH_COUNT: u64 = 1024;
+
+    /// Returns the longest range that starts at `first_epoch`.
+    pub fn new(sequence: u64, first_epoch: u64) -> Self {
+        Self { sequence, first_epoch, last_epoch: first_epoch.saturating_add(Self::MAX_EPOCH_COUNT - 1) }
+    }
+}
+
+impl IdentityError {
+    /// Returns the stable name under which the chain API reports this error.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::InvalidAddress { .. } | Self::UnreachableAddress { .. } => "invalid_address",
+            Self::InvalidKey { .. } => "invalid_key",
+            Self::InvalidProofOfPossession => "invalid_proof_of_possession",
+            Self::InvalidSignature => "invalid_signature",
+            Self::InvalidRange { .. } => "invalid_range",
+            Self::Unsigned => "unsigned",
+            Self::NotYetValid { .. } => "not_yet_valid",
+            Self::Expired { .. } => "expired",
+            Self::InitialKeyUsed => "initial_key_used",
+            Self::StaleSequence { .. } => "stale_sequence",
+            Self::PartialKeyMatch { .. } => "partial_key_match",
+        }
     }
 
+    pub(super) fn from_invalid_address(address: &str) -> Self {
+        Self::InvalidAddress { address: address.chars().take(MAX_ADDRESS_LENGTH).collect() }
+    }
+}
+
+impl InitialKey {
     pub(crate) fn from_registration(registration: &Registration) -> Self {
         Self(Bytes(encode_value(registration).try_into().expect("a registration has 208 bytes")))
     }
@@ -64,9 +175,52 @@ impl InitialKey {
     pub fn get_encryption_key(&self) -> Bytes<48> {
         Bytes(self.to_registration().encryption_key)
     }
+
+    pub(super) fn get_prefix(&self) -> Bytes<8> {
+        Bytes(*self.get_encryption_key().0.first_chunk().expect("a point has 8 bytes"))
+    }
 }
 
 impl PublicIdentity {
+    /// Returns the long-lived keys.
+    pub fn get_keys(&self) -> PublicKeys {
+        let Self { vote_key, transport_key, authentication_key, .. } = *self;
+        PublicKeys { vote_key, transport_key, authentication_key }
+    }
+
+    /// Returns the name of a long-lived key that `other` has too.
+    pub(super) fn find_shared_key(&self, other: &Self) -> Option<&'static str> {
+        let comparisons = [
+            ("transport_key", self.transport_key == other.transport_key),
+            ("vote_key", self.vote_key == other.vote_key),
+            ("authentication_key", self.authentication_key == other.authentication_key),
+        ];
+        comparisons.into_iter().find_map(|(field, is_equal)| is_equal.then_some(field))
+    }
+
+    /// Returns what the signature and the proof in `initial_key` are bound to.
+    pub(crate) fn compute_signed_context(&self) -> [u8; 32] {
+        match self.validity {
+            Some(validity) => Hash::compute_tagged("PELAGIC-IDENTITY-V1", &(self, validity)).0,
+            None => Hash::compute_tagged("PELAGIC-INITIAL-KEY-V1", &self.transport_key).0,
+        }
+    }
+
+    /// Checks the fields of an identity that has a `validity`, but not the signature on them.
+    pub(super) fn check_signed_fields(&self) -> Result<(), IdentityError> {
+        let Some(Validity { first_epoch, last_epoch, .. }) = self.validity else { return Ok(()) };
+        if self.initial_key.is_none() {
+            return Err(IdentityError::InvalidSignature);
+        }
+        if last_epoch
+            .checked_sub(first_epoch)
+            .is_none_or(|difference| difference >= Validity::MAX_EPOCH_COUNT)
+        {
+            return Err(IdentityError::InvalidRange { first_epoch, last_epoch });
+        }
+        check_peer_address(&self.address)
+    }
+
     /// Returns whether `transport_key` is not of low order, and has its high bit clear. X25519 ignores that
     /// bit, so setting it would give one key two identifiers.
     pub(crate) fn has_valid_transport_key(&self) -> bool {
@@ -91,15 +245,26 @@ impl IdentityKeys {
         PeerId(self.transport_key.derive_public_key())
     }
 
-    /// Returns the public identity of a validator that listens for peers on `address`, without an initial key.
-    pub fn derive_public_identity(&self, address: String) -> PublicIdentity {
-        PublicIdentity {
-            address,
+    /// Returns the three public keys.
+    pub fn derive_public_keys(&self) -> PublicKeys {
+        PublicKeys {
             vote_key: Bytes(PublicKey::from_secret(&self.vote_key).to_bytes()),
-            proof_of_possession: Bytes(prove_possession(&self.vote_key).to_bytes()),
             transport_key: self.derive_peer_id(),
             authentication_key: Bytes(self.authentication_key.derive_public_key().to_bytes()),
+        }
+    }
+
+    /// Returns the unsigned public identity of a validator that listens for peers on `address`.
+    pub fn derive_public_identity(&self, address: String) -> PublicIdentity {
+        let PublicKeys { vote_key, transport_key, authentication_key } = self.derive_public_keys();
+        PublicIdentity {
+            address,
+            vote_key,
+            proof_of_possession: Bytes(prove_possession(&self.vote_key).to_bytes()),
+            transport_key,
+            authentication_key,
             initial_key: None,
+            validity: None,
         }
     }
 }

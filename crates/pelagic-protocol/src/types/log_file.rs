@@ -23,10 +23,15 @@ pub struct LogFile {
 }
 
 impl LogFile {
+    /// Returns the log that the blob `name` stores, if it stores one.
+    pub fn parse_blob_name(name: &str) -> Option<ControlLogId> {
+        name.strip_prefix(PREFIX)?.parse().ok().map(ControlLogId)
+    }
+
     /// Returns the stored logs in ascending order.
     pub fn list_logs(store: &dyn Store) -> io::Result<Vec<ControlLogId>> {
-        let parse_name = |name: &String| name[PREFIX.len()..].parse().ok().map(ControlLogId);
-        let mut logs: Vec<ControlLogId> = store.list_blobs(PREFIX)?.iter().filter_map(parse_name).collect();
+        let mut logs: Vec<ControlLogId> =
+            store.list_blobs(PREFIX)?.iter().filter_map(|name| Self::parse_blob_name(name)).collect();
         logs.sort_unstable();
         Ok(logs)
     }

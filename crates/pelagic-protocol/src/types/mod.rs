@@ -1,5 +1,6 @@
 //! Identifiers, and the formats that validators sign, send and store. All encodings are Borsh.
 
+pub mod address;
 pub mod block;
 pub(crate) mod bundle_file;
 pub mod bytes;
@@ -11,6 +12,7 @@ pub mod genesis;
 pub(crate) mod hasher;
 pub mod identifiers;
 pub mod identity;
+pub mod identity_table;
 pub mod log_file;
 pub mod message;
 pub mod misbehavior;

@@ -1,4 +1,4 @@
-//! Content-addressed public data: committees, log entries, sharings and bundles of encrypted sub-shares.
+//! Content-addressed public data: committees, identity tables, log entries, sharings and bundles of encrypted sub-shares.
 
 use std::io;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use super::bytes::{Hash, encode_value};
 use super::committee::{Committee, compute_committee_root};
 use super::entry::{Entry, compute_ceremony_hash, compute_entry_hash};
 use super::identity::PublicIdentity;
+use super::identity_table::{IdentityTable, compute_table_hash};
 use super::sharing::{Sharing, Transcript};
 use super::store::{Store, read_intact_blob};
 
@@ -29,6 +30,8 @@ pub enum ObjectId {
     Sharing(Hash),
     /// By the digest in its transcript.
     Bundle { ceremony_hash: Hash, receiver: u16, digest: Hash },
+    /// By the hash in an Open.
+    IdentityTable(Hash),
 }
 
 /// One receiver's verifiable encryptions in one sharing.
@@ -42,6 +45,7 @@ pub enum Object {
     Entry(Arc<Entry>),
     Sharing(Arc<Sharing>),
     Bundle(Arc<Bundle>),
+    IdentityTable(Arc<IdentityTable>),
 }
 
 /// Where an encoded object comes from, which determines the checks beyond its hash.
@@ -84,6 +88,7 @@ impl ObjectId {
             Self::Entry(hash) => format!("entry-{hash}"),
             Self::Sharing(hash) => format!("sharing-{hash}"),
             Self::Bundle { digest, .. } => format!("{BUNDLE_PREFIX}{digest}"),
+            Self::IdentityTable(hash) => format!("identities-{hash}"),
         }
     }
 }
@@ -98,6 +103,7 @@ impl EncodedObject {
                 })
             }
             ObjectId::Entry(hash) => compute_entry_hash(&encoded) == hash,
+            ObjectId::IdentityTable(hash) => compute_table_hash(&encoded) == hash,
             ObjectId::Sharing(root) => Sharing::matches_root(&root, &encoded),
             ObjectId::Bundle { ceremony_hash, receiver, digest } => {
                 compute_bundle_digest(&ceremony_hash.0, receiver, &encoded) == digest.0
@@ -111,6 +117,11 @@ impl EncodedObject {
             id: ObjectId::Committee(committee.get_root()),
             encoded: encode_value(&committee.get_members()),
         }
+    }
+
+    pub fn from_identity_table(table: &IdentityTable) -> Self {
+        let encoded = encode_value(table);
+        Self { id: ObjectId::IdentityTable(compute_table_hash(&encoded)), encoded }
     }
 
     /// Returns `None` if the blob is missing or corrupt.
@@ -145,6 +156,9 @@ impl EncodedObject {
                 Object::Committee(Arc::new(committee.ok()?))
             }
             ObjectId::Entry(_) => Object::Entry(Arc::new(borsh::from_slice(&self.encoded).ok()?)),
+            ObjectId::IdentityTable(_) => {
+                Object::IdentityTable(Arc::new(borsh::from_slice(&self.encoded).ok()?))
+            }
             ObjectId::Sharing(root) => {
                 let decode_public = match origin {
                     Origin::Foreign => PublicSharing::decode,
@@ -189,4 +203,4 @@ macro_rules! implement_object_kind {
     )*};
 }
 
-implement_object_kind!(Committee, Entry, Sharing);
+implement_object_kind!(Committee, Entry, IdentityTable, Sharing);

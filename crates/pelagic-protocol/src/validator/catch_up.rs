@@ -8,6 +8,7 @@ use crate::io::{Effect, Event};
 use crate::sync::{Fetcher, HistorySync, MAX_REPORTED_QUORUMS, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
+use crate::types::identity::PublicKeys;
 use crate::types::message::{Lane, Outcome, PeerStatus, Request};
 
 /// How long a recovered validator waits for a seal before it takes the committee from a certificate.
@@ -117,7 +118,7 @@ impl CatchUp {
         let (is_outdated, committee) =
             (self.outdated_at.is_some_and(|(log, _)| log == head.log), &log.get_current_epoch().committee);
         // The keys of a committee that is gone could sign anything.
-        if self.recovery.as_ref().is_none_or(|recovery| recovery.has_quorum(committee, &context.own_peer)) {
+        if self.recovery.as_ref().is_none_or(|recovery| recovery.has_quorum(committee, &context.own_keys)) {
             self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
             let is_behind = head < signer.get_checkpoint().head
                 || self.recovery.as_ref().is_some_and(|recovery| recovery.is_log_behind(committee, head));
@@ -144,7 +145,7 @@ impl CatchUp {
         let is_level =
             is_log_current && replica.log.is_head_undecided() && self.history.is_caught_up(&replica.ledger);
         let Some(recovery) =
-            self.recovery.take_if(|recovery| is_level && is_answered(recovery, replica, &context.own_peer))
+            self.recovery.take_if(|recovery| is_level && is_answered(recovery, replica, &context.own_keys))
         else {
             return self
                 .recovery
@@ -198,7 +199,7 @@ impl CatchUp {
 }
 
 /// Returns whether the replies to `recovery` suffice, and report no longer log.
-fn is_answered(recovery: &Recovery, replica: &Replica, own_peer: &PeerId) -> bool {
+fn is_answered(recovery: &Recovery, replica: &Replica, own_keys: &PublicKeys) -> bool {
     let Replica { signer, ledger, log, schedule, .. } = replica;
     let first_log =
         schedule.compute_log(Position::Height(ledger.get_final_height() + 1)).min(log.get_head().log);
@@ -207,7 +208,7 @@ fn is_answered(recovery: &Recovery, replica: &Replica, own_peer: &PeerId) -> boo
     let needs_witnesses = !signer.has_intact_journal()
         && (ledger.get_anchor().is_some() || !signer.get_keys().list_sharings().is_empty());
     log.get_head() >= signer.get_checkpoint().head
-        && epochs.all(|(_, epoch)| recovery.has_quorum(&epoch.committee, own_peer))
-        && recovery.has_level_quorum(&log.get_current_epoch().committee, own_peer, log.get_head())
+        && epochs.all(|(_, epoch)| recovery.has_quorum(&epoch.committee, own_keys))
+        && recovery.has_level_quorum(&log.get_current_epoch().committee, own_keys, log.get_head())
         && (!needs_witnesses || recovery.has_intact_witnesses(&replica.get_certifying_epoch().committee))
 }

@@ -34,7 +34,7 @@ impl MembershipSearch {
             }
             Self::Fetching { epoch, committee_root } => {
                 match objects.request_object::<Committee>(context, committee_root, None) {
-                    Some(committee) if committee.find_index(&context.own_peer).is_none() => epoch,
+                    Some(committee) if committee.find_member(&context.own_keys).is_none() => epoch,
                     committee => return committee.is_some(),
                 }
             }

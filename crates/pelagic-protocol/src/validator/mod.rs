@@ -6,7 +6,6 @@ mod observer;
 mod startup;
 mod status;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +28,7 @@ use crate::sync::{Fetcher, Peers, Server};
 use crate::timer::Timer;
 use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::{Hash, encode_value};
-use crate::types::committee::Committee;
+use crate::types::committee::{Committee, collect_addresses};
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
 use crate::types::message::{AgreementMessage, CeremonyMessage, Lane, Message, Outcome, PeerStatus, Request};
@@ -64,8 +63,8 @@ pub struct Validator {
 impl Validator {
     /// Starts a validator from what `startup` and `store` hold, which may be nothing or may be out of date.
     pub fn new(startup: Startup, store: &dyn Store, now: Duration) -> Result<Self, StartError> {
-        let (genesis, own_peer) = (startup.genesis.clone(), startup.keys.derive_peer_id());
-        let mut context = Context::new(now, startup.config.clone(), genesis, own_peer, startup.seed);
+        let (genesis, own_keys) = (startup.genesis.clone(), startup.keys.derive_public_keys());
+        let mut context = Context::new(now, startup.config.clone(), genesis, own_keys, startup.seed);
         let ceremonies = Ceremonies::new(startup.retain_transcripts);
         let (replica, has_been_member) = restore_replica(&mut context, startup, store)?;
         let min_compaction_size = context.config.limits.min_compaction_size;
@@ -354,9 +353,7 @@ impl Validator {
             return;
         }
         self.admitted_roots = roots;
-        let members = log.iterate_committees().flat_map(|committee| committee.get_members());
-        let mut addresses: BTreeMap<_, _> =
-            members.map(|member| (member.transport_key, member.address.clone())).collect();
+        let mut addresses = collect_addresses(log.iterate_committees().map(Arc::as_ref));
         if let Some(address) = addresses.remove(&context.own_peer) {
             context.report_event(Event::Listed { address });
         }

@@ -109,7 +109,7 @@ pub(super) fn restore_replica(
         }
     }
     let has_been_member =
-        records.contains(&Record::Membership) || genesis.committee.find_index(&context.own_peer).is_some();
+        records.contains(&Record::Membership) || genesis.committee.find_member(&context.own_keys).is_some();
     for record in records {
         match record {
             Record::Block(block) => replica.blocks.insert_block(block),

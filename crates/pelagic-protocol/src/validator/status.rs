@@ -52,11 +52,16 @@ pub(super) fn find_state(
     has_been_member: bool,
 ) -> State {
     let (log, is_listed) = (&replica.log, |epoch: &Epoch| epoch.own_index.is_some());
-    let is_in_roster = log.get_roster().is_some_and(|roster| roster.find_index(&context.own_peer).is_some());
+    let is_in_roster = log.get_roster().is_some_and(|roster| roster.find_member(&context.own_keys).is_some());
+    let keys = replica.signer.get_keys();
+    let is_returning = keys.list_sharings().is_empty()
+        && log.succession.get_sealed_table().is_some_and(|table| keys.has_unspent_initial_key(table));
     match is_listed(replica.get_certifying_epoch()) {
         _ if is_recovering => State::Recovering,
         true if log.get_head().log == ControlLogId::GENESIS => State::Genesis,
-        false if !has_been_member || is_listed(log.get_current_epoch()) || is_in_roster => State::Joining,
+        false if !has_been_member || is_listed(log.get_current_epoch()) || is_in_roster || is_returning => {
+            State::Joining
+        }
         // A leaver serves until it has erased its secrets.
         false if replica.signer.get_keys().is_empty() => State::Retired,
         _ => State::Active,

@@ -106,6 +106,13 @@ impl ControlLog {
         &self.rosters[&open.header.receivers]
     }
 
+    /// Returns the committee of each epoch, up to the one whose handoff or genesis led to the newest final sharing.
+    pub fn get_final_committees(&self) -> &[Arc<Committee>] {
+        let mut activations = self.activations.iter().take(self.final_activation_index + 1);
+        let seal = activations.rfind(|activation| activation.open.header.kind != CeremonyKind::Refresh);
+        seal.map_or(&[], |seal| &self.committees[1..][..=seal.open.header.ceremony.log.0 as usize])
+    }
+
     /// Returns the activated sharings that no final height has superseded.
     pub fn get_live_activations(&self) -> &[Activation] {
         &self.activations[self.final_activation_index..]

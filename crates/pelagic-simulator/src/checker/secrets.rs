@@ -144,7 +144,7 @@ impl Secrets {
 
 /// Returns a secret of `node` that can no longer yield a share of a live or future sharing.
 pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<String> {
-    let (live, peer) = (log.get_live_activations(), node.get_peer());
+    let live = log.get_live_activations();
     let oldest = live.first()?.open.header;
     let opens = || live.iter().map(|activation| &activation.open).chain(log.get_running());
     let is_named = |secret: &[u8]| {
@@ -152,14 +152,22 @@ pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<Stri
         opens().flat_map(|open| &open.keys).any(|named| named.get_encryption_key() == key)
     };
     let contents = node.disk.lock_contents();
-    let has_share = contents.secrets.contains_key(&live[0].get_share_name());
-    let is_receiver = log.get_receivers(&live[0].open).find_index(&peer).is_some();
+    let committees = log.get_final_committees();
+    let is_used = |secret: &[u8]| {
+        let key = parse_key(secret).map(|key| Bytes(key.get_encryption_key()));
+        let members = committees.iter().flat_map(|committee| committee.get_members());
+        members.filter_map(|member| member.initial_key).any(|used| Some(used.get_encryption_key()) == key)
+    };
     let obsolete = contents.secrets.iter().find(|(name, secret)| match SecretName::parse_name(name) {
         Some(SecretName::Share { ceremony, .. }) => ceremony < oldest.ceremony,
         Some(SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony)) => {
             ceremony < oldest.ceremony && !is_named(secret)
         }
-        Some(SecretName::InitialKey(_)) => has_share && is_receiver && live.len() == 1,
+        Some(SecretName::InitialKey { validity, .. }) => {
+            let has_expired =
+                validity.is_none_or(|validity| validity.last_epoch + 1 < committees.len() as u64);
+            !is_named(secret) && (has_expired || is_used(secret))
+        }
         Some(SecretName::DealerSeed(_) | SecretName::KeyV1(_)) | None => true,
     });
     obsolete.map(|(name, _)| name.clone())

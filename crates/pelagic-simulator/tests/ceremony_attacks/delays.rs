@@ -9,7 +9,7 @@ use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, Config, rank_members};
+use pelagic_protocol::{Bytes, CeremonyKind, Config, IdentityTable, rank_members};
 use pelagic_simulator::{Parameters, Role, Simulation};
 
 use crate::script::{CEREMONY, Script, get_contribution};
@@ -108,6 +108,9 @@ fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
         dealers: root,
         receivers: root,
         source,
+        identity_table: Some(
+            IdentityTable::default().derive_successor(&script.simulation.genesis.committee, 0).compute_hash(),
+        ),
     };
     let draft = Draft::Open(Open { header, keys: keys.into_values().collect() });
     script

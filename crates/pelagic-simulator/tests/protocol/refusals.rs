@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::{
-    Block, BlockError, Bytes, Committee, CommitteeError, Hash, IdentityKeys, RosterError,
+    Block, BlockError, Bytes, Committee, CommitteeError, Hash, IdentityKeys, RosterError, Validity,
+    sign_identity,
 };
 use pelagic_simulator::Simulation;
 
@@ -17,8 +19,10 @@ use crate::support::{
 /// Returns the first `retained_count` genesis members, followed by `new_count` new ones.
 fn create_roster(simulation: &Simulation, retained_count: usize, new_count: usize) -> Arc<Committee> {
     let mut rng = RandomGenerator::from_seed([9; 32]);
-    let new_members = (0..new_count)
-        .map(|_| IdentityKeys::generate(&mut rng).derive_public_identity("joiner.invalid:1".into()));
+    let new_members = (0..new_count).map(|_| {
+        let (keys, initial_key) = (IdentityKeys::generate(&mut rng), DecryptionKey::generate(&mut rng));
+        sign_identity(&keys, "joiner.invalid:1".into(), &initial_key, Validity::new(1, 0))
+    });
     let retained = simulation.genesis.committee.get_members()[..retained_count].iter().cloned();
     Arc::new(Committee::new(retained.chain(new_members).collect()).unwrap())
 }

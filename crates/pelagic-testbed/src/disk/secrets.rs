@@ -95,7 +95,7 @@ fn read_secrets(data_directory: &Path) -> BTreeMap<SecretName, Secret> {
 /// Returns `None`, which precedes every ceremony, for the initial key.
 fn get_ceremony(name: &SecretName) -> Option<CeremonyId> {
     match *name {
-        SecretName::InitialKey(_) => None,
+        SecretName::InitialKey { .. } => None,
         SecretName::Share { ceremony, .. }
         | SecretName::FreshKey(ceremony)
         | SecretName::InheritedKey(ceremony)

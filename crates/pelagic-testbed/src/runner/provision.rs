@@ -45,6 +45,21 @@ pub fn provision_with_program(layout: &Layout, program: &Path, output_directory:
     Ok(())
 }
 
+/// Signs the identities of the joiners that an older release has provisioned under `output_directory`.
+pub fn renew_joiners(layout: &Layout, output_directory: &Path) -> Result<()> {
+    let plan = &layout.plan;
+    let deployments =
+        layout.addresses.iter().map(|address| Deployment::open(&output_directory.join(address)));
+    let deployments = deployments.collect::<Result<Vec<_>>>()?;
+    for joiner in plan.get_committee(0).end..plan.get_committee(plan.handoff_count.unwrap_or(0)).end {
+        let identity = deployments[plan.get_host_index(joiner)].renew_identity(joiner, 0)?;
+        for deployment in &deployments {
+            deployment.store_identity(joiner, &identity)?;
+        }
+    }
+    Ok(())
+}
+
 /// Opens the deployment in `directory`. Without one, derives every key from the scenario's seed, so that
 /// each host builds the same deployment by itself; those keys are public knowledge. A host without
 /// validators gets the files of the first host, of which it uses only the public identities.

@@ -109,10 +109,19 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     workspace.expect_failure("keygen --directory keys --address example.org:7400", 1, "never overwrites");
     let moved_identity =
         workspace.expect_success("keygen --directory keys --address example.net:7400 --reuse-keys");
-    assert_eq!(moved_identity, identity.replace("example.org", "example.net"));
+    let renewed_identity = workspace.expect_success("keygen --directory keys --reuse-keys --first-epoch 7");
+    let [first, moved, renewed] = [identity, moved_identity, renewed_identity]
+        .map(|text| serde_json::from_str::<Value>(&text).unwrap());
+    for (previous, next) in [(&first, &moved), (&moved, &renewed)] {
+        assert_eq!((&next["address"], &next["vote_key"]), (&"example.net:7400".into(), &first["vote_key"]));
+        assert!(next["validity"]["sequence"].as_u64() > previous["validity"]["sequence"].as_u64());
+    }
+    assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1023, 1030]);
     assert_eq!(fs::read(workspace.join("keys/identity.json")).unwrap(), secret_keys);
 
     workspace.expect_failure("keygen --directory other --address example.org", 2, "expected HOST:PORT");
+    workspace.expect_failure("keygen --directory other --address 0.0.0.0:7400", 2, "is a wildcard");
+    workspace.expect_failure("keygen --directory other --reuse-keys", 2, "--address is required");
     workspace.expect_failure("keygen --directory other --address a:1 --reuse-keys", 2, "other/identity.json");
     assert!(!workspace.join("other").exists());
 }
@@ -152,6 +161,25 @@ fn genesis_and_roster_name_the_file_at_fault() {
         &format!("genesis --chain-id a --epoch-length 0 {IDENTITY_FILES}"),
         2,
         "epoch_length is 0",
+    );
+}
+
+#[test]
+fn genesis_prints_its_durations_and_refuses_a_handoff_that_cannot_finish() {
+    let workspace = Workspace::new();
+    generate_identities(&workspace);
+    let format_command = |options| format!("genesis --chain-id a {options} {IDENTITY_FILES}");
+    let summary = String::from_utf8(workspace.run_command(&format_command("")).stderr).unwrap();
+    assert!(summary.contains("An epoch lasts 21600s. Its handoff has 1687.5s"), "{summary}");
+    workspace.expect_success(&format_command("--epoch-length 40 --phase-window-ms 2999"));
+    let message = "leave a handoff 9s, which must exceed 3 phase windows of 3s";
+    workspace.expect_failure(&format_command("--epoch-length 40 --phase-window-ms 3000"), 2, message);
+    workspace
+        .write_file("3.json", workspace.expect_success("keygen --directory 3 --reuse-keys --first-epoch 1"));
+    workspace.expect_failure(
+        &format_command(""),
+        2,
+        "3.json: member 3 is invalid: first_epoch 1 is after epoch 0",
     );
 }
 
@@ -265,6 +293,8 @@ fn verify_identity_names_the_invalid_field() {
     let valid: Value = serde_json::from_str(&identity).unwrap();
     for (field, value) in [
         ("address", "a:1:1".into()),
+        ("address", "example.net:7400".into()),
+        ("validity", Value::Null),
         ("transport_key", "00".repeat(32).into()),
         ("vote_key", "00".repeat(96).into()),
         ("authentication_key", "00".repeat(48).into()),

@@ -17,10 +17,11 @@ fn classify_secret(path: &Path) -> Option<&'static str> {
     Some(match SecretName::parse_name(path.file_stem()?.to_str()?)? {
         SecretName::Share { .. } => "share",
         SecretName::FreshKey(_) => "fresh key",
-        SecretName::InitialKey(_) => "initial key",
-        SecretName::InheritedKey(_) => "inherited key",
+        SecretName::InitialKey { .. } => "initial key",
         SecretName::DealerSeed(_) => "dealer seed",
-        SecretName::KeyV1(_) => panic!("only version 0.1 writes {}", path.display()),
+        SecretName::KeyV1(_) | SecretName::InheritedKey(_) => {
+            panic!("only an older version writes {}", path.display())
+        }
     })
 }
 
@@ -48,7 +49,6 @@ fn no_file_contains_a_secret_of_any_kind_once_its_sharing_is_superseded() {
     network.finalize_height(1);
     network.start_nodes(3..5);
     network.wait_for_shares(0..4);
-    collect_kinds(&network, &["inherited key"]);
     network.submit_roster();
     for (epoch, offset) in [(0, SUPPLIED_HANDOFF_OFFSET), (1, DEFAULT_HANDOFF_OFFSET)] {
         collect_secrets(&network.nodes, &mut secrets);

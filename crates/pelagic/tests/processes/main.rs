@@ -12,6 +12,7 @@ mod erasure;
 mod evidence;
 mod forks;
 mod handoff;
+mod identities;
 mod interrupted_ceremonies;
 mod operation;
 mod paths;

@@ -5,7 +5,7 @@ mod writer;
 
 use std::{fs, thread};
 
-use snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, Scenario, Snapshot};
+use snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, Snapshot};
 
 use crate::stored_data::unpack_archive;
 use crate::support::devnet::format_audit_line;
@@ -29,13 +29,12 @@ fn audit_member(network: &Network, index: usize) -> String {
 }
 
 /// Completes the handoff to the joiner, and one more to the same members.
-fn run_two_handoffs(network: &mut Network, scenario: Scenario) {
+fn run_two_handoffs(network: &mut Network) {
+    // Unless its handoff has opened, a pending joiner needs a signed identity.
+    network.renew_identity(JOINER, "");
     network.start_nodes(0..=JOINER);
     network.wait_for_shares(0..MEMBER_COUNT);
-    // A roster that version 0.1 has accepted is not submitted again.
-    if !matches!(scenario, Scenario::Handoff | Scenario::MissedHandoff) {
-        network.submit_roster();
-    }
+    network.submit_roster();
     network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
     network.wait_for_seal(1);
     network.finalize_height(EPOCH_LENGTH + 1);
@@ -65,7 +64,7 @@ fn resume_snapshot(snapshot: &Snapshot) {
     let old_secrets: Vec<_> =
         old_secrets.flat_map(|index| network.list_files(index, "secrets", "")).collect();
 
-    run_two_handoffs(&mut network, snapshot.scenario);
+    run_two_handoffs(&mut network);
 
     let certificates = network.fetch_chain(JOINER, 2 * EPOCH_LENGTH + 1);
     network.fetch_chain(FAULTY_MEMBER, 2 * EPOCH_LENGTH + 1);

@@ -65,7 +65,7 @@ impl Network {
         }
         network.run_binary(&format!(
             "genesis --chain-id {CHAIN_ID} --epoch-length {EPOCH_LENGTH} --phase-window-ms 1000 \
-             --output genesis.json {}",
+             --round-interval-ms 1000 --output genesis.json {}",
             network.format_identity_paths(0..member_count)
         ));
         network.write_configs(peer_port);
@@ -180,6 +180,12 @@ impl Network {
     /// Submits `block` to every running validator.
     pub fn submit_block(&self, block: &Block) {
         self.iterate_running_nodes().for_each(|node| node.submit_block(block));
+    }
+
+    /// Runs `keygen --reuse-keys` with `options` for the validator `index`, and returns its new public identity.
+    pub fn renew_identity(&self, index: usize, options: &str) -> Value {
+        let command = format!("keygen --reuse-keys --directory {} {options}", self.nodes[index].name);
+        serde_json::from_str(&self.run_binary(&command)).unwrap()
     }
 
     /// Submits the roster of epoch 1, which has the joiner, to every running validator.

@@ -1,0 +1,116 @@
+//! The chain's roster for the next epoch, and the identity tables that an Open in the newest control log may name.
+
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::io::RosterError;
+use crate::sync::Objects;
+use crate::types::bytes::Hash;
+use crate::types::committee::Committee;
+use crate::types::entry::{Entry, OpenHeader};
+use crate::types::identifiers::ControlLogId;
+use crate::types::identity_table::IdentityTable;
+use crate::types::report::CeremonyKind;
+
+/// A table with its hash.
+pub(super) struct HashedTable {
+    pub table: Arc<IdentityTable>,
+    pub hash: Hash,
+}
+
+struct Tables {
+    sealed: HashedTable,
+    /// After a handoff to the roster or, without one, to the same members.
+    successor: HashedTable,
+}
+
+pub(crate) struct Succession {
+    committee: Arc<Committee>,
+    next_epoch: u64,
+    roster: Option<Arc<Committee>>,
+    /// `None` while the sealed table is being loaded.
+    tables: Option<Tables>,
+    /// The next sharing to load. After a jump to a refreshed sharing, that continues with its sources up to the
+    /// handoff's, which [`crate::read_sealed_identities`] needs.
+    unloaded_sharing: Option<Hash>,
+}
+
+impl HashedTable {
+    fn new(table: Arc<IdentityTable>) -> Self {
+        Self { hash: table.compute_hash(), table }
+    }
+}
+
+impl Succession {
+    /// Starts in the genesis log, which already accepts the roster of epoch 1.
+    pub(super) fn new(committee: Arc<Committee>) -> Self {
+        let table = IdentityTable::default().derive_successor(&committee, 0);
+        let mut succession =
+            Self { committee, next_epoch: 1, roster: None, tables: None, unloaded_sharing: None };
+        succession.set_sealed_table(Arc::new(table));
+        succession
+    }
+
+    /// Continues with `log`, which `committee` keeps, and in whose epoch `sharing` is activated.
+    pub(super) fn start_log(&mut self, log: ControlLogId, committee: Arc<Committee>, sharing: Hash) {
+        let Some(epoch) = log.get_epoch() else { return };
+        let next_epoch = epoch + 1;
+        let roster = self.find_roster(next_epoch).cloned();
+        *self = Self { committee, next_epoch, roster, tables: None, unloaded_sharing: Some(sharing) };
+    }
+
+    /// Returns the table of the epoch that `seal` starts, if it is in memory. `running` is the last Open's header.
+    pub(super) fn find_next_table(
+        &self,
+        seal: &Entry,
+        running: Option<&OpenHeader>,
+    ) -> Option<Arc<IdentityTable>> {
+        let Tables { sealed, successor } = self.tables.as_ref()?;
+        let hash = if *seal == Entry::CarryOver { sealed.hash } else { running?.identity_table? };
+        Some([sealed, successor].into_iter().find(|known| known.hash == hash)?.table.clone())
+    }
+
+    /// Loads the sealed table from the disk or from peers. Every sharing of an epoch names the same one.
+    pub fn load_table(&mut self, context: &mut Context, objects: &mut Objects) -> Option<()> {
+        let sharing = objects.request_sharing(context, self.unloaded_sharing?)?;
+        if self.tables.is_none() {
+            self.set_sealed_table(sharing.find_sealed_table()?);
+        }
+        self.unloaded_sharing = sharing.find_refresh_source();
+        self.load_table(context, objects)
+    }
+
+    pub fn set_sealed_table(&mut self, sealed: Arc<IdentityTable>) {
+        let receivers = self.roster.as_ref().unwrap_or(&self.committee);
+        let successor = HashedTable::new(Arc::new(sealed.derive_successor(receivers, self.next_epoch)));
+        self.tables = Some(Tables { sealed: HashedTable::new(sealed), successor });
+    }
+
+    /// Checks `roster` against the sealed state, and replaces the previous one. Returns whether its root is new.
+    pub(super) fn submit_roster(&mut self, roster: Arc<Committee>) -> Result<bool, RosterError> {
+        if self.roster.as_ref().is_some_and(|known| known.get_members() == roster.get_members()) {
+            return Ok(false);
+        }
+        let (epoch, root) = (self.next_epoch, roster.get_root());
+        let sealed =
+            self.tables.as_ref().ok_or(RosterError::IdentityTableLoading { epoch })?.sealed.table.clone();
+        sealed.check_roster(&self.committee, &roster, epoch)?;
+        let previous = self.roster.replace(roster);
+        self.set_sealed_table(sealed);
+        Ok(previous.is_none_or(|previous| previous.get_root() != root))
+    }
+
+    pub(super) fn find_roster(&self, epoch: u64) -> Option<&Arc<Committee>> {
+        if epoch == self.next_epoch { self.roster.as_ref() } else { None }
+    }
+
+    pub fn get_sealed_table(&self) -> Option<&IdentityTable> {
+        Some(&self.tables.as_ref()?.sealed.table)
+    }
+
+    /// Returns the table that an Open of this `kind` names, once it is known.
+    pub(super) fn find_table(&self, kind: CeremonyKind) -> Option<&HashedTable> {
+        let tables = self.tables.as_ref()?;
+        Some(if kind == CeremonyKind::Handoff { &tables.successor } else { &tables.sealed })
+    }
+}

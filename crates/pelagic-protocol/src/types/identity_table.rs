@@ -1,0 +1,179 @@
+//! The sealed record of signed identities, and the rules for admitting an identity to a roster.
+//!
+//! Every Open names the table that holds once its sharing is activated, so a final certificate authenticates a table
+//! through its `transcript_root`.
+//!
+//! # Invariant
+//! If [`IdentityTable::is_spent`] holds for an identity, neither this table nor any successor admits it as a joiner.
+//! Its owner may therefore erase the initial key.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use super::bytes::{Bytes, Hash, encode_value};
+use super::committee::{Committee, CommitteeError};
+use super::identity::{IdentityError, PublicIdentity, PublicKeys, Validity};
+
+/// With one more record per member, the encoding fits into one message.
+const MAX_UNEXPIRED_RECORD_COUNT: usize = 24_000;
+
+/// How a valid member of a roster relates to the preceding committee.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RosterRole {
+    /// A member with the same keys and address.
+    Member,
+    /// A member with the same keys and another address.
+    AddressChange,
+    /// No member has any of its keys.
+    Joiner,
+}
+
+/// A digest of [`PublicKeys`].
+type Fingerprint = Bytes<16>;
+
+/// A signed identity that a sealed roster has listed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Record {
+    owner: Fingerprint,
+    sequence: u64,
+    last_epoch: u64,
+    /// Only keys that one owner has signed are compared, so a prefix suffices.
+    initial_key_prefix: Bytes<8>,
+}
+
+/// The unexpired identities that have been sealed, and each member's newest one. It is empty before the genesis, and
+/// for a sharing of version 0.1 or 0.2.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct IdentityTable {
+    /// An identity with a lower `last_epoch` has expired. It is the table's epoch unless the table has overflowed.
+    min_last_epoch: u64,
+    /// Ascending.
+    records: Vec<Record>,
+}
+
+pub(crate) fn compute_table_hash(encoded: &[u8]) -> Hash {
+    Hash::compute_tagged("PELAGIC-IDENTITY-TABLE-V1", &encoded)
+}
+
+fn compute_fingerprint(keys: &PublicKeys) -> Fingerprint {
+    Bytes(*Hash::compute_tagged("PELAGIC-FINGERPRINT-V1", keys).0.first_chunk().expect("a hash has 16 bytes"))
+}
+
+impl IdentityTable {
+    /// Returns the hash by which an Open names this table.
+    pub fn compute_hash(&self) -> Hash {
+        compute_table_hash(&encode_value(self))
+    }
+
+    /// Checks that `candidate`, which has passed [`Committee::check_member`], may be in the roster of `epoch`.
+    /// `sealed` and this table are those of the preceding epoch.
+    pub fn check_candidate(
+        &self,
+        sealed: &Committee,
+        candidate: &PublicIdentity,
+        epoch: u64,
+    ) -> Result<RosterRole, IdentityError> {
+        let role = match sealed.find_member(&candidate.get_keys()) {
+            Some(index) if sealed.get_members()[usize::from(index)].address == candidate.address => {
+                return Ok(RosterRole::Member);
+            }
+            Some(_) => RosterRole::AddressChange,
+            None => {
+                for (index, member) in (0..).zip(sealed.get_members()) {
+                    if let Some(field) = member.find_shared_key(candidate) {
+                        return Err(IdentityError::PartialKeyMatch { field, index });
+                    }
+                }
+                RosterRole::Joiner
+            }
+        };
+        self.create_record(candidate, epoch).map(|_| role)
+    }
+
+    /// Checks that `roster` may be the committee of `epoch`. `sealed` and this table are those of the preceding epoch.
+    pub fn check_roster(
+        &self,
+        sealed: &Committee,
+        roster: &Committee,
+        epoch: u64,
+    ) -> Result<(), CommitteeError> {
+        sealed.check_successor(roster)?;
+        for (index, member) in (0..).zip(roster.get_members()) {
+            self.check_candidate(sealed, member, epoch)
+                .map_err(|cause| CommitteeError::InvalidMember { index, cause })?;
+        }
+        Ok(())
+    }
+
+    /// Returns the table of `epoch`, whose committee is the valid `roster`.
+    pub fn derive_successor(&self, roster: &Committee, epoch: u64) -> Self {
+        let members = roster.get_members();
+        let mut records = self.records.clone();
+        records.extend(members.iter().filter_map(|member| self.create_record(member, epoch).ok()));
+        records.sort();
+
+        let mut min_last_epoch = self.min_last_epoch.max(epoch);
+        if let Some(index) = records.len().checked_sub(MAX_UNEXPIRED_RECORD_COUNT + 1) {
+            let mut last_epochs: Vec<u64> = records.iter().map(|record| record.last_epoch).collect();
+            min_last_epoch = min_last_epoch.max(last_epochs.select_nth_unstable(index).1.saturating_add(1));
+        }
+        let owners: BTreeSet<Fingerprint> =
+            members.iter().map(|member| compute_fingerprint(&member.get_keys())).collect();
+        let mut retained = Vec::new();
+        for (index, record) in records.iter().enumerate() {
+            let is_newest = records.get(index + 1).is_none_or(|next| next.owner != record.owner);
+            if record.last_epoch >= min_last_epoch || (is_newest && owners.contains(&record.owner)) {
+                retained.push(*record);
+            }
+        }
+        Self { min_last_epoch, records: retained }
+    }
+
+    /// Returns whether no later roster can add the identity of `owner` that has `validity`, or that is unsigned.
+    pub fn is_spent(&self, owner: &PublicKeys, validity: Option<Validity>) -> bool {
+        let Some(Validity { sequence, last_epoch, .. }) = validity else { return true };
+        // The record must last as long as the identity that it excludes.
+        let excludes_identity =
+            |record: &Record| record.sequence >= sequence && record.last_epoch >= last_epoch;
+        last_epoch < self.min_last_epoch
+            || self.find_records(compute_fingerprint(owner)).iter().any(excludes_identity)
+    }
+
+    /// Returns the record of `identity` if it is signed, valid in `epoch` and new.
+    fn create_record(&self, identity: &PublicIdentity, epoch: u64) -> Result<Record, IdentityError> {
+        let (initial_key, Validity { sequence, first_epoch, last_epoch }) =
+            identity.initial_key.zip(identity.validity).ok_or(IdentityError::Unsigned)?;
+        if epoch < first_epoch {
+            return Err(IdentityError::NotYetValid { first_epoch, epoch });
+        }
+        let min_last_epoch = self.min_last_epoch.max(epoch);
+        if last_epoch < min_last_epoch {
+            return Err(IdentityError::Expired { last_epoch, min_last_epoch, epoch });
+        }
+        let (owner, initial_key_prefix) =
+            (compute_fingerprint(&identity.get_keys()), initial_key.get_prefix());
+        let records = self.find_records(owner);
+        if records.iter().any(|record| record.initial_key_prefix == initial_key_prefix) {
+            return Err(IdentityError::InitialKeyUsed);
+        }
+        match records.last() {
+            Some(newest) if sequence <= newest.sequence => {
+                Err(IdentityError::StaleSequence { sequence, sealed_sequence: newest.sequence })
+            }
+            _ => Ok(Record { owner, sequence, last_epoch, initial_key_prefix }),
+        }
+    }
+
+    /// Returns the records of `owner`, ascending by sequence.
+    fn find_records(&self, owner: Fingerprint) -> &[Record] {
+        let start = self.records.partition_point(|record| record.owner < owner);
+        let count = self.records[start..].partition_point(|record| record.owner == owner);
+        &self.records[start..][..count]
+    }
+}
+
+#[cfg(test)]
+mod tests;

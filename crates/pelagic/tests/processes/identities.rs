@@ -1,0 +1,97 @@
+//! Which identities the chain API admits, and how an operator renews one.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::shares::{JOINER, hand_off_to_absent_joiner};
+use crate::support::network::{EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
+use crate::support::node::fetch_json;
+use crate::support::{TIMEOUT, wait_until};
+
+const LEAVER: usize = 0;
+
+fn read_identity(network: &Network, index: usize) -> Value {
+    serde_json::from_slice(&fs::read(network.locate_file(index, "public-identity.json")).unwrap()).unwrap()
+}
+
+fn replace_field(identity: &Value, field: &str, value: Value) -> Value {
+    let mut identity = identity.clone();
+    identity[field] = value;
+    identity
+}
+
+fn strip_signature(identity: &Value) -> Value {
+    replace_field(&replace_field(identity, "initial_key", Value::Null), "validity", Value::Null)
+}
+
+/// Returns each candidate's role, or the code of its refusal.
+fn check_candidates(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec<Value> {
+    let (path, body) = (format!("/v1/rosters/{epoch}/candidates"), json!({"candidates": candidates}));
+    let reply = wait_until("member 2 judges the candidates", TIMEOUT, || {
+        let (status, reply) = network.nodes[2].call_chain_api("POST", &path, &body);
+        (status != 503).then_some(reply)
+    });
+    let get_verdict = |result: &Value| result[if result["valid"] == true { "role" } else { "code" }].clone();
+    reply["results"].as_array().unwrap().iter().map(get_verdict).collect()
+}
+
+#[test]
+fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
+    let mut network = hand_off_to_absent_joiner(Network::start(4));
+    network.start_nodes([JOINER]);
+    network.wait_for_shares([JOINER]);
+    let epoch_report = fetch_json(&format!("{}/v1/epochs/1", network.nodes[2].client_url)).unwrap();
+    let mut members = epoch_report["members"].as_array().unwrap().clone();
+    let used = read_identity(&network, LEAVER);
+    let copy = replace_field(&read_identity(&network, 1), "address", "127.0.0.1:9".into());
+    let partial_match =
+        replace_field(&strip_signature(&used), "transport_key", members[0]["transport_key"].clone());
+    let premature = network.renew_identity(LEAVER, "--first-epoch 3");
+    for (index, identity, code, message) in [
+        (0, &used, "initial_key_used", "initial_key was used in an earlier epoch"),
+        (0, &strip_signature(&used), "unsigned", "needs initial_key and validity"),
+        (0, &partial_match, "partial_key_match", "transport_key is that of member 0"),
+        (0, &premature, "not_yet_valid", "first_epoch 3 is after epoch 2"),
+        (1, &copy, "invalid_signature", "signature on this address"),
+        (1, &strip_signature(&copy), "unsigned", "needs initial_key and validity"),
+    ] {
+        assert_eq!(check_candidates(&network, 2, &[identity]), [code]);
+        let mut roster = members.clone();
+        roster[index] = identity.clone();
+        for node in network.iterate_running_nodes() {
+            let (status, reply) = node.call_chain_api("PUT", "/v1/rosters/2", &json!({"members": roster}));
+            assert_eq!((status, &reply["error"]["code"]), (422, &json!("invalid_roster")), "{reply}");
+            assert!(reply["error"]["message"].as_str().unwrap().contains(message), "{reply}");
+        }
+    }
+    for (epoch, candidate_count, expected) in
+        [(0, 1, 400), (2, 1000, 200), (2, 1001, 400), (3, 1, 503), (u64::MAX, 1, 503)]
+    {
+        let (path, body) =
+            (format!("/v1/rosters/{epoch}/candidates"), json!({"candidates": vec![0; candidate_count]}));
+        assert_eq!(network.nodes[2].call_chain_api("POST", &path, &body).0, expected, "epoch {epoch}");
+    }
+
+    // The roster names neither the first nor the last of the initial keys that await the leaver's start.
+    members[0] = network.renew_identity(LEAVER, "");
+    assert_eq!(members[0]["validity"]["first_epoch"], 1);
+    network.renew_identity(LEAVER, "");
+    let address = members[1]["address"].as_str().unwrap().replace("127.0.0.1", "localhost");
+    members[1] = network.renew_identity(1, &format!("--address {address}"));
+    let candidates = [&members[0], &members[1], &members[2], &json!("text")];
+    assert_eq!(
+        check_candidates(&network, 2, &candidates),
+        ["joiner", "address_change", "member", "malformed"]
+    );
+    network.iterate_running_nodes().for_each(|node| node.submit_roster(2, &members));
+    network.finalize_height(EPOCH_LENGTH + SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(2);
+    network.finalize_height(2 * EPOCH_LENGTH + 1);
+    assert_eq!(check_candidates(&network, 3, &candidates[..2]), ["member", "member"]);
+
+    // The leaver missed its handoff, and the next height needs its share.
+    network.kill_nodes([JOINER, 3]);
+    network.start_nodes([LEAVER]);
+    network.finalize_height(2 * EPOCH_LENGTH + 2);
+}
