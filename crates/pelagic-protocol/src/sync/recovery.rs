@@ -33,17 +33,31 @@ pub(crate) struct Recovery {
     polled: BTreeSet<PeerId>,
     poll_at: Duration,
     poll_count: u32,
+    stage: Stage,
+}
+
+/// Whom the next poll goes to. When all members start at once, handshakes are most of the work, so the first polls open
+/// the one connection per pair that certification needs anyway.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// The half of the peers that follows this validator in cyclic order, on the Certification lane.
+    Successors { duration: Duration },
+    /// The peers that have not answered, on the Certification lane.
+    Remaining { duration: Duration },
+    /// Those and the contacts, on the Background lane, which a peer serves even if it does not admit this validator.
+    Background,
 }
 
 impl Recovery {
-    /// For the first `delay`, only the peers that connect anyway are polled.
+    /// Each [`Stage`] on the Certification lane lasts `delay`. Zero skips them.
     pub fn new(context: &mut Context, delay: Duration) -> Self {
         Self {
             nonce: Bytes(context.rng.generate_array()),
             replies: BTreeMap::new(),
             polled: BTreeSet::new(),
-            poll_at: context.now + delay,
+            poll_at: context.now,
             poll_count: 0,
+            stage: if delay.is_zero() { Stage::Background } else { Stage::Successors { duration: delay } },
         }
     }
 
@@ -57,10 +71,30 @@ impl Recovery {
     /// Polls newly admitted peers, and at intervals all that have not answered, and the `contacts`.
     pub fn repeat_polls(&mut self, context: &mut Context, contacts: impl Iterator<Item = PeerId>) {
         let admitted = context.admitted_peers.clone();
-        let interval = context.config.poll_interval * (self.poll_count + 1).min(MAX_INTERVAL_MULTIPLE);
+        let interval = match self.stage {
+            Stage::Successors { duration } | Stage::Remaining { duration } => duration,
+            Stage::Background => {
+                context.config.poll_interval * (self.poll_count + 1).min(MAX_INTERVAL_MULTIPLE)
+            }
+        };
         if context.poll_interval(Timer::Control, &mut self.poll_at, interval) {
-            self.poll_count += 1;
-            self.poll_peers(context, admitted.iter().copied().chain(contacts), Lane::Background);
+            let peers = admitted.iter().copied();
+            match self.stage {
+                Stage::Successors { duration } => {
+                    let own_index = admitted.partition_point(|peer| *peer < context.own_peer);
+                    let successors = peers.cycle().skip(own_index).take(admitted.len().div_ceil(2));
+                    self.poll_peers(context, successors, Lane::Certification);
+                    self.stage = Stage::Remaining { duration };
+                }
+                Stage::Remaining { .. } => {
+                    self.poll_peers(context, peers, Lane::Certification);
+                    self.stage = Stage::Background;
+                }
+                Stage::Background => {
+                    self.poll_peers(context, peers.chain(contacts), Lane::Background);
+                    self.poll_count += 1;
+                }
+            }
         } else if self.poll_count > 0 {
             let unpolled: Vec<PeerId> =
                 admitted.iter().copied().filter(|peer| !self.polled.contains(peer)).collect();
@@ -127,7 +161,35 @@ impl Recovery {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Effect;
     use crate::test_support::{Fixture, create_position};
+
+    #[test]
+    fn first_polls_open_one_certification_connection_per_pair() {
+        let (fixture, delay) = (Fixture::new(7), Duration::from_secs(2));
+        let mut polls = [(); 3].map(|()| Vec::new());
+        for index in 0..7 {
+            let mut context = fixture.create_context(index);
+            let own_peer = context.own_peer;
+            let peers = BTreeSet::from_iter(fixture.genesis.committee.iterate_peers());
+            context.admitted_peers = peers.into_iter().filter(|peer| *peer != own_peer).collect();
+            let mut recovery = Recovery::new(&mut context, delay);
+            for stage_polls in &mut polls {
+                recovery.repeat_polls(&mut context, std::iter::empty());
+                while let Some(Effect::Send { recipients, lane, .. }) = context.poll_effect() {
+                    stage_polls
+                        .extend(recipients.into_iter().map(|peer| (lane, BTreeSet::from([own_peer, peer]))));
+                }
+                context.now += delay;
+            }
+        }
+        let expected = [(Lane::Certification, 21), (Lane::Certification, 42), (Lane::Background, 42)];
+        for (stage_polls, (expected_lane, expected_count)) in polls.iter().zip(expected) {
+            assert!(stage_polls.iter().all(|(lane, _)| *lane == expected_lane));
+            let pair_count = BTreeSet::from_iter(stage_polls.iter().map(|(_, pair)| pair)).len();
+            assert_eq!((stage_polls.len(), pair_count), (expected_count, 21));
+        }
+    }
 
     #[test]
     fn counts_each_member_once_and_needs_two_of_four_as_witnesses() {
