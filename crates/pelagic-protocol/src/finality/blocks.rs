@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::ledger::Ledger;
 use crate::config::{Config, Limits};
 use crate::types::block::{Block, BlockError, Submission};
-use crate::types::bytes::Hash;
+use crate::types::bytes::{Bytes, Hash};
 use crate::types::identifiers::{Height, InstanceId};
 use crate::types::statement::Value;
 
@@ -56,6 +56,9 @@ impl Blocks {
             return Ok(Some(Submission::Historical));
         }
         self.check_round(ledger, &block)?;
+        if let Some(orphaned) = detect_low_round(ledger, &block) {
+            return Ok(Some(orphaned));
+        }
         self.check_parent_is_unique(&block, signed)?;
         if siblings.iter().all(|sibling| sibling.block_hash != block.block_hash) {
             self.reserve_capacity(ledger, &block, signed)?;
@@ -87,9 +90,8 @@ impl Blocks {
             }
             height = found_height + 1;
         }
-        self.by_height.retain(|height, blocks| {
-            let min_round = compute_min_round(ledger, *height);
-            blocks.retain(|block| block.round >= min_round);
+        self.by_height.retain(|_, blocks| {
+            blocks.retain(|block| detect_low_round(ledger, block).is_none());
             !blocks.is_empty()
         });
     }
@@ -118,10 +120,6 @@ impl Blocks {
             && parent.round >= round
         {
             return Err(BlockError::RoundNotIncreasing { round, parent_round: parent.round });
-        }
-        let min_round = compute_min_round(ledger, height);
-        if round < min_round {
-            return Err(BlockError::RoundTooLow { height: height.0, round, min_round });
         }
         Ok(())
     }
@@ -194,11 +192,14 @@ impl Blocks {
     }
 }
 
-/// Returns the lowest round that a descendant of the final block can have at `height`.
-fn compute_min_round(ledger: &Ledger, height: Height) -> u64 {
-    let final_height = ledger.get_final_height();
-    let distance = height.0.saturating_sub(final_height.0);
-    ledger.find_final(final_height).map_or(0, |certificate| certificate.body.round.saturating_add(distance))
+/// Returns [`Submission::Orphaned`] if the round of `block` is too low for a descendant of the final block. That is no
+/// error, because a valid block of a lost fork can have such a round.
+fn detect_low_round(ledger: &Ledger, block: &Block) -> Option<Submission> {
+    let body = &ledger.find_final(ledger.get_final_height())?.body;
+    let min_round = body.round.saturating_add(block.height.saturating_sub(body.height));
+    let orphaned =
+        Submission::Orphaned { final_height: body.height, final_block_hash: Bytes(body.block_hash) };
+    (block.round < min_round).then_some(orphaned)
 }
 
 #[cfg(test)]
@@ -254,7 +255,7 @@ mod tests {
     }
 
     #[test]
-    fn refuses_and_prunes_rounds_that_the_final_block_rules_out() {
+    fn holds_no_round_that_the_final_block_rules_out() {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         let (next, valid) = (fixture.create_block(2, 0, 0), fixture.create_block(9, 0, 0));
@@ -263,8 +264,8 @@ mod tests {
         ledger.insert_certificate(fixture.create_final(1));
         blocks.prune_blocks(&ledger);
         assert!(blocks.iterate_blocks().eq([&next, &valid]));
-        let expected = BlockError::RoundTooLow { height: 9, round: 8, min_round: 9 };
-        assert_eq!(blocks.submit_block(&ledger, invalid, UNSIGNED), Err(expected));
+        let expected = Submission::Orphaned { final_height: 1, final_block_hash: next.parent_hash };
+        assert_eq!(blocks.submit_block(&ledger, invalid, UNSIGNED), Ok(Some(expected)));
     }
 
     #[test]

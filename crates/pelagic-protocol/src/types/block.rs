@@ -51,10 +51,6 @@ pub enum BlockError {
     #[error("round {round} does not exceed the parent's round {parent_round}")]
     RoundNotIncreasing { round: u64, parent_round: u64 },
     #[error(
-        "round {round} is below {min_round}, the lowest that a descendant of the final block can have at height {height}"
-    )]
-    RoundTooLow { height: u64, round: u64, min_round: u64 },
-    #[error(
         "block_hash {block_hash} was submitted at height {height} with another parent_hash, under which this validator has voted"
     )]
     Conflict { height: u64, block_hash: Hash },

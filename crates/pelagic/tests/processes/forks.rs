@@ -83,7 +83,7 @@ fn journal_yields_only_the_corrected_and_possible_blocks() {
     node.submit_block(&derive_main_block(1));
     assert_eq!(json!(node.list_blocks()), json!([corrected]));
     let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &impossible);
-    assert_eq!((status, &reply["error"]["code"]), (422, &json!("invalid_block")), "{reply}");
+    assert_eq!((status, &reply["can_become_final"]), (200, &json!(false)), "{reply}");
 }
 
 #[test]
