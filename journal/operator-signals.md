@@ -49,3 +49,14 @@ heights each. The comparison with the vote quorum came later.
 
 In two runs, all 400 had a participation of 100%. In the third, 10 had 0%, probably from a single sample, since a node
 collects two of 95 heights on average. Participation now needs four samples.
+
+## Signals that were false in 0.2
+
+| fault | cause | choice | rejected |
+| --- | --- | --- | --- |
+| Three of 7 members received nothing, and the others alternated between `no_quorum` and `stalled`. | Any message counted as the answer to a probe. | Only the probe's nonce counts. A member also leaves the share margin after a minute without answering a poll. | Polling every member within each minute: 10 more polls per second and node at 400. So the margin notices such a member only after its next random poll, on average 400 s. |
+| One member too many was "reachable". | A connected joiner was counted. | The connected peers are intersected with the committee. | Probing while recovering: 160,000 polls every 4 s in a mass restart. |
+| Finality 25 s behind the chain had no signal. | Only the wait of the next height was measured. | The time that the next block waited behind lower heights. | Its whole age, which also grows in a stall and would give one cause two codes. The age of its round, which is large by design with confirmations. |
+| Batches of 32 blocks failed `/readyz`. | A pause of 10 rounds was a problem. | `max_block_interval_ms`. | Inferring it from bursts: the burst after an outage would hide the next outage. |
+| A data directory on tmpfs was accepted in silence. | | A problem that leaves `/readyz` at 200. | A refusal, or failing readiness: every test network in a container would stop. |
+| A restored backup was accepted in silence. | | A file that records its own inode and creation time. It cannot detect a block-level snapshot. | A refusal: the restored share may be the one that completes the quorum. |

@@ -2,7 +2,6 @@
 
 #[cfg(feature = "peers")]
 mod compare;
-#[cfg(target_os = "linux")]
 mod load;
 mod timing;
 
@@ -19,7 +18,6 @@ enum Command {
     Compare(compare::Options),
     /// Tests whether the execution time of secret operations depends on the secret. Exits 1 if it does.
     Timing(timing::Options),
-    #[cfg(target_os = "linux")]
     #[command(flatten)]
     Load(Box<load::Command>),
 }
@@ -29,7 +27,6 @@ fn main() -> anyhow::Result<ExitCode> {
         #[cfg(feature = "peers")]
         Command::Compare(options) => Ok(compare::run_comparison(&options)),
         Command::Timing(options) => Ok(timing::run_timing_tests(&options)),
-        #[cfg(target_os = "linux")]
         Command::Load(command) => load::run_command(*command).map(|()| ExitCode::SUCCESS),
     }
 }

@@ -37,7 +37,6 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
     // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
-    #[cfg(target_os = "linux")]
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let result =
         pelagic_node::run_node(NodeConfig { wire_version: crate::upgrade::get_version().wire, ..config });

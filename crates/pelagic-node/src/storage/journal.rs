@@ -43,10 +43,7 @@ const END_FILE: &str = "journal-end";
 const HEADER_SIZE: usize = 16;
 /// The alignment of the offset, size and address of a direct write.
 const BLOCK_SIZE: usize = 4096;
-#[cfg(target_os = "linux")]
 const DIRECT_FLAG: i32 = rustix::fs::OFlags::DIRECT.bits().cast_signed();
-#[cfg(not(target_os = "linux"))]
-const DIRECT_FLAG: i32 = 0;
 
 pub(crate) struct Journal {
     files: [(PathBuf, File); 2],

@@ -52,7 +52,6 @@ fn independent_operators_share_only_public_identities() {
 }
 
 #[test]
-#[cfg_attr(not(target_os = "linux"), ignore = "only Linux routes all of 127.0.0.0/8 by default")]
 fn provisioned_hosts_simulate_one_chain_through_handoffs_a_restart_and_a_disk_loss() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
     let addresses = ["127.0.0.1", "127.0.0.2"];

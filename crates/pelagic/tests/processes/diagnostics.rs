@@ -285,6 +285,35 @@ fn two_roster_orders_are_named_before_the_epoch_carries_over() {
 }
 
 #[test]
+fn lost_journal_causes_evidence_only_if_the_node_starts_while_its_height_is_open() {
+    let mut chain = ManualChain::start(&format!("--validators 7 {LONG_EPOCH}"));
+    for (index, awaited_height_count) in [(6, 16), (5, 0)] {
+        let [block, sibling] = [0, 1].map(|branch| create_child(&chain.tip, branch));
+        let node = chain.nodes[index].clone();
+        node.submit_block(&sibling);
+        wait_for_members(&chain.nodes[0], "the vote arrives", |members| {
+            members[index]["last_vote_height"] == block.height
+        });
+        chain.processes[index].stop(Signal::KILL);
+        for name in ["journal-0", "journal-1", "format.json"] {
+            fs::remove_file(node.data_directory.join(name)).unwrap();
+        }
+        (0..awaited_height_count).for_each(|_| chain.finalize_block(6));
+        chain.processes[index] = node.restart();
+        node.submit_block(&block);
+        node.wait_for_status("is active", TIMEOUT, |status| status["state"] == "active");
+    }
+    let ids = wait_until("a member stores evidence", TIMEOUT, || {
+        let lists =
+            chain.nodes.iter().filter_map(|node| fetch_json(&format!("{}/v1/evidence", node.client_url)));
+        let items = lists.flat_map(|list| list["evidence"].as_array().unwrap().clone());
+        let ids = BTreeSet::from_iter(items.map(|item| item["id"].as_str().unwrap().to_owned()));
+        (!ids.is_empty()).then_some(ids)
+    });
+    assert_eq!(Vec::from_iter(ids), ["offense-000000000000-0005-vote"]);
+}
+
+#[test]
 fn copy_of_a_live_validator_exits_and_both_say_why() {
     let devnet = Devnet::start(&format!("--validators 4 {LONG_EPOCH}"));
     let nodes = devnet.list_nodes();
