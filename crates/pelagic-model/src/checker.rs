@@ -1,12 +1,30 @@
 //! Runs a search, and reports what it has found.
 
 use std::fmt;
+use std::hash::Hash;
 
-use stateright::{Checker, HasDiscoveries, Model, UniformChooser};
+use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
 
-use crate::model::DesignModel;
-use crate::properties::{INVARIANTS, Invariant, SCENARIOS};
-use crate::state::Action;
+use crate::committee::MemberId;
+use crate::invariant::Invariant;
+
+pub(crate) type Condition<M> = fn(&M, &<M as Model>::State) -> bool;
+
+/// A model with named properties.
+pub trait DesignModel:
+    Model<State: Hash + Clone + PartialEq + Send + Sync, Action: fmt::Debug + Clone + PartialEq>
+    + Send
+    + Sync
+    + 'static
+{
+    /// The conditions that every state must satisfy.
+    const INVARIANTS: &[(Invariant, &str, Condition<Self>)];
+    /// The conditions whose discovery shows that a search was not vacuous.
+    const SCENARIOS: &[(&str, Condition<Self>)];
+
+    /// Returns the dishonest members of `state`.
+    fn list_dishonest(state: &Self::State) -> Vec<MemberId>;
+}
 
 /// How to explore the state space.
 #[derive(Debug, Clone, Copy, clap::Subcommand)]
@@ -43,18 +61,26 @@ pub struct Report {
 pub struct Violation {
     pub invariant: Invariant,
     pub dishonest: Vec<u8>,
-    pub actions: Vec<Action>,
+    pub actions: Vec<String>,
+}
+
+pub(crate) fn list_properties<M: DesignModel>() -> Vec<Property<M>> {
+    let invariants = M::INVARIANTS.iter().map(|&(_, name, condition)| Property::always(name, condition));
+    let scenarios = M::SCENARIOS.iter().map(|&(name, condition)| Property::sometimes(name, condition));
+    invariants.chain(scenarios).collect()
 }
 
 /// Explores `model` until `search` ends, or until `target` is violated; without one, any invariant.
-pub fn check_model(
-    model: DesignModel,
+pub fn check_model<M: DesignModel>(
+    model: M,
     search: Search,
     thread_count: usize,
     target: Option<Invariant>,
 ) -> Report {
-    let targets =
-        INVARIANTS.into_iter().filter(|(invariant, ..)| target.is_none_or(|target| target == *invariant));
+    let targets = M::INVARIANTS
+        .iter()
+        .copied()
+        .filter(|(invariant, ..)| target.is_none_or(|target| target == *invariant));
     let names = targets.map(|(_, name, _)| name).collect();
     let builder = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyOf(names));
     match search {
@@ -66,18 +92,19 @@ pub fn check_model(
     }
 }
 
-fn build_report(checker: impl Checker<DesignModel>) -> Report {
+fn build_report<M: DesignModel>(checker: impl Checker<M>) -> Report {
     let mut discoveries = checker.discoveries();
-    let violations = INVARIANTS.into_iter().filter_map(|(invariant, name, condition)| {
+    let violations = M::INVARIANTS.iter().copied().filter_map(|(invariant, name, condition)| {
         let path = discoveries.remove(name)?;
-        let dishonest = path.last_state().dishonest.iter().collect();
+        let dishonest = M::list_dishonest(path.last_state());
         // A random path continues after its first violation.
         let prefix = path.into_vec().into_iter().take_while(|(state, _)| condition(checker.model(), state));
-        Some(Violation { invariant, dishonest, actions: prefix.filter_map(|(_, action)| action).collect() })
+        let actions = prefix.filter_map(|(_, action)| Some(format!("{:?}", action?))).collect();
+        Some(Violation { invariant, dishonest, actions })
     });
     let violations = violations.collect();
     let unreached =
-        SCENARIOS.into_iter().map(|(name, _)| name).filter(|name| !discoveries.contains_key(name));
+        M::SCENARIOS.iter().copied().map(|(name, _)| name).filter(|name| !discoveries.contains_key(name));
     Report { state_count: checker.unique_state_count(), violations, unreached_scenarios: unreached.collect() }
 }
 
@@ -85,7 +112,7 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for Violation { invariant, dishonest, actions } in &self.violations {
             writeln!(formatter, "{invariant:?} is violated, with dishonest members {dishonest:?}, after:")?;
-            actions.iter().try_for_each(|action| writeln!(formatter, "  {action:?}"))?;
+            actions.iter().try_for_each(|action| writeln!(formatter, "  {action}"))?;
         }
         if self.violations.is_empty() {
             self.unreached_scenarios

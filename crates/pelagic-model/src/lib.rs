@@ -1,20 +1,18 @@
-//! A model of the control log, key selection, activation and erasure, for the `stateright` checker.
+//! Two models of the protocol for the `stateright` checker: one of ceremonies and erasure, and one of agreement and
+//! journal compaction.
 //!
-//! It follows `pelagic-protocol` and shares no code with it. `docs/design-model.md` has the abstractions and results.
+//! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
+mod agreement;
+mod ceremony;
 mod checker;
 mod committee;
-mod log;
-mod member;
-mod model;
-mod properties;
+mod invariant;
 mod rules;
 mod set;
-mod state;
-mod view;
 
-pub use checker::{Report, Search, Violation, check_model};
-pub use model::{Bounds, DesignModel};
-pub use properties::Invariant;
+pub use agreement::{AgreementBounds, AgreementModel, Subject};
+pub use ceremony::{CeremonyBounds, CeremonyModel};
+pub use checker::{DesignModel, Report, Search, Violation, check_model};
+pub use invariant::Invariant;
 pub use rules::{Rule, Rules};
-pub use state::Action;

@@ -1,35 +1,55 @@
-//! Searches the design model from the command line.
+//! Searches a design model from the command line.
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-use clap::Parser;
-use pelagic_model::{Bounds, DesignModel, Rule, Rules, Search, check_model};
+use clap::{Parser, Subcommand};
+use pelagic_model::{
+    AgreementBounds, AgreementModel, CeremonyBounds, CeremonyModel, Rule, Rules, Search, check_model,
+};
 
-/// Checks the control log, key selection, activation and erasure rules for a committee of four.
-/// Exits with status 1 if an invariant is violated.
+/// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
 #[derive(Parser)]
 struct Arguments {
-    #[command(flatten)]
-    bounds: Bounds,
-    /// Disables this rule
-    #[arg(long, value_name = "RULE")]
-    without: Option<Rule>,
+    /// Disables these rules, separated by commas
+    #[arg(long, value_name = "RULE", value_delimiter = ',')]
+    without: Vec<Rule>,
     /// How many threads search
     #[arg(long, default_value = "1")]
     thread_count: NonZeroUsize,
     #[command(subcommand)]
-    search: Search,
+    model: ModelCommand,
+}
+
+#[derive(Subcommand)]
+enum ModelCommand {
+    /// Checks the control log and its replay, key selection, activation and erasure
+    Ceremony {
+        #[command(flatten)]
+        bounds: CeremonyBounds,
+        #[command(subcommand)]
+        search: Search,
+    },
+    /// Checks votes, locks and journal compaction
+    Agreement {
+        #[command(flatten)]
+        bounds: AgreementBounds,
+        #[command(subcommand)]
+        search: Search,
+    },
 }
 
 fn main() -> ExitCode {
-    let Arguments { bounds, without, thread_count, search } = Arguments::parse();
-    let report = check_model(
-        DesignModel { rules: Rules { disabled: without }, bounds },
-        search,
-        thread_count.get(),
-        None,
-    );
+    let Arguments { without, thread_count, model } = Arguments::parse();
+    let (rules, thread_count) = (Rules::from_disabled(&without), thread_count.get());
+    let report = match model {
+        ModelCommand::Ceremony { bounds, search } => {
+            check_model(CeremonyModel { rules, bounds }, search, thread_count, None)
+        }
+        ModelCommand::Agreement { bounds, search } => {
+            check_model(AgreementModel { rules, bounds }, search, thread_count, None)
+        }
+    };
     println!("{report}");
     if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,8 +1,22 @@
 //! The rules that a run can disable, to show that the invariants depend on them.
 
-/// A rule of the protocol, or an obligation of its operators. Labels refer to `docs/protocol.md`.
+/// A rule of the protocol. Labels refer to `docs/protocol.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
+    /// A journal snapshot stores the decided bound that excludes the records which it drops.
+    DurableBound,
+    /// A journal snapshot stores the highest decision and the highest final certificate.
+    DurableOutcome,
+    /// A start raises the decided bound to the highest final certificate and decision on disk, even above a hole.
+    BoundAcrossHoles,
+    /// Only an outcome, which the journal then stores, raises that bound. Without: the name of a log file does too.
+    BoundWithOutcome,
+    /// The decided bound does not apply to receipts.
+    ReceiptBelowBound,
+    /// Replay enters a log only through the preceding log's seal, or a final certificate of its epoch.
+    ContiguousReplay,
+    /// Replay ends at a corrupt log file. It follows from contiguous-replay, and does not replace that rule.
+    ReplayEndsAtCorruptLog,
     /// A CarryOver is decided in the log. Without: each member applies it at its own deadline.
     LoggedCarryOver,
     /// A log ends at its seal. Without: the running handoff can be activated after a CarryOver.
@@ -25,47 +39,75 @@ pub enum Rule {
     Completeness,
     /// R3: `q` endorsers store the bundles. Without: `q - 1` suffice.
     EndorsementQuorum,
+    /// R3: `q - f - 1` endorsers skip the proof of an encryption. Without: `q - f` do.
+    ExemptionBound,
+    /// A bundle is deleted only if its ceremony is below the head. Without: whenever no live sharing names it.
+    BundleEvidence,
     /// An endorser keeps the bundles while their sharing is live. Without: until a height is final under it.
     BundleRetention,
     /// Acknowledged ciphertexts stay while a share is missing. Without: until the ceremony ends.
     AcknowledgementRetention,
     /// S10: only a final height supersedes a sharing. Without: an activation does.
     RetentionUntilFinal,
+    /// S10: a share, fresh key or ciphertext is erased only on a final certificate under a later sharing, or on the
+    /// decision that abandons its ceremony. Without: if no sharing that is listed as live needs it.
+    ErasureEvidence,
     /// S10: a key stays while a live sharing names it. Without: until that share is derived.
     LiveKeyRetention,
     /// S10: a key stays while the running ceremony names it.
     RunningKeyRetention,
     /// S10: a key stays while the position for which it is registered is undecided.
     PendingKeyRetention,
-    /// S10: the initial key stays until a held share's sharing is final. Without: until a fresh key exists.
+    /// S10: an initial key stays until a final certificate shows its use or expiry. Without: until any held share's
+    /// sharing is final.
+    InitialKeyEvidence,
+    /// S10: even then, it stays while the final sharing names it.
     InitialKeyRetention,
-    /// S10: deriving a share with the initial key stores a copy of that key.
-    InitialKeyCopy,
+    /// A roster adds no joiner whose initial key was used before.
+    SingleUseKey,
+    /// A roster adds no joiner whose initial key has expired.
+    UnexpiredKey,
+    /// S10: an initial key is erased after its use.
+    UsedKeyErasure,
+    /// S10: an initial key is erased after its range of epochs.
+    ExpiredKeyErasure,
     /// S10: a key that nothing names is erased.
     KeyErasure,
-    /// S10: an initial key of the genesis file is erased once a height is final and nothing names it.
-    GenesisKeyErasure,
     /// S10: the share of a superseded sharing is erased.
     ShareErasure,
-    /// Operators: every roster entry has an initial key. Without: none has, as after an upgrade from 0.1.
+    /// Every roster entry has an initial key. Without: none has, as after an upgrade from 0.1.
     InitialKeys,
-    /// Operators: a leaver returns with a new initial key. Without: with the previous one.
-    InitialKeyRenewal,
-    /// Operators: a leaver makes that key after it has erased its shares. Without: at any time after the seal.
-    RenewalAfterRetirement,
-    /// Operators: any other initial key of a leaver that never derived a share is deleted.
-    LeaverKeyDeletion,
 }
 
 /// The rules in force. The default is all of them.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Rules {
-    /// The rule that is not in force.
-    pub disabled: Option<Rule>,
+    /// One bit per rule.
+    disabled_mask: u64,
 }
 
 impl Rules {
+    /// How version 0.2 compacts its journal, replays its logs and erases.
+    pub const VERSION_0_2: Self = Self::from_disabled(&[
+        Rule::DurableBound,
+        Rule::DurableOutcome,
+        Rule::BoundAcrossHoles,
+        Rule::ContiguousReplay,
+        Rule::ReplayEndsAtCorruptLog,
+        Rule::ErasureEvidence,
+        Rule::BundleEvidence,
+    ]);
+
+    /// Returns all rules except the `disabled` ones.
+    pub const fn from_disabled(disabled: &[Rule]) -> Self {
+        let disabled_mask = match disabled {
+            [] => 0,
+            [first, others @ ..] => 1 << *first as u8 | Self::from_disabled(others).disabled_mask,
+        };
+        Self { disabled_mask }
+    }
+
     pub(crate) fn is_enabled(self, rule: Rule) -> bool {
-        self.disabled != Some(rule)
+        self.disabled_mask >> rule as u8 & 1 == 0
     }
 }

@@ -2,25 +2,26 @@
 
 use arrayvec::ArrayVec;
 
-use crate::committee::{IDENTITY_COUNT, MemberId};
-use crate::log::{
+use super::CeremonyModel;
+use super::log::{
     CeremonyKind, Entry, FIRST_INITIAL_KEY, KeyId, Log, MAX_ENTRY_COUNT, NO_KEY, Open, Position,
 };
-use crate::member::{Disk, Member, Step};
+use super::member::{Member, Step};
+use super::view::{EpochSharing, View};
+use crate::committee::{IDENTITY_COUNT, MemberId};
 use crate::rules::{Rule, Rules};
 use crate::set::BitSet;
-use crate::view::{EpochSharing, View};
 
 /// A transition. Sets hold member identifiers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the variants' documentation names the fields")]
 pub enum Action {
     /// An Open for `receivers` is decided. It has the registrations of `registered`, those of `replayed` from the
     /// previous Open, and inherited keys for the others.
     Open { kind: CeremonyKind, receivers: BitSet, registered: BitSet, replayed: BitSet },
     /// The Activate of `ceremony` is decided. Each of `unacknowledged` is missing from a dealing's acknowledgements,
-    /// and `bundle_holders` have endorsed it and stored their bundles.
-    Activate { ceremony: Position, unacknowledged: BitSet, bundle_holders: BitSet },
+    /// and `bundle_holders` have endorsed it and stored their bundles. A dishonest dealer has given each of
+    /// `uncovered` no encryption, or an invalid one.
+    Activate { ceremony: Position, unacknowledged: BitSet, uncovered: BitSet, bundle_holders: BitSet },
     /// A CarryOver is decided.
     CarryOver,
     /// The first height of this epoch under this sharing becomes final.
@@ -40,11 +41,21 @@ pub struct State {
     pub(crate) dishonest: BitSet,
     /// These take each step at any time, or never. The other correct members take every step at once.
     pub(crate) asynchronous: BitSet,
+    /// These become asynchronous after `synchronous_entry_count` entries.
+    later_asynchronous: BitSet,
     pub(crate) disk_loss_count: u8,
+    remaining_restart_count: u8,
+    /// Whether a later restart can find a corrupt file.
+    pub(crate) can_corrupt_file: bool,
+    pub(crate) has_erased_live_share: bool,
 }
 
 impl State {
-    pub(crate) fn new(rules: Rules, dishonest: BitSet, asynchronous: BitSet) -> Self {
+    pub(crate) fn new(
+        CeremonyModel { rules, bounds }: CeremonyModel,
+        dishonest: BitSet,
+        asynchronous: BitSet,
+    ) -> Self {
         let roster_key = if rules.is_enabled(Rule::InitialKeys) { FIRST_INITIAL_KEY } else { NO_KEY };
         let mut state = Self {
             log: Log::default(),
@@ -52,9 +63,16 @@ impl State {
             certificates: ArrayVec::new(),
             members: std::array::from_fn(|id| Member::new(id as MemberId, roster_key)),
             dishonest,
-            asynchronous,
+            asynchronous: asynchronous.filter(|_| bounds.synchronous_entry_count == 0),
+            later_asynchronous: asynchronous,
             disk_loss_count: 0,
+            remaining_restart_count: bounds.restart_count,
+            can_corrupt_file: bounds.corrupt_file,
+            has_erased_live_share: false,
         };
+        for id in asynchronous.iter().filter(|_| bounds.restart_count > 0) {
+            state.members[usize::from(id)].log_store = Some(Box::default());
+        }
         state.advance_synchronous_members(rules);
         state
     }
@@ -82,12 +100,7 @@ impl State {
         bundles.fold(BitSet::EMPTY, |all, bundles| all | bundles)
     }
 
-    /// Returns the receivers of any of `sharings`.
-    pub(crate) fn list_receivers(&self, sharings: BitSet) -> BitSet {
-        sharings.iter().fold(BitSet::EMPTY, |all, sharing| all | self.log.get_open(sharing).receivers)
-    }
-
-    pub(crate) fn apply_action(&mut self, rules: Rules, action: Action) {
+    pub(crate) fn apply_action(&mut self, CeremonyModel { rules, bounds }: CeremonyModel, action: Action) {
         match action {
             Action::Open { kind, receivers, registered, replayed } => {
                 let keys = std::array::from_fn(|id| match id as MemberId {
@@ -96,21 +109,50 @@ impl State {
                     id if replayed.contains(id) => self.find_previous_key(id),
                     id => self.find_inherited_key(rules, id),
                 });
-                self.log.append_entry(self.view.log_id, Entry::Open(Open { kind, receivers, keys }));
+                let members = self.view.committee.filter(|_| kind != CeremonyKind::Genesis);
+                let joiner_keys = (self.members.each_ref()).map(|member| {
+                    if (receivers - members).contains(member.id) { member.roster_key } else { NO_KEY }
+                });
+                self.log
+                    .append_entry(self.view.log_id, Entry::Open(Open { kind, receivers, keys, joiner_keys }));
             }
-            Action::Activate { ceremony, unacknowledged, bundle_holders } => {
-                self.activate_sharing(rules, ceremony, unacknowledged, bundle_holders);
+            Action::Activate { ceremony, unacknowledged, uncovered, bundle_holders } => {
+                self.activate_sharing(ceremony, unacknowledged, uncovered, bundle_holders);
             }
             Action::CarryOver => self.log.append_entry(self.view.log_id, Entry::CarryOver),
-            Action::Finalize(certificate) => self.finalize_height(rules, certificate),
-            Action::Local(id, step) => {
-                let served_bundles = self.list_served_bundles();
-                self.members[usize::from(id)].apply_step(rules, &self.log, served_bundles, step);
-                self.disk_loss_count += u8::from(step == Step::LoseDisk);
+            Action::Finalize(certificate) => {
+                self.certificates.push(certificate);
+                self.view.record_final(&self.log, certificate);
             }
+            Action::Local(id, step) => self.apply_step(rules, id, step),
         }
         self.view.apply_entry(&self.log);
         self.advance_synchronous_members(rules);
+        if self.view.head >= bounds.synchronous_entry_count {
+            self.asynchronous = self.later_asynchronous;
+        }
+    }
+
+    fn apply_step(&mut self, rules: Rules, id: MemberId, step: Step) {
+        let (served_bundles, member) = (self.list_served_bundles(), &mut self.members[usize::from(id)]);
+        let live_shares = member.disk.shares & self.view.list_live_sharings();
+        member.apply_step(rules, &self.log, served_bundles, step);
+        match step {
+            Step::EraseSecrets => {
+                self.has_erased_live_share |= !(live_shares - member.disk.shares).is_empty()
+            }
+            Step::LoseDisk => self.disk_loss_count += 1,
+            Step::Restart { corrupt_file, .. } => {
+                self.remaining_restart_count -= 1;
+                self.can_corrupt_file &= corrupt_file.is_none();
+                // After the last restart, states that differ only in their log files are equivalent.
+                if self.remaining_restart_count == 0 {
+                    self.can_corrupt_file = false;
+                    self.members.iter_mut().for_each(|member| member.log_store = None);
+                }
+            }
+            _ => {}
+        }
     }
 
     /// Returns the key of `receiver` in the newest Open.
@@ -137,23 +179,21 @@ impl State {
 
     fn activate_sharing(
         &mut self,
-        rules: Rules,
         ceremony: Position,
         unacknowledged: BitSet,
+        uncovered: BitSet,
         bundle_holders: BitSet,
     ) {
-        let is_complete =
-            rules.is_enabled(Rule::Completeness) || (self.view.committee & self.dishonest).is_empty();
         for id in (self.log.get_open(ceremony).receivers - self.dishonest).iter() {
             let receiver = &mut self.members[usize::from(id)];
             // The worst case: a receiver needs each ciphertext that it has acknowledged, even if it has a bundle.
             if receiver.disk.ciphertexts.contains(ceremony) {
                 receiver.needs_ciphertexts.insert(ceremony);
             }
-            match (unacknowledged.contains(id), is_complete) {
-                (true, true) => receiver.needs_bundle.insert(ceremony),
-                (true, false) => receiver.uncovered.insert(ceremony),
-                (false, _) => {}
+            if uncovered.contains(id) {
+                receiver.uncovered.insert(ceremony);
+            } else if unacknowledged.contains(id) {
+                receiver.needs_bundle.insert(ceremony);
             }
         }
         for id in (bundle_holders - self.dishonest).iter() {
@@ -161,20 +201,6 @@ impl State {
         }
         let (log_id, _) = self.log.find_entry(ceremony).expect("`ceremony` is decided");
         self.log.append_entry(log_id, Entry::Activate(ceremony));
-    }
-
-    fn finalize_height(&mut self, rules: Rules, certificate: EpochSharing) {
-        let previous_holders = self.list_receivers(self.view.list_live_sharings());
-        self.certificates.push(certificate);
-        self.view.record_final(&self.log, certificate);
-        if rules.is_enabled(Rule::LeaverKeyDeletion) {
-            for id in (previous_holders - self.list_receivers(self.view.list_live_sharings())).iter() {
-                let used_keys = self.log.list_activated().iter().map(|sharing| self.log.get_key(sharing, id));
-                let deleted_keys = BitSet::from_iter(used_keys) - self.get_member(id).list_genesis_keys();
-                let Disk { initial_keys, .. } = &mut self.members[usize::from(id)].disk;
-                *initial_keys = *initial_keys - deleted_keys;
-            }
-        }
     }
 
     /// Returns the ceremonies whose bundles anyone, even a dishonest member or a leaver, can serve.
@@ -188,11 +214,14 @@ impl State {
     fn advance_synchronous_members(&mut self, rules: Rules) {
         let (served_bundles, excluded) = (self.list_served_bundles(), self.dishonest | self.asynchronous);
         for member in self.members.iter_mut().filter(|member| !excluded.contains(member.id)) {
+            if let Some(store) = &mut member.log_store {
+                store.write_change(&member.view, &self.view, member.view.head != self.view.head);
+            }
             member.view.clone_from(&self.view);
             member.register_key();
             member.acknowledge_dealings(&self.log);
             for sharing in self.view.list_live_sharings().iter() {
-                member.derive_share(rules, &self.log, sharing, served_bundles);
+                member.derive_share(&self.log, sharing, served_bundles);
             }
             member.disk = member.compute_retained(rules, &self.log);
             // It derives no share twice, so states that differ only in how it obtained one are equivalent.

@@ -31,6 +31,8 @@ pub(crate) struct Open {
     pub kind: CeremonyKind,
     pub receivers: BitSet,
     pub keys: [KeyId; IDENTITY_COUNT as usize],
+    /// The initial key of each receiver that it adds to the committee.
+    pub joiner_keys: [KeyId; IDENTITY_COUNT as usize],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -46,6 +48,10 @@ pub(crate) struct Log(ArrayVec<(LogId, Entry), MAX_ENTRY_COUNT>);
 impl Log {
     pub fn get_head(&self) -> Position {
         self.0.len() as Position
+    }
+
+    pub fn get_first_position(&self, log_id: LogId) -> Position {
+        self.0.iter().take_while(|(entry_log_id, _)| *entry_log_id < log_id).count() as Position
     }
 
     pub fn append_entry(&mut self, log_id: LogId, entry: Entry) {
@@ -65,6 +71,13 @@ impl Log {
 
     pub fn get_key(&self, ceremony: Position, receiver: MemberId) -> KeyId {
         self.get_open(ceremony).keys[usize::from(receiver)]
+    }
+
+    /// Returns the first activated ceremony that added `member` with `initial_key`.
+    pub fn find_key_use(&self, member: MemberId, initial_key: KeyId) -> Option<Position> {
+        self.list_activated()
+            .iter()
+            .find(|sharing| self.get_open(*sharing).joiner_keys[usize::from(member)] == initial_key)
     }
 
     pub fn iterate_opens(&self) -> impl Iterator<Item = (Position, &Open)> {

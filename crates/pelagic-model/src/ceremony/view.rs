@@ -2,8 +2,8 @@
 
 use arrayvec::ArrayVec;
 
+use super::log::{Entry, Log, LogId, MAX_ENTRY_COUNT, Position};
 use crate::committee::{LEAVER, build_committee};
-use crate::log::{Entry, Log, LogId, MAX_ENTRY_COUNT, Position};
 use crate::set::BitSet;
 
 /// A sharing in the epoch of one log. A final certificate names such a pair.
@@ -53,9 +53,20 @@ impl View {
         self.live.last().map(|live| live.sharing)
     }
 
-    /// Returns the live sharing under which a height is final.
+    /// Returns the latest sharing that a final certificate names, even if its Activate is not applied.
     pub fn find_final_sharing(&self) -> Option<Position> {
-        self.live.iter().find(|live| self.has_finalized(**live)).map(|live| live.sharing)
+        self.finalized.iter().last()
+    }
+
+    /// Returns whether `ceremony` may yet be activated.
+    pub fn is_undetermined(&self, ceremony: Position) -> bool {
+        ceremony >= self.head || self.running == Some(ceremony)
+    }
+
+    /// Returns whether a decision below `head` rules out a sharing from an Open at `position`.
+    pub fn is_abandoned(&self, log: &Log, position: Position) -> bool {
+        !self.is_undetermined(position)
+            && !matches!(log.find_entry(position + 1), Some((_, Entry::Activate(_))))
     }
 
     pub fn has_finalized(&self, certificate: EpochSharing) -> bool {
@@ -94,11 +105,7 @@ impl View {
             return;
         }
         if log_id > self.log_id {
-            while log.find_entry(self.head).is_some_and(|(entry_log_id, _)| entry_log_id < log_id) {
-                self.head += 1;
-            }
-            (self.log_id, self.committee, self.running) = (log_id, log.get_open(sharing).receivers, None);
-            self.activate_sharing(sharing);
+            self.start_log(log, certificate);
         }
         if log_id > self.final_log_id {
             (self.final_log_id, self.finalized) = (log_id, BitSet::EMPTY);
@@ -107,6 +114,13 @@ impl View {
         self.finalized.insert(sharing);
         let first_index = self.live.iter().rposition(|live| self.has_finalized(*live));
         self.live.drain(..first_index.unwrap_or(0));
+    }
+
+    /// Skips to the first position of a later log, whose epoch has the sharing `first`.
+    pub fn start_log(&mut self, log: &Log, first: EpochSharing) {
+        (self.head, self.log_id) = (log.get_first_position(first.log_id), first.log_id);
+        (self.committee, self.running) = (log.get_open(first.sharing).receivers, None);
+        self.activate_sharing(first.sharing);
     }
 
     fn activate_sharing(&mut self, sharing: Position) {

@@ -1,45 +1,64 @@
-//! The initial states, and the actions that a state enables. It follows `reconfiguration::agenda` and `dkg::drafts`.
+//! A model of the control log and its replay, key selection, activation and erasure.
+//!
+//! This file has the initial states, and the actions that a state enables. It follows `reconfiguration::agenda` and
+//! `dkg::drafts`.
+
+mod log;
+mod log_store;
+mod member;
+mod properties;
+mod state;
+mod view;
 
 use stateright::{Model, Property};
 
-use crate::committee::{FAULT_BOUND, IDENTITY_COUNT, JOINER, LEAVER, QUORUM, build_committee};
-use crate::log::{CeremonyKind, Entry, FIRST_INITIAL_KEY, MAX_ENTRY_COUNT, Position};
-use crate::member::{Member, Step};
-use crate::properties::list_properties;
+use self::log::{CeremonyKind, Entry, FIRST_INITIAL_KEY, MAX_ENTRY_COUNT, Position};
+use self::member::{Member, Step};
+use self::state::{Action, State};
+use self::view::EpochSharing;
+use crate::checker::list_properties;
+use crate::committee::{FAULT_BOUND, IDENTITY_COUNT, JOINER, LEAVER, MemberId, QUORUM, build_committee};
 use crate::rules::{Rule, Rules};
 use crate::set::BitSet;
-use crate::state::{Action, State};
-use crate::view::EpochSharing;
 
 /// The limits of the state space.
 #[derive(Debug, Clone, Copy, clap::Args)]
-pub struct Bounds {
+pub struct CeremonyBounds {
     /// The most log entries. A ceremony takes two, and a carry-over one
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(2..=MAX_ENTRY_COUNT as i64))]
     pub entry_count: u8,
     /// How many correct members take each step at an arbitrary time
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(0..i64::from(IDENTITY_COUNT)))]
     pub asynchronous_count: u32,
+    /// Those members are synchronous until this many entries are decided
+    #[arg(long, default_value_t = 0)]
+    pub synchronous_entry_count: u8,
     /// How many members are dishonest
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(0..=i64::from(FAULT_BOUND)))]
     pub dishonest_count: u32,
     /// The most disk losses
     #[arg(long, default_value_t = 0)]
     pub disk_loss_count: u8,
+    /// The most restarts of asynchronous members
+    #[arg(long, default_value_t = 0)]
+    pub restart_count: u8,
+    /// Lets one restart find a corrupt log file, entry or roster
+    #[arg(long, requires = "restart_count")]
+    pub corrupt_file: bool,
     /// Lets an Open omit the registration of any member, and not only of an asynchronous one
     #[arg(long)]
     pub omit_any_registration: bool,
 }
 
-/// The protocol under `rules`, within `bounds`.
+/// The ceremonies under `rules`, within `bounds`.
 #[derive(Debug, Clone, Copy)]
 #[allow(missing_docs, reason = "the type's documentation names the fields")]
-pub struct DesignModel {
+pub struct CeremonyModel {
     pub rules: Rules,
-    pub bounds: Bounds,
+    pub bounds: CeremonyBounds,
 }
 
-impl DesignModel {
+impl CeremonyModel {
     /// Returns `QUORUM`, or one less if `rule` is disabled.
     fn compute_threshold(&self, rule: Rule) -> u32 {
         QUORUM - u32::from(!self.rules.is_enabled(rule))
@@ -90,9 +109,7 @@ impl DesignModel {
 
     fn list_opens(&self, state: &State, kind: CeremonyKind, receivers: BitSet, actions: &mut Vec<Action>) {
         let joiners = receivers - state.view.committee - state.dishonest;
-        if self.rules.is_enabled(Rule::InitialKeyRenewal)
-            && joiners.iter().any(|id| has_outdated_roster_key(state, state.get_member(id)))
-        {
+        if !joiners.iter().all(|id| has_valid_roster_key(self.rules, state, state.get_member(id))) {
             return;
         }
         let candidates =
@@ -133,9 +150,22 @@ impl DesignModel {
             let unacknowledged = omitted | (receivers - acknowledgers);
             let has_bundles = !(unacknowledged & state.asynchronous).is_empty();
             let holder_count = if has_bundles { self.compute_threshold(Rule::EndorsementQuorum) } else { 0 };
-            let build_action = |bundle_holders| Action::Activate { ceremony, unacknowledged, bundle_holders };
-            actions.extend(voters.iterate_combinations(holder_count).map(build_action));
+            for bundle_holders in voters.iterate_combinations(holder_count) {
+                let uncovered = (unacknowledged & state.asynchronous)
+                    .filter(|receiver| self.can_omit_coverage(state, receiver, bundle_holders));
+                actions.push(Action::Activate { ceremony, unacknowledged, uncovered, bundle_holders });
+            }
         }
+    }
+
+    /// Returns whether `endorsers` accept a dishonest dealer's completion without a valid encryption to `receiver`.
+    fn can_omit_coverage(&self, state: &State, receiver: MemberId, endorsers: BitSet) -> bool {
+        let exempt_count = QUORUM - FAULT_BOUND - u32::from(self.rules.is_enabled(Rule::ExemptionBound));
+        // The dealer varies the completion's hash to select the exempt members, which exclude `receiver` (R3).
+        let verifiers = endorsers - state.dishonest;
+        let is_unverified = verifiers.len() <= exempt_count && !verifiers.contains(receiver);
+        !(state.view.committee & state.dishonest).is_empty()
+            && (is_unverified || !self.rules.is_enabled(Rule::Completeness))
     }
 
     fn list_finalizations(&self, state: &State, actions: &mut Vec<Action>) {
@@ -168,13 +198,21 @@ impl DesignModel {
         }
         if member.roster_key == FIRST_INITIAL_KEY
             && !state.view.committee.contains(member.id)
-            && has_outdated_roster_key(state, member)
-            && (is_retired(state, member) || !self.rules.is_enabled(Rule::RenewalAfterRetirement))
+            && !has_valid_roster_key(Rules::default(), state, member)
         {
-            add_step(Step::RenewInitialKey);
+            add_step(Step::RenewInitialKey(state.view.log_id));
         }
         if !state.asynchronous.contains(member.id) {
             return;
+        }
+        if let Some(store) = &member.log_store {
+            let corruptible = store.iterate_files(&state.log).filter(|_| state.can_corrupt_file);
+            // A power loss or a corrupt history record can take back any final height that it knows.
+            for corrupt_file in corruptible.map(Some).chain([None]) {
+                for oldest_log in 0..=member.view.final_log_id {
+                    add_step(Step::Restart { oldest_log, corrupt_file });
+                }
+            }
         }
         // No Open can name a key for a decided position, and no Activate a late acknowledgement.
         if member.view.head == state.view.head && state.view.head < self.bounds.entry_count {
@@ -183,7 +221,7 @@ impl DesignModel {
                 add_step(Step::RegisterKey);
             }
         }
-        [Step::ApplyEntry, Step::EraseSecrets, Step::Restart]
+        [Step::ApplyEntry, Step::EraseSecrets]
             .into_iter()
             .chain(state.certificates.iter().copied().map(Step::RecordFinal))
             .chain((member.view.list_live_sharings() - member.disk.shares).iter().map(Step::DeriveShare))
@@ -192,25 +230,15 @@ impl DesignModel {
     }
 }
 
-/// Returns whether `member` has left the committee more often than it has renewed its initial key.
-fn has_outdated_roster_key(state: &State, member: &Member) -> bool {
-    let (mut was_member, mut departure_count) = (false, 0);
-    for sharing in state.log.list_activated().iter() {
-        let is_member = state.log.get_open(sharing).receivers.contains(member.id);
-        departure_count += u8::from(was_member && !is_member);
-        was_member = is_member;
-    }
-    departure_count > member.roster_key - FIRST_INITIAL_KEY
+/// Returns whether `rules` let the next epoch's roster add `member` with its newest initial key.
+fn has_valid_roster_key(rules: Rules, state: &State, member: &Member) -> bool {
+    let is_used = state.log.find_key_use(member.id, member.roster_key).is_some();
+    let is_expired = member.is_expired(member.roster_key, state.view.log_id + 1);
+    !((is_used && rules.is_enabled(Rule::SingleUseKey))
+        || (is_expired && rules.is_enabled(Rule::UnexpiredKey)))
 }
 
-/// Returns whether `member` has applied every entry, belongs to no sharing that is live in its view, and has no share.
-fn is_retired(state: &State, member: &Member) -> bool {
-    member.view.head == state.view.head
-        && member.disk.shares.is_empty()
-        && !state.list_receivers(member.view.list_live_sharings()).contains(member.id)
-}
-
-impl Model for DesignModel {
+impl Model for CeremonyModel {
     type State = State;
     type Action = Action;
 
@@ -223,7 +251,7 @@ impl Model for DesignModel {
                 if (LEAVER + 1..JOINER)
                     .is_sorted_by_key(|id| (dishonest.contains(id), asynchronous.contains(id)))
                 {
-                    states.push(State::new(self.rules, dishonest, asynchronous));
+                    states.push(State::new(*self, dishonest, asynchronous));
                 }
             }
         }
@@ -238,7 +266,7 @@ impl Model for DesignModel {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next_state = state.clone();
-        next_state.apply_action(self.rules, action);
+        next_state.apply_action(*self, action);
         Some(next_state)
     }
 

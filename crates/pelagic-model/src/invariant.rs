@@ -1,0 +1,26 @@
+//! The invariants of both models.
+
+/// A condition that holds in every state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Invariant {
+    /// P1: no height has certificates for two blocks.
+    SingleBlock,
+    /// P1: no log has two seals.
+    SingleSeal,
+    /// P1: each final certificate, and each correct member, has its epoch's committee and a sharing of its lineage.
+    SingleLineage,
+    /// A correct member holds each final certificate or decision, unless the correct members can sign it again.
+    Availability,
+    /// A member knows each live sharing that was activated below its head, from where it fetches entries.
+    CompleteView,
+    /// S10: no correct member erases its share of a live sharing.
+    ShareRetention,
+    /// P7: each correct member of a live sharing with at most `f` faulty members holds its share, or can derive it
+    /// with the help of the sharing's correct members alone.
+    Recoverability,
+    /// The dishonest members' keys, and all keys older than an Open, disclose at most `2 f` shares of its sharing.
+    Secrecy,
+    /// The dishonest members, and the disks of all members that have caught up, yield at most `2 f` shares of a
+    /// superseded sharing.
+    Erasure,
+}
