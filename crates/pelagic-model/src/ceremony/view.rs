@@ -1,4 +1,4 @@
-//! What one validator knows of the log and the final heights. It follows `reconfiguration::{log, epochs}`.
+//! What one validator knows of the log and the final heights. It follows `reconfiguration::log` and `finality::epochs`.
 
 use arrayvec::ArrayVec;
 

@@ -137,11 +137,12 @@ fn violates_an_invariant_without_each_rule() {
                 let bounds = CeremonyBounds { entry_count: 4, synchronous_entry_count: 2, ..CORRUPT_FILE };
                 (create_model(&[rule], bounds), Search::BreadthFirst)
             }
-            // These counterexamples need several epochs, and no absence.
-            Rule::SingleUseKey | Rule::UnexpiredKey => {
-                (create_model(&[rule], CeremonyBounds { asynchronous_count: 0, ..bounds }), RANDOM_PATHS)
-            }
-            Rule::InitialKeyEvidence | Rule::ExpiredKeyErasure => {
+            // These counterexamples need several epochs, which more asynchronous members would rarely complete.
+            Rule::UnexpiredKey => (
+                create_model(&[rule], CeremonyBounds { asynchronous_count: 0, ..bounds }),
+                Search::DepthFirst,
+            ),
+            Rule::SingleUseKey | Rule::InitialKeyEvidence | Rule::ExpiredKeyErasure => {
                 (create_model(&[rule], bounds), RANDOM_PATHS)
             }
             _ => (create_model(&[rule], CeremonyBounds { asynchronous_count: 2, ..bounds }), RANDOM_PATHS),
