@@ -256,6 +256,14 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="upgrade_overdue"}', values: 0x60}
+      - {series: 'pelagic_problem{instance="faulty",code="upgrade_overdue"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicUpgradeIncomplete",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
       - {series: 'pelagic_problem{instance="healthy",code="volatile_storage"}', values: 0x60}
       - {series: 'pelagic_problem{instance="faulty",code="volatile_storage"}', values: 1x60}
     promql_expr_test:

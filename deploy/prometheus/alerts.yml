@@ -86,6 +86,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} would lose its share at a reboot or with its container"
 
+      - alert: PelagicUpgradeIncomplete
+        expr: pelagic_problem{code=~"upgrade_overdue|upgrade_unconfirmed"} == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not completed the upgrade at its upgrade_height"
+
       - alert: PelagicNoBlocks
         expr: pelagic_problem{code="no_blocks"} == 1
         for: 30s

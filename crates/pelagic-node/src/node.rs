@@ -150,7 +150,7 @@ pub fn run_node_with<M: StateMachine>(
         credentials: credentials.clone(),
         monitor: monitor.clone(),
         directory: directory.clone(),
-        quorum: genesis.committee.get_quorum(),
+        genesis_committee: genesis_committee.clone(),
         scheduled_at: stored_height,
         overdue: overdue_upgrade.clone(),
     };
@@ -163,6 +163,7 @@ pub fn run_node_with<M: StateMachine>(
         metrics.clone(),
         monitor.clone(),
         feed.clone(),
+        overdue_upgrade.subscribe(),
         &genesis,
         &config,
     )?);

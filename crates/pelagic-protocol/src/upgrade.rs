@@ -7,6 +7,9 @@
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 
+use crate::types::committee::Committee;
+use crate::types::identifiers::PeerId;
+
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct UpgradeSchedule {
@@ -36,6 +39,14 @@ impl UpgradeSchedule {
             return None;
         }
         certificate.verify_final(anchor).ok()
+    }
+
+    /// Returns whether a validator without the trust anchor, which can verify no certificate, follows `upgraded_peers`:
+    /// `f + 1` members of the genesis committee include a correct one, which has a certificate.
+    pub fn can_follow_without_anchor(genesis_committee: &Committee, upgraded_peers: &[PeerId]) -> bool {
+        let upgraded_members =
+            genesis_committee.iterate_peers().filter(|member| upgraded_peers.contains(member));
+        upgraded_members.count() >= genesis_committee.get_weak_quorum()
     }
 
     /// Checks that this validator may switch before it has met an upgraded peer, so that a mistyped `height` does not

@@ -8,8 +8,8 @@ mod warnings;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Genesis, PeerId, State, StatusReport};
-use tokio::sync::Mutex;
+use pelagic_protocol::{Genesis, OverdueUpgrade, PeerId, State, StatusReport};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::chain_feed::ChainFeed;
@@ -52,6 +52,7 @@ pub(crate) struct Diagnostics {
     metrics: Arc<Metrics>,
     monitor: Arc<PeerMonitor>,
     feed: Arc<ChainFeed>,
+    overdue_upgrade: watch::Receiver<Option<OverdueUpgrade>>,
     quorum: usize,
     timeout: Duration,
     round_interval: Duration,
@@ -75,6 +76,7 @@ impl Diagnostics {
         metrics: Arc<Metrics>,
         monitor: Arc<PeerMonitor>,
         feed: Arc<ChainFeed>,
+        overdue_upgrade: watch::Receiver<Option<OverdueUpgrade>>,
         genesis: &Genesis,
         config: &NodeConfig,
     ) -> Result<Self, FileError> {
@@ -89,6 +91,7 @@ impl Diagnostics {
             metrics,
             monitor,
             feed,
+            overdue_upgrade,
             quorum: genesis.committee.get_quorum(),
             timeout: MIN_PAUSE_TIMEOUT.max(round_interval * PAUSE_ROUND_COUNT),
             round_interval,
@@ -146,6 +149,7 @@ impl Diagnostics {
             volatile_file_system: self.volatile_file_system,
             finality_lag,
             feed: self.feed.get_report(),
+            overdue_upgrade: *self.overdue_upgrade.borrow(),
             wait_duration: waiting_since.map_or(Duration::ZERO, |since| requested_at - since),
             reachable_count: self
                 .responsive_count

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{RosterMismatch, State, StatusReport};
+use pelagic_protocol::{OverdueUpgrade, RosterMismatch, State, StatusReport};
 use serde::Serialize;
 
 use super::chain_feed::FeedReport;
 
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
+const UPGRADE_OVERDUE: &str = "upgrade_overdue";
 const VOLATILE_STORAGE: &str = "volatile_storage";
 
 /// A state that stops this member from signing, the chain from finalizing, or the next handoff, or that endangers
@@ -20,9 +21,9 @@ pub(crate) struct Problem {
 }
 
 impl Problem {
-    /// Maintenance waits for readiness, and no wait changes the file system of a node that signs.
+    /// Maintenance waits for readiness, and no wait changes the file system or configuration of a node that signs.
     pub(crate) fn affects_readiness(&self) -> bool {
-        self.code != VOLATILE_STORAGE
+        ![UPGRADE_OVERDUE, VOLATILE_STORAGE].contains(&self.code)
     }
 }
 
@@ -47,6 +48,7 @@ pub(super) struct Observations {
     pub(super) reachable_count: usize,
     pub(super) other_version_count: usize,
     pub(super) other_anchor_count: usize,
+    pub(super) overdue_upgrade: Option<OverdueUpgrade>,
 }
 
 /// Returns the message of a problem, if it exists.
@@ -66,6 +68,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
     ("stalled", Observations::check_finality),
     ("slow_finality", Observations::check_finality_lag),
     ("backfilling", Observations::check_history),
+    (UPGRADE_OVERDUE, Observations::check_upgrade),
     (VOLATILE_STORAGE, Observations::check_storage),
 ];
 
@@ -97,6 +100,14 @@ impl Observations {
         (self.reachable_count < self.quorum && peer_count + self.quorum > self.status.committee_size.into()).then(|| {
             format!("{peer_count} peers have another wire version, so this node's has no quorum; the log names both versions")
         })
+    }
+
+    fn check_upgrade(&self) -> Option<String> {
+        Some(format!(
+            "{}, so this node keeps its wire version until it meets an upgraded peer; compare the upgrade column of \
+             `pelagic members`, correct upgrade_height, and reload",
+            self.overdue_upgrade?
+        ))
     }
 
     fn check_recovery(&self) -> Option<String> {
@@ -262,6 +273,7 @@ mod tests {
             reachable_count: 7,
             other_version_count: 0,
             other_anchor_count: 0,
+            overdue_upgrade: None,
         };
         change(&mut node);
         node.list_problems().iter().map(|problem| problem.code).collect()

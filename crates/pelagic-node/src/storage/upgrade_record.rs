@@ -32,6 +32,10 @@ impl UpgradeRecord {
         }
     }
 
+    pub(crate) fn without_certificate(wire_version: u32, final_height: u64) -> Self {
+        Self { final_height, wire_version: Some(wire_version), certificate: None }
+    }
+
     /// Returns `None` if the record is missing or corrupt. The old binary then refuses converted data by its version.
     pub(crate) fn read_from(data_directory: &Path) -> Result<Option<Self>, FileError> {
         let path = get_path(data_directory);

@@ -10,8 +10,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::FinalCertificate;
-use pelagic_protocol::{OverdueUpgrade, UpgradeSchedule};
+use pelagic_protocol::{Committee, OverdueUpgrade, UpgradeSchedule};
 use tokio::process::Command;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
@@ -89,31 +88,30 @@ pub(crate) struct Upgrader {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) monitor: Arc<PeerMonitor>,
     pub(crate) directory: Arc<DataDirectory>,
-    pub(crate) quorum: usize,
+    pub(crate) genesis_committee: Arc<Committee>,
     /// The highest final height when `upgrade` got its height.
     pub(crate) scheduled_at: Option<u64>,
     pub(crate) overdue: watch::Sender<Option<OverdueUpgrade>>,
 }
 
 impl Upgrader {
-    /// Stops `driver` with [`NodeError::UpgradeRequired`] once a certificate justifies the switch.
+    /// Stops `driver` with [`NodeError::UpgradeRequired`] once the switch is justified and recorded.
     pub(crate) async fn run(mut self, driver: DriverHandle) {
-        let (error, certificate) = self.wait_for_certificate().await;
+        let (error, record) = self.wait_for_switch().await;
         spawn_blocking(move || {
-            let record = UpgradeRecord::new(self.config.wire_version, &certificate);
             let result = record.write_to(&self.config.data_directory).map_err(NodeError::from);
             driver.stop_node(result.and(Err(error)));
         });
     }
 
-    async fn wait_for_certificate(&mut self) -> (NodeError, FinalCertificate) {
+    async fn wait_for_switch(&mut self) -> (NodeError, UpgradeRecord) {
         let (mut announcements, mut announced) = (JoinSet::new(), None);
         loop {
-            let result = self.find_certificate(announced.take()).await;
+            let result = self.justify_switch(announced.take()).await;
             let is_overdue = result.is_err();
             self.overdue.send_replace(result.as_ref().err().copied());
-            if let (Some(upgrade), Ok(Some(certificate))) = (&self.upgrade, result) {
-                return (upgrade.create_error(), certificate);
+            if let (Some(upgrade), Ok(Some(record))) = (&self.upgrade, result) {
+                return (upgrade.create_error(), record);
             }
             tokio::select! {
                 Ok(()) = self.final_height.changed(), if self.upgrade.is_some() && !is_overdue => {}
@@ -134,25 +132,33 @@ impl Upgrader {
         }
     }
 
-    /// Returns the certificate on which to switch: the `announced` one, or the highest own.
-    async fn find_certificate(
+    /// Returns the record of a switch, if the `announced` certificate or the highest own one justifies it.
+    async fn justify_switch(
         &mut self,
         announced: Option<Vec<u8>>,
-    ) -> Result<Option<FinalCertificate>, OverdueUpgrade> {
-        let final_height = *self.final_height.borrow_and_update();
-        let (Some(upgrade), Some(history)) = (&self.upgrade, self.directory.get_history()) else {
-            return Ok(None);
+    ) -> Result<Option<UpgradeRecord>, OverdueUpgrade> {
+        let (final_height, wire_version) = (*self.final_height.borrow_and_update(), self.config.wire_version);
+        let Some(Upgrade { height, .. }) = self.upgrade else { return Ok(None) };
+        let Some(history) = self.directory.get_history() else {
+            let peers = self.monitor.list_peers().await.into_iter();
+            let upgraded =
+                peers.filter_map(|peer| (peer.announcement?.version.wire > wire_version).then_some(peer.id));
+            let can_follow = UpgradeSchedule::can_follow_without_anchor(
+                &self.genesis_committee,
+                &Vec::from_iter(upgraded),
+            );
+            return Ok(can_follow.then(|| UpgradeRecord::without_certificate(wire_version, height)));
         };
-        let schedule = UpgradeSchedule { height: upgrade.height, scheduled_at: self.scheduled_at };
+        let schedule = UpgradeSchedule { height, scheduled_at: self.scheduled_at };
         let verify = |encoded: Vec<u8>| schedule.verify_certificate(&encoded, history.get_anchor());
-        let certificate = announced.and_then(verify);
-        if certificate.is_some() || final_height < Some(schedule.height) {
-            return Ok(certificate);
+        let mut certificate = announced.and_then(verify);
+        if certificate.is_none() && final_height >= Some(height) {
+            let peers = self.monitor.list_peers().await.into_iter();
+            let peer_heights = Vec::from_iter(peers.map(|peer| peer.announcement?.upgrade_height));
+            schedule.check_first_switch(self.genesis_committee.get_quorum(), &peer_heights)?;
+            certificate = self.directory.read_highest_certificate().and_then(verify);
         }
-        let peers = self.monitor.list_peers().await.into_iter();
-        let peer_heights = Vec::from_iter(peers.map(|peer| peer.announcement?.upgrade_height));
-        schedule.check_first_switch(self.quorum, &peer_heights)?;
-        Ok(self.directory.read_highest_certificate().and_then(verify))
+        Ok(certificate.map(|certificate| UpgradeRecord::new(wire_version, &certificate)))
     }
 
     /// Returns whether the upgrade height changed.
