@@ -77,6 +77,10 @@ fn correct_mistakes(create_mistakes: fn(Block) -> Vec<Block>) {
     simulation.advance_time(Duration::from_secs(2));
     simulation.crash_node(0);
     simulation.start_node(0);
+    // The crash may drop the unsynced height 1. Until it is back, a full height 2 gets a retryable refusal.
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes[0].get_status().unwrap().final_height == Some(1)
+    });
     for height in 2..=6 {
         submit_to_all(&mut simulation, create_correct(height));
         wait_until(&mut simulation, |simulation| {
