@@ -3,7 +3,7 @@
 import gzip
 import math
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -129,7 +129,7 @@ class VerifierProbe(Struct, frozen=True):
 class Record(Struct):
     parameters: Parameters
     group_key: str = ""
-    identities: dict[str, dict[str, str]] = {}
+    identities: dict[str, dict[str, Any]] = {}
     rosters: dict[int, list[str]] = {}
     blocks: list[Block] = []
     due_times: dict[int, float] = {}
