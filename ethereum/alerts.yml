@@ -27,3 +27,8 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Relayer {{ $labels.instance }} has a problem; /readyz has the cause."
+      - alert: PelagicJoinersDeferred
+        expr: pelagic_adapter_deferred_joiners > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Absent members delay joiners; the log of {{ $labels.instance }} names both."

@@ -1,101 +1,36 @@
-/** One network on anvil, taken through consecutive stages. The test mines every block itself. */
+/** One network on anvil, taken through consecutive stages. */
 import assert from "node:assert/strict";
-import { copyFileSync, existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { after, test } from "node:test";
-import { ExampleStaking } from "pelagic-contracts";
-import type { Address } from "viem";
-import { findFreePorts, PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
-import type { Scope } from "../../clients/test-support/helpers.ts";
+import { copyFileSync, existsSync, rmSync } from "node:fs";
+import { test } from "node:test";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
-import { verifyIdentity } from "../src/adapter/identity.ts";
 import { startAnvil } from "../test-support/anvil.ts";
-import { Operator, runPelagic } from "../test-support/operator.ts";
+import {
+  createNetwork,
+  EPOCH_LENGTH,
+  FIRST_HEIGHT,
+  HANDOFF_OFFSET,
+} from "../test-support/network.ts";
+import type { Operator } from "../test-support/operator.ts";
 
-const FIRST_HEIGHT = 20_000_000;
-const EPOCH_LENGTH = 40;
-/** At this offset in an epoch, a handoff to the roster is valid, and the default one is not yet. */
-const HANDOFF_OFFSET = 22;
-
-const directory = mkdtempSync(join(tmpdir(), "pelagic-adapter-"));
-const cleanups: (() => unknown)[] = [() => rmSync(directory, { recursive: true })];
-const scope: Scope = { after: (cleanUp) => cleanups.unshift(cleanUp) };
-after(async () => {
-  for (const cleanUp of cleanups) await cleanUp();
-});
-
-const basePort = await findFreePorts();
-const operators = listIntegers(0, 7).map(
-  (index) => new Operator(scope, join(directory, String(index)), basePort + 1 + 3 * index),
-);
-const anvilOptions = { port: basePort, number: FIRST_HEIGHT - 20, timestamp: 1_700_000_000 };
-const { url, client: chain, child: anvil, waitForReceipt } = await startAnvil(scope, anvilOptions);
-const deployment = await waitForReceipt(
-  chain.deployContract({ ...ExampleStaking, args: [1n, 100n] }),
-);
-const staking = { abi: ExampleStaking.abi, address: deployment.contractAddress as Address };
-const blockOptions = { "rpc-url": url, confirmations: 0 };
-const adapterOptions = { ...blockOptions, "staking-contract": staking.address };
-
-function getOperator(index: number): Operator {
-  return operators[index] as Operator;
-}
-
-async function registerIdentity(identity: object | string, value: bigint): Promise<void> {
-  const args = [typeof identity === "string" ? identity : JSON.stringify(identity)] as const;
-  await waitForReceipt(
-    chain.writeContract({ ...staking, functionName: "registerIdentity", args, value }),
-  );
-}
-
-async function getBlockHash(offset: number): Promise<string> {
-  return (await chain.getBlock({ blockNumber: BigInt(FIRST_HEIGHT + offset) })).hash.slice(2);
-}
-
-async function mineThrough(offset: number): Promise<void> {
-  const blocks = FIRST_HEIGHT + offset - Number(await chain.getBlockNumber());
-  if (blocks > 0) await chain.mine({ blocks });
-}
-
-/** Waits until the operators at `indices` have a certificate of the chain's block at `offset`. */
-async function finalizeThrough(offset: number, indices: readonly number[]): Promise<void> {
-  await mineThrough(offset);
-  const expectedHash = await getBlockHash(offset);
-  for (const operator of indices.map(getOperator)) {
-    await operator.waitForValidator(
-      `a certificate at offset ${offset}`,
-      async (client) =>
-        (await client.getCertifiedBlock(FIRST_HEIGHT + offset))?.block_hash === expectedHash,
-    );
-  }
-}
-
-async function waitUntilHeld(operator: Operator, offset: number): Promise<void> {
-  const hash = await getBlockHash(offset);
-  await operator.waitForValidator(`block ${hash}`, async (client) =>
-    (await client.listBlocks()).blocks.some((block) => block.block_hash === hash),
-  );
-}
-
-async function assertSealed(epoch: number, expectedIndices: readonly number[]): Promise<void> {
-  const observer = getOperator(0);
-  await observer.waitForValidator(
-    `the seal of epoch ${epoch}`,
-    async (client) => (await client.getMembers(epoch)).length > 0,
-  );
-  assert.deepEqual(
-    (await observer.client.getMembers(epoch)).map(({ address }) => address),
-    expectedIndices.map((index) => getOperator(index).identity.address),
-  );
-}
-
-async function restartAdapters(
-  indices: readonly number[],
-  options: typeof blockOptions = adapterOptions,
-): Promise<void> {
-  for (const index of indices) await getOperator(index).restartAdapter(options);
-}
+const {
+  scope,
+  anvil,
+  anvilOptions,
+  chain,
+  staking,
+  blockOptions,
+  adapterOptions,
+  waitForReceipt,
+  getOperator,
+  startMembers,
+  registerIdentity,
+  getBlockHash,
+  mineThrough,
+  finalizeThrough,
+  waitUntilHeld,
+  assertSealed,
+  restartAdapters,
+} = await createNetwork(7);
 
 async function startJoiner(joiner: Operator): Promise<void> {
   for (const name of ["genesis.json", "anchor.json"]) {
@@ -106,24 +41,9 @@ async function startJoiner(joiner: Operator): Promise<void> {
 }
 
 test("attaches at height 20,000,000, and follows a reorganization", async () => {
-  const members = operators.slice(0, 4);
-  const genesis = runPelagic(
-    "genesis",
-    {
-      "chain-id": "anvil",
-      "first-height": FIRST_HEIGHT,
-      "epoch-length": EPOCH_LENGTH,
-      "phase-window-ms": 3000,
-    },
-    members.map((member) => member.getPath("public-identity.json")),
-  );
   const adapter = await getOperator(0).restartAdapter(adapterOptions);
   await adapter.waitForProblem("validator_unavailable");
-  for (const member of members) {
-    writeFileSync(member.getPath("genesis.json"), genesis);
-    member.startValidator();
-    await registerIdentity(member.identity, 10n);
-  }
+  await startMembers(4);
   const { identity } = getOperator(4);
   await registerIdentity(`\ufeff${JSON.stringify(identity, null, 2)}\r\n`, 20n);
   const { proof_of_possession, transport_key } = getOperator(0).identity;
@@ -132,6 +52,9 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
     Object.values(identity),
     { ...identity, unknown_field: 1 },
     { ...identity, proof_of_possession },
+    // JavaScript parses these two, and the validator does not.
+    `{"a":${"[".repeat(200)}${"]".repeat(200)}}`,
+    { ...identity, address: "\ud800" },
     { ...identity, transport_key: `0x${transport_key}` },
   ]) {
     await registerIdentity(invalidIdentity, 100n);
@@ -165,7 +88,7 @@ test("admits a joiner despite invalid registrations, by the stakes at the epoch'
     const skips = [...adapter.output.matchAll(/"registration_id":(\d+)/g)];
     assert.deepEqual(
       skips.map((match) => Number(match[1])),
-      listIntegers(5, 5),
+      listIntegers(5, 7),
     );
   }
   await startJoiner(getOperator(4));
@@ -244,12 +167,4 @@ test("reports a chain that contradicts a certificate", async () => {
   assert.match(await adapter.getMetrics(), /^pelagic_adapter_problem{code="chain_diverged"} 1$/m);
   await adapter.waitForOutput(/("level":"warn".*chain_diverged)/);
   assert.deepEqual((await client.listBlocks()).blocks, []);
-});
-
-test("gives no verdict on an identity if pelagic cannot run", async () => {
-  const text = JSON.stringify(getOperator(0).identity);
-  assert.deepEqual(await verifyIdentity(PELAGIC_BINARY, text), { identity: JSON.parse(text) });
-  await assert.rejects(verifyIdentity(join(directory, "missing"), text), {
-    code: "identity_check_failed",
-  });
 });

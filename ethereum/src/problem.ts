@@ -16,7 +16,7 @@ export type ProblemCode =
   | "round_mismatch"
   | "round_drift"
   | "roster_mismatch"
-  | "identity_check_failed"
+  | "unsupported_chain"
   | "no_certificates"
   | "anchor_mismatch"
   | "transaction_failed";

@@ -7,15 +7,24 @@ import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
 import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { TestProcess } from "./process.ts";
-import { formatOptions, type Options, ServiceProcess } from "./service.ts";
+import {
+  createRestrictedExecutable,
+  formatOptions,
+  type Options,
+  ServiceProcess,
+} from "./service.ts";
 
-export function runPelagic(command: string, options: Options, files: string[] = []): string {
-  const commandArguments = [command, ...formatOptions(options), ...files];
+export function runPelagic(
+  command: string,
+  options: Options,
+  otherArguments: string[] = [],
+): string {
+  const commandArguments = [command, ...formatOptions(options), ...otherArguments];
   return execFileSync(PELAGIC_BINARY, commandArguments, { encoding: "utf8", stdio: "pipe" });
 }
 
 export class Operator {
-  readonly identity: PublicIdentity;
+  identity: PublicIdentity;
   readonly client: ValidatorClient;
   validator: TestProcess | undefined;
   adapter: ServiceProcess | undefined;
@@ -34,6 +43,14 @@ export class Operator {
     });
   }
 
+  /** Signs a new identity for the same keys. */
+  renewIdentity(options: Options = {}): void {
+    const output = runPelagic("keygen", { directory: this.#directory, ...options }, [
+      "--reuse-keys",
+    ]);
+    this.identity = JSON.parse(output);
+  }
+
   getPath(name: string): string {
     return join(this.#directory, name);
   }
@@ -50,16 +67,18 @@ export class Operator {
     this.validator = new TestProcess(this.#scope, [PELAGIC_BINARY, "node", "--config", file]);
   }
 
-  /** Kills the running adapter, if there is one, and starts another. */
+  /** Kills the running adapter, if there is one, and starts one that cannot read the keys. */
   async restartAdapter(options: Options): Promise<ServiceProcess> {
     await this.adapter?.stopProcess("SIGKILL");
-    this.adapter = new ServiceProcess(this.#scope, "adapter", {
+    const tokenFile = this.getPath("chain-token");
+    const allOptions = {
       "client-url": `http://${this.#getAddress(1)}`,
       "chain-url": `http://${this.#getAddress(2)}`,
-      "chain-token-file": this.getPath("chain-token"),
-      "pelagic-binary": PELAGIC_BINARY,
+      "chain-token-file": tokenFile,
       ...options,
-    });
+    };
+    const executable = createRestrictedExecutable(tokenFile);
+    this.adapter = new ServiceProcess(this.#scope, "adapter", allOptions, { executable });
     return this.adapter;
   }
 

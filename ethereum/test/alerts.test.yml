@@ -10,7 +10,14 @@ tests:
       - { series: 'up{instance="a", job="pelagic-adapter"}', values: 1 1 }
       - { series: 'up{instance="d", job="pelagic-adapter"}', values: 0 0 }
       - { series: 'up{instance="e", job="pelagic-relayer"}', values: 0 0 }
+      - { series: 'pelagic_adapter_deferred_joiners{instance="a"}', values: 2 2 }
+      - { series: 'pelagic_adapter_deferred_joiners{instance="b"}', values: 0 0 }
     alert_rule_test:
+      - alertname: PelagicJoinersDeferred
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: warning }
+            exp_annotations: { summary: Absent members delay joiners; the log of a names both. }
       - alertname: PelagicAdapterProblem
         eval_time: 1m
         exp_alerts:

@@ -13,28 +13,44 @@ function createIdentities(numbers: readonly number[]): PublicIdentity[] {
   return numbers.map((number) => createIdentity(number));
 }
 
-async function runElection(members: PublicIdentity[], ranking: PublicIdentity[]) {
+function runElection(
+  members: PublicIdentity[],
+  ranking: PublicIdentity[],
+  absentIndices: number[] = [],
+) {
   const skippedIds: number[] = [];
   const candidates = ranking.map((identity, registrationId) => ({ identity, registrationId }));
-  const roster = await computeRoster(members, candidates, (id) => skippedIds.push(id));
-  return { roster, skippedIds };
+  const election = computeRoster({ members, absentIndices }, candidates, (id) =>
+    skippedIds.push(id),
+  );
+  return { ...election, skippedIds };
 }
 
 const MEMBERS = createIdentities([0, 1, 2, 3]);
 
-test("keeps a member without stake until there is a replacement", async () => {
-  assert.deepEqual((await runElection(MEMBERS, createIdentities([3, 0]))).roster, MEMBERS);
-  const { roster } = await runElection(MEMBERS, createIdentities([3, 0, 1, 9]));
+test("keeps a member without stake until there is a replacement", () => {
+  assert.deepEqual(runElection(MEMBERS, createIdentities([3, 0])).roster, MEMBERS);
+  const { roster } = runElection(MEMBERS, createIdentities([3, 0, 1, 9]));
   assert.deepEqual(roster, createIdentities([0, 1, 9, 3]));
 });
 
-test("admits only a candidate that outranks a member", async () => {
-  assert.deepEqual((await runElection(MEMBERS, createIdentities([0, 1, 2, 3, 9]))).roster, MEMBERS);
-  const { roster } = await runElection(MEMBERS, createIdentities([0, 3, 2, 9, 1]));
+test("admits only a candidate that outranks a member", () => {
+  assert.deepEqual(runElection(MEMBERS, createIdentities([0, 1, 2, 3, 9])).roster, MEMBERS);
+  const { roster } = runElection(MEMBERS, createIdentities([0, 3, 2, 9, 1]));
   assert.deepEqual(roster, createIdentities([0, 9, 2, 3]));
 });
 
-test("replaces a whole committee at exactly the churn limit, best candidates first", async () => {
+test("replaces a member without stake first, and then the lowest-ranked one", () => {
+  for (const ranking of [
+    [8, 9, 0, 1, 2],
+    [8, 9, 0, 1, 2, 3],
+  ]) {
+    const { roster } = runElection(MEMBERS, createIdentities(ranking));
+    assert.deepEqual(roster, createIdentities([0, 1, 2, 8]));
+  }
+});
+
+test("replaces a whole committee at exactly the churn limit, best candidates first", () => {
   for (const [size, churnLimit] of [
     [4, 1],
     [10, 1],
@@ -45,7 +61,7 @@ test("replaces a whole committee at exactly the churn limit, best candidates fir
     const ranking = createIdentities(listIntegers(size, size + 5));
     let members = genesis;
     for (let count = churnLimit; count < size + 2 * churnLimit; count += churnLimit) {
-      members = (await runElection(members, ranking)).roster;
+      members = runElection(members, ranking).roster;
       assert.deepEqual(members, [
         ...ranking.slice(0, Math.min(count, size)),
         ...genesis.slice(count),
@@ -54,14 +70,52 @@ test("replaces a whole committee at exactly the churn limit, best candidates fir
   }
 });
 
-test("counts a new address as a replacement, and keeps unknown fields", async () => {
-  const moved = createIdentity(2, { address: "other:1", initial_key: { key: "ab" } });
-  const { roster } = await runElection(MEMBERS, [moved, createIdentity(9)]);
-  assert.deepEqual(roster, MEMBERS.with(2, moved));
+test("takes the newest identity of a key set, outside the churn limit, whoever stakes more", () => {
+  const older = createIdentity(2, { address: "old:1", validity: { sequence: 1 } });
+  const newer = createIdentity(2, {
+    address: "new:1",
+    validity: { sequence: 2 },
+    initial_key: "a",
+  });
+  const ranking = [createIdentity(2), older, ...createIdentities([9, 1, 3, 0]), newer, older];
+  assert.deepEqual(
+    runElection(MEMBERS, ranking).roster,
+    createIdentities([9, 1, 2, 3]).with(2, newer),
+  );
 });
 
-test("skips a candidate that repeats a key, however its hex is written", async () => {
-  const { roster, skippedIds } = await runElection(MEMBERS, [
+test("gives joiners that never run at most half of the fault budget", () => {
+  for (const [size, expectedCount] of [
+    [4, 1],
+    [7, 1],
+    [10, 2],
+    [31, 5],
+    [400, 67],
+  ] as const) {
+    let members = createIdentities(listIntegers(0, size));
+    const absentees = createIdentities(listIntegers(size, size));
+    const ranking = [...absentees, ...members];
+    let absentIndices: number[] = [];
+    for (const _epoch of listIntegers(1, 12)) {
+      members = runElection(members, ranking, absentIndices).roster;
+      absentIndices = members.flatMap((member, index) => (absentees.includes(member) ? index : []));
+    }
+    const { absentIds, deferredIds } = runElection(members, ranking, absentIndices);
+    assert.deepEqual(new Set(absentIds), new Set(listIntegers(0, expectedCount)));
+    assert.deepEqual(deferredIds, listIntegers(expectedCount, Math.ceil(size / 10)));
+  }
+});
+
+test("replaces an unelected absent member first, even above the limit on absence", () => {
+  const members = createIdentities(listIntegers(0, 11));
+  const ranking = createIdentities([20, 21, 1, 2, 3, 4, 5, 6, 7, 8, 10]);
+  const { roster, deferredIds } = runElection(members, ranking, [8, 9, 10]);
+  assert.deepEqual(roster, members.with(9, createIdentity(20)));
+  assert.deepEqual(deferredIds, [1]);
+});
+
+test("skips a candidate that repeats a key, however its hex is written", () => {
+  const { roster, skippedIds } = runElection(MEMBERS, [
     createIdentity(5, { transport_key: " 0XA1\u0085" }),
     createIdentity(6, { vote_key: "b2" }),
     createIdentity(7),

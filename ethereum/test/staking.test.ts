@@ -3,12 +3,13 @@ import { type TestContext, test } from "node:test";
 import { ExampleStaking } from "pelagic-contracts";
 import type { Address } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
-import { collectItems } from "../../clients/test-support/helpers.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
+import { Chain } from "../src/adapter/chain.ts";
 import { PAGE_SIZE, StakingContract } from "../src/adapter/staking.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { FUNDED_ADDRESS, FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
+import { FAULTS, forwardRequest, startProvider } from "../test-support/provider.ts";
 
 async function deployStaking(context: TestContext) {
   const { url, client, waitForReceipt } = await startAnvil(context);
@@ -37,7 +38,10 @@ async function deployStaking(context: TestContext) {
     });
     await waitForReceipt(client.writeContract(request));
   };
-  return { url, client, contract, registerIdentity, callFunction };
+  const provider = await startProvider(context, url);
+  const rpc = createRpcClient(new Endpoint(provider.url));
+  const [chain, staking] = [new Chain(rpc), new StakingContract(rpc, contract.address)];
+  return { chain, staking, provider, client, contract, registerIdentity, callFunction };
 }
 
 test("returns a stake once, to its owner, after the unbonding period", async (context) => {
@@ -59,8 +63,9 @@ test("returns a stake once, to its owner, after the unbonding period", async (co
   await assert.rejects(callFunction("withdrawStake"), /AlreadyWithdrawn/);
 });
 
-test("ranks the candidates of a past height across pages", async (context) => {
-  const { url, client, contract, registerIdentity, callFunction } = await deployStaking(context);
+test("ranks the candidates of a past height across pages, and reads nothing again after an error", async (context) => {
+  const { chain, staking, provider, client, contract, registerIdentity, callFunction } =
+    await deployStaking(context);
   await registerIdentity("{}", 20n);
   const call = {
     ...contract,
@@ -73,18 +78,33 @@ test("ranks the candidates of a past height across pages", async (context) => {
   await registerIdentity("{}", 30n);
   const joinHeight = Number(await client.getBlockNumber());
   await callFunction("deregisterIdentity");
-  // `true` accepts every identity.
-  const staking = new StakingContract(createRpcClient(new Endpoint(url)), contract.address, "true");
-  const headHash = (await client.getBlock()).hash.slice(2);
+  const head = await chain.getHead(0);
+  provider.requests.length = 0;
+  provider.behavior = (exchange) =>
+    (provider.requests.length > PAGE_SIZE ? FAULTS.nullResult : forwardRequest)(exchange);
+  await assert.rejects(staking.rankRegistrations(head, joinHeight), /returned null/);
+  provider.requests.length = 0;
+  assert.equal((await staking.rankRegistrations(head, joinHeight)).length, PAGE_SIZE + 1);
+  // The check of `block.number`, and the four identities that were missing.
+  assert.equal(provider.requests.length, 5);
   for (const [offset, ...expectedIds] of [
     [-1, 0, 1, 2],
     [0, PAGE_SIZE, 0, 1],
     [1, PAGE_SIZE, 1, 2],
   ] as const) {
-    const candidates = staking.iterateCandidates(headHash, joinHeight + offset, (_, reason) =>
-      assert.fail(reason),
+    const registrations = await staking.rankRegistrations(head, joinHeight + offset);
+    assert.deepEqual(
+      registrations.slice(0, 3).map(({ id }) => id),
+      expectedIds,
     );
-    const ids = (await collectItems(candidates, 3)).map(({ registrationId }) => registrationId);
-    assert.deepEqual(ids, expectedIds);
   }
+});
+
+test("refuses a chain on which block.number is not the JSON-RPC height", async (context) => {
+  const { chain, staking } = await deployStaking(context);
+  const head = { ...(await chain.getHead(0)), height: 900 };
+  await assert.rejects(staking.rankRegistrations(head, 1), {
+    code: "unsupported_chain",
+    message: /block.number is 1 at height 900/,
+  });
 });

@@ -15,6 +15,7 @@ import {
 import { createRpcClient } from "../rpc.ts";
 import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
+import type { Exclusion } from "./candidates.ts";
 import { Chain, type Confirmations } from "./chain.ts";
 import { RosterSubmitter } from "./roster-submitter.ts";
 import { type RoundClock, RoundSchedule } from "./rounds.ts";
@@ -30,7 +31,7 @@ interface AdapterOptions extends RpcOptions {
   readonly chainUrl: Endpoint;
   readonly clientUrl: Endpoint;
   readonly stakingContract?: Address;
-  readonly pelagicBinary: string;
+  readonly excludeRegistration?: readonly Exclusion[];
   readonly roundClock?: readonly RoundClock[];
   readonly pollIntervalMs: number;
   readonly listen: ListenAddress;
@@ -55,7 +56,11 @@ export function addAdapterCommand(program: Command): void {
       "the source of rosters; without it, the members stay",
       parseContractAddress,
     )
-    .option("--pelagic-binary <FILE>", "the executable that validates identities", "pelagic")
+    .option(
+      "--exclude-registration <ID@EPOCH>",
+      "ignore a registration in the rosters from EPOCH on (repeatable)",
+      appendExclusion,
+    )
     .option(
       "--round-clock <GENESIS_TIME_MS:ROUND_INTERVAL_MS[@HEIGHT]>",
       "derive rounds from block timestamps, from HEIGHT on (repeatable); without it, the round is the height",
@@ -90,12 +95,28 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   });
 
   if (stakingContract === undefined) return;
-  const staking = new StakingContract(rpc, stakingContract, options.pelagicBinary);
-  const rosters = new RosterSubmitter(chain, validator, staking, service.logger);
+  const staking = new StakingContract(rpc, stakingContract);
+  const sources = { chain, validator, staking, exclusions: options.excludeRegistration ?? [] };
+  startRosterTask(service, new RosterSubmitter(sources, service.logger));
+}
+
+function startRosterTask(service: Service, rosters: RosterSubmitter): void {
   const epochGauge = service.createGauge("roster_epoch", "The epoch of the last accepted roster.");
+  const deferredGauge = service.createGauge(
+    "deferred_joiners",
+    "The elected joiners that the last roster omits because members are absent.",
+  );
   void service.repeatTask("rosters", ROSTER_INTERVAL_MS, async () => {
-    const epoch = await rosters.submitNextRoster();
-    if (epoch !== undefined) epochGauge.set(epoch);
+    const status = await rosters.submitNextRoster();
+    if (status === undefined) return;
+    epochGauge.set(status.epoch);
+    deferredGauge.set(status.deferredCount);
+    if (status.isOverridden) {
+      service.logWarning(
+        { code: "roster_overridden" },
+        `the validator keeps a roster for epoch ${status.epoch} that differs from the computed one`,
+      );
+    }
   });
 }
 
@@ -121,6 +142,13 @@ function parseConfirmations(text: string): Confirmations {
   if (text === "safe" || text === "finalized") return text;
   if (/^\d{1,9}$/.test(text)) return Number(text);
   throw new InvalidArgumentError("Expected a number of blocks, safe or finalized.");
+}
+
+function appendExclusion(text: string, exclusions: Exclusion[] = []): Exclusion[] {
+  const match = /^(\d{1,15})@(\d{1,15})$/.exec(text);
+  if (!match)
+    throw new InvalidArgumentError("Expected a registration id and an epoch, as in 7@12.");
+  return [...exclusions, { registrationId: Number(match[1]), firstEpoch: Number(match[2]) }];
 }
 
 function appendRoundClock(text: string, clocks: RoundClock[] = []): RoundClock[] {

@@ -1,5 +1,5 @@
 /**
- * Computes a roster from the sealed committee and the ranked candidates, and from nothing else.
+ * Computes a roster from sealed state and the ranked candidates, and from nothing else.
  * Every validator's adapter must apply the same rules, so a change here needs a coordinated upgrade.
  */
 import type { PublicIdentity } from "./validator-client.ts";
@@ -7,84 +7,128 @@ import type { PublicIdentity } from "./validator-client.ts";
 /** The fields that must be unique in a committee. */
 const KEY_FIELDS = ["transport_key", "vote_key", "authentication_key"];
 
-interface Entry {
-  readonly identity: PublicIdentity;
-  readonly keys: readonly string[];
-  /** Equal for two identities exactly if all their keys are. */
-  readonly fingerprint: string;
+export interface SealedCommittee {
+  readonly members: readonly PublicIdentity[];
+  /** The members that took no part in the last handoff. */
+  readonly absentIndices: readonly number[];
 }
 
 export interface Candidate {
   readonly registrationId: number;
-  /** It has passed `pelagic verify-identity`. */
+  /** It is valid in the roster that follows the sealed committee. */
   readonly identity: PublicIdentity;
+}
+
+export interface Election {
+  readonly roster: PublicIdentity[];
+  /** The registrations of the joiners that wait because too many members are absent. */
+  readonly deferredIds: number[];
+  /** The registrations that keep an absent member elected. */
+  readonly absentIds: number[];
 }
 
 export type SkipHandler = (registrationId: number, reason: string) => void;
 
 /**
- * Moves `members` toward the best `members.length` of `candidates`, which come best first, by at
- * most the churn limit. A new address counts as a replacement, since it is not signed.
+ * Moves `members` toward the best `members.length` of `candidates`, which come best first.
+ *
+ * A joiner may never run, so joiners and absent members together get at most half of the fault
+ * budget, rounded up. A joiner that replaces an absent member is always within that limit.
  */
-export async function computeRoster(
-  members: readonly PublicIdentity[],
-  candidates: AsyncIterable<Candidate> | Iterable<Candidate>,
+export function computeRoster(
+  { members, absentIndices }: SealedCommittee,
+  candidates: readonly Candidate[],
   onSkip: SkipHandler,
-): Promise<PublicIdentity[]> {
-  const sealed = members.map(createEntry);
-  const elected = await electCandidates(sealed, candidates, onSkip);
-  const indices = new Map(sealed.map(({ fingerprint }, index) => [fingerprint, index]));
-  const electedFingerprints = new Set(elected.map(({ fingerprint }) => fingerprint));
-  const vacantIndices = sealed.flatMap(({ fingerprint }, index) =>
-    electedFingerprints.has(fingerprint) ? [] : [index],
-  );
+): Election {
+  const elected = electCandidates(members, candidates, onSkip);
+  const fingerprints = members.map(computeFingerprint);
+  const incumbents = fingerprints.map((fingerprint) => elected.get(fingerprint));
+  const roster = members.map((member, index) => {
+    const identity = incumbents[index]?.identity ?? member;
+    return identity.address === member.address ? member : identity;
+  });
 
-  const roster = [...members];
-  let remainingChurn = Math.ceil(members.length / 10);
-  for (const { identity, fingerprint } of elected) {
-    const ownIndex = indices.get(fingerprint);
-    if (ownIndex === undefined || members[ownIndex]?.address !== identity.address) {
-      if (remainingChurn === 0) continue;
-      remainingChurn--;
-    }
-    // At most `members.length` are elected, so each joiner finds a vacant index.
-    roster[ownIndex ?? (vacantIndices.shift() as number)] = identity;
+  const churnLimit = Math.ceil(members.length / 10);
+  const joiners = [...elected.values()]
+    .filter((candidate) => !incumbents.includes(candidate))
+    .slice(0, churnLimit);
+  const ranking = candidates.map(({ identity }) => computeFingerprint(identity));
+  const getRank = (index: number): number => {
+    const rank = ranking.indexOf(fingerprints[index] as string);
+    return rank === -1 ? ranking.length : rank;
+  };
+  const vacantIndices = [...members.keys()]
+    .filter((index) => incumbents[index] === undefined)
+    .sort((left, right) => getRank(right) - getRank(left));
+  const isAbsent = (index: number): boolean => absentIndices.includes(index);
+  const faultBudget = Math.floor((members.length - 1) / 3);
+  const spareCount = Math.max(Math.ceil(faultBudget / 2) - absentIndices.length, 0);
+  const replaceableIndices = [
+    ...vacantIndices.filter(isAbsent),
+    ...vacantIndices.filter((index) => !isAbsent(index)).slice(0, spareCount),
+  ];
+  const deferredIds: number[] = [];
+  for (const { identity, registrationId } of joiners) {
+    const index = replaceableIndices.shift();
+    if (index === undefined) deferredIds.push(registrationId);
+    else roster[index] = identity;
   }
-  return roster;
+  const absentIds = absentIndices.flatMap((index) => incumbents[index]?.registrationId ?? []);
+  return { roster, deferredIds, absentIds };
 }
 
-/** Returns the best candidates that can be in one committee with each other and with `sealed`. */
-async function electCandidates(
-  sealed: readonly Entry[],
-  candidates: AsyncIterable<Candidate> | Iterable<Candidate>,
+/** Returns whether two rosters have the same keys and addresses at each index. */
+export function isSameRoster(
+  left: readonly PublicIdentity[],
+  right: readonly PublicIdentity[],
+): boolean {
+  const formatRoster = (roster: readonly PublicIdentity[]): string =>
+    JSON.stringify(roster.map((member) => [computeFingerprint(member), member.address]));
+  return formatRoster(left) === formatRoster(right);
+}
+
+/**
+ * Returns the best candidates that can be in one committee with each other and with `members`, by
+ * fingerprint and best first. Each has the newest identity that is registered with its keys.
+ */
+function electCandidates(
+  members: readonly PublicIdentity[],
+  candidates: readonly Candidate[],
   onSkip: SkipHandler,
-): Promise<Entry[]> {
+): Map<string, Candidate> {
   const keyOwners = new Map(
-    sealed.flatMap(({ keys, fingerprint }) => keys.map((key) => [key, fingerprint])),
+    members.flatMap((member) => listKeys(member).map((key) => [key, computeFingerprint(member)])),
   );
-  const elected = new Map<string, Entry>();
-  for await (const { registrationId, identity } of candidates) {
-    const entry = createEntry(identity);
-    const { keys, fingerprint } = entry;
-    if (elected.has(fingerprint)) {
+  const elected = new Map<string, Candidate>();
+  for (const { registrationId, identity } of candidates) {
+    const [keys, fingerprint] = [listKeys(identity), computeFingerprint(identity)];
+    const higher = elected.get(fingerprint);
+    if (higher && getSequence(identity) > getSequence(higher.identity)) {
+      elected.set(fingerprint, { ...higher, identity });
+    } else if (higher) {
       onSkip(registrationId, "a higher-ranked registration has the same keys");
     } else if (keys.some((key) => (keyOwners.get(key) ?? fingerprint) !== fingerprint)) {
       onSkip(registrationId, "it shares a key with another identity");
-    } else {
+    } else if (elected.size < members.length) {
       for (const key of keys) keyOwners.set(key, fingerprint);
-      if (elected.set(fingerprint, entry).size === sealed.length) break;
+      elected.set(fingerprint, { registrationId, identity });
     }
   }
-  return [...elected.values()];
+  return elected;
 }
 
-function createEntry(identity: PublicIdentity): Entry {
+/** An identity of 0.2 has no sequence number, and precedes every other. */
+function getSequence({ validity }: PublicIdentity): number {
+  return validity?.sequence ?? -1;
+}
+
+/** The result is equal for two identities exactly if all their keys are. */
+function computeFingerprint(identity: PublicIdentity): string {
+  return listKeys(identity).join();
+}
+
+function listKeys(identity: PublicIdentity): string[] {
   // Validators accept hex in either case, with a prefix and with outer white space.
-  const keys = KEY_FIELDS.map(
-    (field) =>
-      `${field}:${String(identity[field])
-        .toLowerCase()
-        .replace(/0x|[^0-9a-f]/g, "")}`,
-  );
-  return { identity, keys, fingerprint: keys.join() };
+  const normalizeHex = (hex: string): string => hex.toLowerCase().replace(/0x|[^0-9a-f]/g, "");
+  return KEY_FIELDS.map((field) => `${field}:${normalizeHex(String(identity[field]))}`);
 }

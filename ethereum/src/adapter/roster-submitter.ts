@@ -1,74 +1,98 @@
 /**
  * Submits the roster that follows the newest sealed committee.
  *
- * The roster of epoch `e + 1` depends only on the sealed committee of `e` and on the candidates at
- * the first height of `e`, once that is certified. All validators agree on both.
+ * The roster of epoch `e + 1` depends only on the sealed state of `e`, on the registrations at the
+ * first height of `e`, once that is certified, and on the exclusions. All validators agree on them.
  */
 import type { Logger } from "pino";
 import { Problem } from "../problem.ts";
+import { type Exclusion, selectCandidates } from "./candidates.ts";
 import type { Chain } from "./chain.ts";
 import { checkCertified } from "./divergence.ts";
-import { computeRoster, type SkipHandler } from "./election.ts";
+import { computeRoster, type Election, isSameRoster, type SkipHandler } from "./election.ts";
 import type { StakingContract } from "./staking.ts";
-import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
+import { ResponseError, type ValidatorClient } from "./validator-client.ts";
+
+export interface RosterSources {
+  readonly chain: Chain;
+  readonly validator: ValidatorClient;
+  readonly staking: StakingContract;
+  readonly exclusions: readonly Exclusion[];
+}
+
+export interface RosterStatus {
+  readonly epoch: number;
+  readonly deferredCount: number;
+  /** Whether the validator holds another roster than the computed one. */
+  readonly isOverridden: boolean;
+}
 
 export class RosterSubmitter {
-  readonly #chain: Chain;
-  readonly #validator: ValidatorClient;
-  readonly #staking: StakingContract;
+  readonly #sources: RosterSources;
   readonly #logger: Logger;
-  #roster: { readonly epoch: number; readonly members: PublicIdentity[] } | undefined;
+  #election: (Election & { readonly epoch: number }) | undefined;
 
-  constructor(chain: Chain, validator: ValidatorClient, staking: StakingContract, logger: Logger) {
-    this.#chain = chain;
-    this.#validator = validator;
-    this.#staking = staking;
+  constructor(sources: RosterSources, logger: Logger) {
+    this.#sources = sources;
     this.#logger = logger;
   }
 
   /**
-   * Returns the roster's epoch, or undefined if its inputs are not final yet. Each call submits the
-   * roster again, since the validator may have lost its disk.
+   * Submits the roster only if the validator has none, as after the loss of its disk, so that an
+   * operator's correction stays. Returns undefined if the roster's inputs are not final yet.
    */
-  async submitNextRoster(): Promise<number | undefined> {
-    const { sealed_epoch: sealedEpoch, final_height: finalHeight } =
-      await this.#validator.getStatus();
+  async submitNextRoster(): Promise<RosterStatus | undefined> {
+    const { validator } = this.#sources;
+    const { sealed_epoch: sealedEpoch, final_height: finalHeight } = await validator.getStatus();
     if (typeof sealedEpoch !== "number" || typeof finalHeight !== "number") return undefined;
     const epoch = sealedEpoch + 1;
-    if (this.#roster?.epoch !== epoch) {
-      const members = await this.#computeSuccessor(sealedEpoch, finalHeight);
-      if (members === undefined) return undefined;
-      this.#roster = { epoch, members };
+    if (this.#election?.epoch !== epoch) {
+      const election = await this.#runElection(epoch, finalHeight);
+      if (election === undefined) return undefined;
+      this.#election = { ...election, epoch };
     }
-    try {
-      await this.#validator.submitRoster(epoch, this.#roster.members);
-      return epoch;
-    } catch (error) {
-      const isFixed = error instanceof ResponseError && error.status === 409;
-      throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+    const { roster, deferredIds } = this.#election;
+    const held = await validator.getRoster(epoch);
+    if (held === undefined) {
+      await validator.submitRoster(epoch, roster).catch((error: unknown) => {
+        const isFixed = error instanceof ResponseError && error.status === 409;
+        throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+      });
     }
+    const isOverridden = held !== undefined && !isSameRoster(held, roster);
+    return { epoch, deferredCount: deferredIds.length, isOverridden };
   }
 
-  async #computeSuccessor(
-    sealedEpoch: number,
-    finalHeight: number,
-  ): Promise<PublicIdentity[] | undefined> {
-    const [chain, validator] = [this.#chain, this.#validator];
-    const [schedule, head] = await Promise.all([validator.getSchedule(), chain.getHead(0)]);
-    const snapshotHeight = schedule.first_height + sealedEpoch * schedule.epoch_length;
+  async #runElection(epoch: number, finalHeight: number): Promise<Election | undefined> {
+    const { chain, validator, staking, exclusions } = this.#sources;
+    const schedule = await validator.getSchedule();
+    const snapshotHeight = schedule.first_height + (epoch - 1) * schedule.epoch_length;
+    if (finalHeight < snapshotHeight) return undefined;
+    const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);
     if (ancestor.height < snapshotHeight) return undefined;
     const certified = await validator.getCertifiedBlock(ancestor.height);
     if (certified === undefined) return undefined;
     await checkCertified(chain, validator, certified, ancestor.block_hash);
 
-    const logger = this.#logger.child({ epoch: sealedEpoch + 1 });
+    const logger = this.#logger.child({ epoch });
     const onSkip: SkipHandler = (id, reason) =>
       logger.warn({ registration_id: id, reason }, "skipped a registration");
-    const members = await validator.getMembers(sealedEpoch);
-    const candidates = this.#staking.iterateCandidates(head.block_hash, snapshotHeight, onSkip);
-    const roster = await computeRoster(members, candidates, onSkip);
-    logger.info({ snapshot_height: snapshotHeight }, "computed the roster");
-    return roster;
+    const [members, absentIndices] = await Promise.all([
+      validator.getMembers(epoch - 1),
+      validator.getAbsentIndices(epoch),
+    ]);
+    const registrations = await staking.rankRegistrations(head, snapshotHeight);
+    const candidates = await selectCandidates(validator, epoch, registrations, exclusions, onSkip);
+    const election = computeRoster({ members, absentIndices }, candidates, onSkip);
+    logger.info(
+      {
+        snapshot_height: snapshotHeight,
+        absent_registration_ids: election.absentIds,
+        deferred_registration_ids: election.deferredIds,
+      },
+      "computed the roster",
+    );
+    return election;
   }
 }

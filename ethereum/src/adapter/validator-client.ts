@@ -16,7 +16,19 @@ export interface Block {
 }
 
 /** The content of `public-identity.json`. */
-export type PublicIdentity = Readonly<Record<string, unknown>>;
+export interface PublicIdentity {
+  readonly validity?: { readonly sequence: number };
+  readonly [field: string]: unknown;
+}
+
+export type Verdict =
+  | { readonly valid: true }
+  | { readonly valid: false; readonly code: string; readonly message: string };
+
+interface CandidateReport {
+  readonly results: readonly Verdict[];
+  readonly absent_indices: readonly number[];
+}
 
 export interface Schedule {
   readonly first_height: number;
@@ -102,9 +114,33 @@ export class ValidatorClient {
     await this.#callChainApi("POST", "/v1/blocks", block);
   }
 
+  /** Returns whether `identity` can be in the roster of `epoch`. All validators agree on it. */
+  async checkCandidate(epoch: number, identity: PublicIdentity): Promise<Verdict> {
+    // JSON that only one of the two parsers accepts fails a whole request, so each has one candidate.
+    const report = await this.#checkCandidates(epoch, [identity]).catch(ignoreStatuses(400));
+    if (report) return report.results[0] as Verdict;
+    return { valid: false, code: "malformed", message: "the validator cannot parse the JSON" };
+  }
+
+  /** Returns the sealed members of `epoch - 1` that took no part in the last handoff. */
+  async getAbsentIndices(epoch: number): Promise<readonly number[]> {
+    return (await this.#checkCandidates(epoch, [])).absent_indices;
+  }
+
+  /** Returns the last roster that anyone has submitted for `epoch`, if the validator has one. */
+  getRoster(epoch: number): Promise<PublicIdentity[] | undefined> {
+    const path = `/v1/rosters/${epoch}`;
+    const request = this.#callChainApi<{ members: PublicIdentity[] }>("GET", path);
+    return request.then(({ members }) => members, ignoreStatuses(404));
+  }
+
   /** Submits the committee of `epoch`, in index order. */
   async submitRoster(epoch: number, members: readonly PublicIdentity[]): Promise<void> {
     await this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members });
+  }
+
+  #checkCandidates(epoch: number, candidates: readonly PublicIdentity[]): Promise<CandidateReport> {
+    return this.#callChainApi("POST", `/v1/rosters/${epoch}/candidates`, { candidates });
   }
 
   #callClientApi<Body>(path: string): Promise<Body> {
