@@ -207,9 +207,9 @@ impl Context {
         }
     }
 
-    /// Tells the admitted peers which shares `signer` holds.
-    pub fn announce_shares(&mut self, signer: &Signer) {
-        self.spread_message(self.admitted_peers.to_vec(), Message::Shares(signer.get_keys().list_sharings()));
+    /// Tells the admitted peers what `signer` stores.
+    pub fn announce_inventory(&mut self, signer: &Signer) {
+        self.spread_message(self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
     }
 
     pub fn report_event(&mut self, event: Event) {

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::finality::{Epochs, Ledger};
 use crate::job::JobResult;
 use crate::reconfiguration::ControlLog;
-use crate::safety::Signer;
+use crate::safety::{RecoveryProof, Signer};
 use crate::types::entry::{Activation, Entry, Open, OpenHeader, ReceiverKey};
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, View};
@@ -224,8 +224,13 @@ impl Fixture {
             Config::default().limits.max_withheld_messages,
         )
         .unwrap();
-        signer.start_signing();
+        self.start_signing(&mut signer);
         signer
+    }
+
+    pub fn start_signing(&self, signer: &mut Signer) {
+        let hasher = &mut Hasher::new(self.genesis.clone());
+        signer.start_signing(RecoveryProof::new_unchecked(), hasher, &Epochs::default());
     }
 
     /// Returns the block of `branch` at `height`, whose parent is on `parent_branch`. Lower branches have lower hashes.

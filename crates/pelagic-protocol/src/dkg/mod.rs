@@ -95,7 +95,14 @@ impl Ceremonies {
                 self.participation.handle_contribution(context, sender, contribution);
             }
             CeremonyMessage::Reminder(ceremony) => {
-                self.registry.handle_invitation(ceremony);
+                // A former member would keep the key, and so never retire.
+                let is_member = log.get_current_epoch().own_index.is_some();
+                let is_outsider = log.iterate_epochs().all(|(_, epoch)| epoch.own_index.is_none());
+                let table = log.succession.get_sealed_table();
+                let may_join = table.is_some_and(|table| signer.get_keys().has_unspent_initial_key(table));
+                if is_member || (is_outsider && may_join) {
+                    self.registry.handle_invitation(ceremony);
+                }
                 self.repeat_messages(context, signer, sender);
             }
             CeremonyMessage::Candidate { position, draft } => {
@@ -180,7 +187,7 @@ impl Ceremonies {
                 self.shares.handle_recovered(root, has_share);
                 if has_share {
                     context.report_event(Event::ShareStored { transcript_root: root });
-                    context.announce_shares(signer);
+                    context.announce_inventory(signer);
                     context.trigger_timer(Timer::Agreement);
                 }
             }

@@ -14,7 +14,7 @@ use rangemap::RangeInclusiveSet;
 use crate::config::Limits;
 use crate::types::genesis::Schedule;
 use crate::types::hasher::Hasher;
-use crate::types::identifiers::Height;
+use crate::types::identifiers::{ControlLogId, Height, Position};
 use crate::types::message::Hint;
 use crate::types::misbehavior::Misbehavior;
 use crate::types::statement::Value;
@@ -243,6 +243,27 @@ impl Ledger {
 
     pub fn get_highest_missing(&self) -> Option<&RangeInclusive<u64>> {
         self.missing.last()
+    }
+
+    /// Returns how many epochs, from the first, have all their heights in the history.
+    pub fn count_complete_epochs(&self) -> u64 {
+        let lowest_absent = self.missing.first().map_or(self.final_height.0 + 1, |range| *range.start());
+        self.schedule.compute_epoch(lowest_absent)
+    }
+
+    /// Returns the log of the committee that certifies the next height.
+    pub fn compute_next_log(&self) -> ControlLogId {
+        self.schedule.compute_log(Position::Height(self.final_height + 1))
+    }
+
+    /// Returns a certificate of the latest epoch before which every height is final. It names that epoch's
+    /// committee and sharing, and nothing is left to sign in earlier ones.
+    pub fn find_epoch_certificate(&self) -> Option<&Certificate> {
+        let next_epoch = self.schedule.compute_epoch(self.final_height.0 + 1);
+        let certified = self.certified.values().map(|certificate| &**certificate);
+        let of_next_epoch = certified.take_while(|certificate| certificate.body.epoch == next_epoch);
+        let highest_final = self.get_highest_final().map(|certificate| &**certificate);
+        of_next_epoch.chain(highest_final).max_by_key(|certificate| certificate.body.epoch)
     }
 
     pub fn count_missing(&self) -> u64 {

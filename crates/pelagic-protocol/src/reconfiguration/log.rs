@@ -19,9 +19,10 @@ use crate::sync::Objects;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 use crate::types::entry::{Entry, Open, OpenHeader};
-use crate::types::identifiers::{CeremonyId, ControlLogId, InstanceId, LogPosition, PeerId};
+use crate::types::identifiers::{CeremonyId, ControlLogId, Height, InstanceId, LogPosition, PeerId};
 use crate::types::log_file::LogFile;
 use crate::types::object::{ObjectKind, Origin};
+use crate::types::record::Checkpoint;
 use crate::types::report::{CeremonyKind, Disqualification, Phase};
 use crate::types::statement::{QuorumCertificate, Statement};
 use crate::types::store::{Store, tolerate_error};
@@ -43,7 +44,7 @@ enum Change {
         entry: Arc<Entry>,
         receivers: Option<Arc<Committee>>,
     },
-    /// The committee and sharing come from a final certificate.
+    /// The committee and sharing come from a certificate.
     Jump {
         log: ControlLogId,
         committee: Arc<Committee>,
@@ -200,8 +201,16 @@ impl ControlLog {
         self.epochs.get_head()
     }
 
-    pub fn get_stored_head(&self) -> LogPosition {
-        self.stored_head
+    /// Returns the checkpoint of all that was on the disk at the start, with the final `height`.
+    pub fn build_stored_checkpoint(&self, height: Height) -> Checkpoint {
+        let decided_head = if let Head::Decided(decision, _) = &self.head { Some(&**decision) } else { None };
+        let last_decision = self.unapplied.values().next_back().or(decided_head).or(self.get_last_decision());
+        Checkpoint {
+            height,
+            head: self.stored_head,
+            certificate: None,
+            last_decision: last_decision.cloned(),
+        }
     }
 
     pub fn get_epochs(&self) -> &Epochs {
@@ -330,7 +339,7 @@ impl ControlLog {
         Some(())
     }
 
-    /// Continues with the log of the later epoch of the final certificate `body`, once its committee is durable.
+    /// Continues with the log of the later epoch of the certificate `body`, once its committee is durable.
     pub fn jump_to_epoch(
         &mut self,
         context: &mut Context,

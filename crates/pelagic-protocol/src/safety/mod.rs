@@ -1,4 +1,4 @@
-//! Everything on which P1 and P4 rest. Only this module signs, and only it stores or erases a secret.
+//! Everything on which P1, P4 and P7 rest. Only this module signs, and only it stores or erases a secret.
 //!
 //! It has no clock. Other components choose what to request and when; a request that breaks a rule is refused.
 //!
@@ -15,14 +15,22 @@
 //! - S9: it acknowledges one dealing per dealer and ceremony, and keeps its ciphertext until the share is stored.
 //! - S10: it erases a secret on evidence that it can no longer yield a share of a live sharing, and never before.
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
+//! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
 
 mod key_store;
+mod receipts;
+mod recovery;
 mod retention;
+mod retirement;
 pub mod rules;
 mod secrets;
 mod signer;
 mod wal;
 
+#[cfg(test)]
+pub(crate) use recovery::RecoveryProof;
+pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll};
+pub(crate) use retirement::Retirement;
 pub(crate) use secrets::{Acknowledgement, DealerKey, StoredSecret};
 pub use secrets::{SecretName, sign_identity};
 pub(crate) use signer::{Delivery, Signer, SigningRequest};

@@ -12,5 +12,5 @@ pub(crate) use history::HistorySync;
 pub(crate) use objects::Objects;
 pub use peers::PROBE_TIMEOUT;
 pub(crate) use peers::Peers;
-pub(crate) use recovery::{MAX_REPORTED_QUORUMS, Recovery};
+pub(crate) use recovery::Recovery;
 pub(crate) use server::Server;

@@ -1,15 +1,15 @@
-//! Keeps the ledger and the control log level with the committee, and decides when to sign and to serve clients.
+//! Keeps the ledger and the control log synchronized with the committee, and decides when to sign and to serve clients.
 
 use std::time::Duration;
 
-use crate::certification::{Certifier, Replica};
+use crate::certification::Replica;
 use crate::context::Context;
+use crate::finality::Ledger;
 use crate::io::{Effect, Event};
-use crate::sync::{Fetcher, HistorySync, MAX_REPORTED_QUORUMS, Recovery};
+use crate::sync::{Fetcher, HistorySync, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
-use crate::types::identity::PublicKeys;
-use crate::types::message::{Lane, Outcome, PeerStatus, Request};
+use crate::types::message::{Lane, PeerStatus, Request};
 
 /// How long a recovered validator waits for a seal before it takes the committee from a certificate.
 const JUMP_DELAY: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ pub(super) struct CatchUp {
     pub history: HistorySync,
     recovery: Option<Recovery>,
     claim: Option<LogClaim>,
-    /// Since when a height has been final beyond the epoch of this log.
+    /// Since when a height has been certified beyond the epoch of this log.
     outdated_at: Option<(ControlLogId, Duration)>,
     publication: Publication,
 }
@@ -52,6 +52,12 @@ impl CatchUp {
         }
     }
 
+    /// Returns whether guests may hold what this validator lacks: seeds during recovery, and former members, which do
+    /// not retire before the history is backfilled (S12).
+    pub fn needs_contacts(&self, ledger: &Ledger) -> bool {
+        self.is_recovering() || ledger.get_highest_missing().is_some()
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.recovery.is_some()
     }
@@ -60,6 +66,17 @@ impl CatchUp {
     pub fn restart_recovery(&mut self, context: &mut Context, replica: &mut Replica) {
         replica.signer.suspend_signing();
         self.recovery = Some(Recovery::new(context, Duration::ZERO));
+        if matches!(self.publication, Publication::Awaiting(_)) {
+            self.publication = Publication::Recovering;
+        }
+    }
+
+    /// Polls the committee that a seal has named, unless clients are served already. Only it can say whether a
+    /// height beyond the handoff was final before this start (P5).
+    pub fn handle_seal(&mut self, context: &mut Context, replica: &mut Replica) {
+        if matches!(self.publication, Publication::Awaiting(_)) {
+            self.restart_recovery(context, replica);
+        }
     }
 
     pub fn handle_connection(&mut self, context: &mut Context, peer: PeerId, lane: Lane) {
@@ -69,12 +86,11 @@ impl CatchUp {
     }
 
     pub fn is_reply_expected(&self, peer: &PeerId, status: &PeerStatus) -> bool {
-        self.recovery.as_ref().is_some_and(|recovery| recovery.is_expected(peer, status))
+        self.recovery.as_ref().is_some_and(|recovery| recovery.get_poll().is_expected(peer, status))
     }
 
     /// Records the expected `status` of an admitted `peer`.
-    pub fn record_reply(&mut self, peer: PeerId, mut status: PeerStatus) {
-        status.quorums.truncate(MAX_REPORTED_QUORUMS);
+    pub fn record_reply(&mut self, peer: PeerId, status: PeerStatus) {
         if let Some(recovery) = &mut self.recovery {
             recovery.record_reply(peer, status);
         }
@@ -101,27 +117,31 @@ impl CatchUp {
         fetcher: &mut Fetcher,
     ) -> bool {
         let (Replica { signer, ledger, log, objects, .. }, now) = (replica, context.now);
+        if !self.needs_contacts(ledger) {
+            fetcher.clear_contacts();
+        }
         self.history.fetch_missing(context, fetcher, ledger);
         let head = log.get_head();
-        if let Some(certificate) = ledger.get_highest_final()
-            && let final_log = ControlLogId::from_epoch(certificate.body.epoch)
-            && final_log > head.log
+        if let Some(certificate) = ledger.find_epoch_certificate()
+            && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)
+            && certified_log > head.log
         {
             self.outdated_at.take_if(|(log, _)| *log != head.log);
             let (_, outdated_at) = *self.outdated_at.get_or_insert((head.log, now));
-            let expects_seal = self.recovery.is_none() && final_log == head.log + 1;
+            let expects_seal = self.recovery.is_none() && certified_log == head.log + 1;
             if !expects_seal || context.poll_deadline(Timer::Control, outdated_at + JUMP_DELAY) {
                 log.jump_to_epoch(context, objects, &certificate.body, self.history.get_source());
                 return false;
             }
         }
-        let (is_outdated, committee) =
-            (self.outdated_at.is_some_and(|(log, _)| log == head.log), &log.get_current_epoch().committee);
-        // The keys of a committee that is gone could sign anything.
-        if self.recovery.as_ref().is_none_or(|recovery| recovery.has_quorum(committee, &context.own_keys)) {
+        let is_outdated = self.outdated_at.is_some_and(|(log, _)| log == head.log);
+        let (poll, epoch) = (self.recovery.as_ref().map(Recovery::get_poll), log.get_current_epoch());
+        // The keys of a committee that is gone could sign anything. But without an anchor, the genesis members' keys
+        // are all that this validator trusts, and their decisions are its only source of the group key.
+        if ledger.get_anchor().is_none() || poll.is_none_or(|poll| poll.has_quorum(epoch)) {
             self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
             let is_behind = head < signer.get_checkpoint().head
-                || self.recovery.as_ref().is_some_and(|recovery| recovery.is_log_behind(committee, head));
+                || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
             if log.is_head_undecided() && (is_outdated || is_behind || self.claim.is_some()) {
                 fetcher.request_item(
                     context,
@@ -138,31 +158,24 @@ impl CatchUp {
     pub fn advance_recovery(
         &mut self,
         context: &mut Context,
-        (replica, certifier): (&mut Replica, &mut Certifier),
+        replica: &mut Replica,
         fetcher: &mut Fetcher,
         is_log_current: bool,
     ) {
-        let is_level =
-            is_log_current && replica.log.is_head_undecided() && self.history.is_caught_up(&replica.ledger);
-        let Some(recovery) =
-            self.recovery.take_if(|recovery| is_level && is_answered(recovery, replica, &context.own_keys))
+        let (Some(recovery), Replica { signer, ledger, log, .. }) = (&mut self.recovery, &mut *replica)
         else {
-            return self
-                .recovery
-                .iter_mut()
-                .for_each(|recovery| recovery.repeat_polls(context, fetcher.iterate_contacts()));
+            return;
         };
-        for (peer, quorums) in recovery.into_quorums() {
-            let mut outcomes =
-                quorums.into_iter().filter(|quorum| quorum.get_vote().is_some()).map(Outcome::Quorum);
-            if let Err(error) =
-                outcomes.try_for_each(|quorum| certifier.handle_outcome(context, replica, peer, quorum, None))
-            {
-                context.report_misbehavior(peer, error);
-            }
+        let is_synchronized = is_log_current && log.is_head_undecided() && self.history.is_caught_up(ledger);
+        let build_proof =
+            || recovery.get_poll().build_proof(signer.get_recovery_requirements(), ledger, log.get_epochs());
+        let Some(proof) = is_synchronized.then(build_proof).flatten() else {
+            return recovery.repeat_polls(context, fetcher.iterate_contacts());
+        };
+        self.recovery = None;
+        for (peer, misbehavior) in signer.start_signing(proof, &mut context.hasher, log.get_epochs()) {
+            context.report_misbehavior(peer, misbehavior);
         }
-        replica.signer.start_signing();
-        fetcher.clear_contacts();
         if matches!(self.publication, Publication::Recovering) {
             let certified_height =
                 replica.ledger.get_highest_certified().map(|highest| Height::from_certificate(highest));
@@ -171,7 +184,7 @@ impl CatchUp {
             self.publication = Publication::Awaiting(highest_height);
         }
         context.report_event(Event::Recovered);
-        context.announce_shares(&replica.signer);
+        context.announce_inventory(&replica.signer);
         context.trigger_timer(Timer::Agreement);
     }
 
@@ -196,19 +209,4 @@ impl CatchUp {
             context.push_effect(Effect::CaughtUp);
         }
     }
-}
-
-/// Returns whether the replies to `recovery` suffice, and report no longer log.
-fn is_answered(recovery: &Recovery, replica: &Replica, own_keys: &PublicKeys) -> bool {
-    let Replica { signer, ledger, log, schedule, .. } = replica;
-    let first_log =
-        schedule.compute_log(Position::Height(ledger.get_final_height() + 1)).min(log.get_head().log);
-    let mut epochs = log.iterate_epochs().filter(|(id, _)| *id >= first_log);
-    // Members that have all lost their journals would vouch for each other, and sign a final height again.
-    let needs_witnesses = !signer.has_intact_journal()
-        && (ledger.get_anchor().is_some() || !signer.get_keys().list_sharings().is_empty());
-    log.get_head() >= signer.get_checkpoint().head
-        && epochs.all(|(_, epoch)| recovery.has_quorum(&epoch.committee, own_keys))
-        && recovery.has_level_quorum(&log.get_current_epoch().committee, own_keys, log.get_head())
-        && (!needs_witnesses || recovery.has_intact_witnesses(&replica.get_certifying_epoch().committee))
 }

@@ -23,6 +23,7 @@ use crate::dkg::Ceremonies;
 use crate::finality::{Novelty, SignedValues};
 use crate::io::{Effect, Event, Input, RosterError, StartError, Startup};
 use crate::job::{JobQueue, JobResult};
+use crate::safety::Retirement;
 use crate::state_machine::StateMachine;
 use crate::sync::{Fetcher, Peers, Server};
 use crate::timer::Timer;
@@ -31,7 +32,9 @@ use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::{Committee, collect_addresses};
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
-use crate::types::message::{AgreementMessage, CeremonyMessage, Lane, Message, Outcome, PeerStatus, Request};
+use crate::types::message::{
+    AgreementMessage, CeremonyMessage, Inventory, Lane, Message, Outcome, PeerStatus, Request,
+};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::object::ObjectId;
 use crate::types::record::{JournalWrite, Record};
@@ -56,6 +59,7 @@ pub struct Validator {
     admitted_roots: Vec<Hash>,
     has_been_member: bool,
     membership_search: MembershipSearch,
+    retirement: Retirement,
     /// Random, so that validators on one disk compact at different heights.
     compaction_size: usize,
 }
@@ -82,6 +86,7 @@ impl Validator {
             admitted_roots: Vec::new(),
             has_been_member,
             membership_search: MembershipSearch::default(),
+            retirement: Retirement::default(),
         };
         validator.follow_progress();
         Ok(validator)
@@ -113,6 +118,9 @@ impl Validator {
                 if self.server.admit_request(context, peer) {
                     let status = Message::Status(Box::new(build_peer_status(replica, nonce)));
                     context.send_payload(vec![peer], lane, status.encode().into());
+                    if !self.peers.is_admitted(&peer) && self.catch_up.needs_contacts(&replica.ledger) {
+                        self.fetcher.add_contact(context, peer);
+                    }
                 }
             }
             Message::Status(status) => self.handle_status(peer, *status)?,
@@ -127,9 +135,9 @@ impl Validator {
             // Guests get public data only.
             _ if peer != context.own_peer && !self.peers.is_admitted(&peer) => {}
             Message::Agreement(message) => self.handle_agreement(peer, *message)?,
-            Message::Shares(sharings) => {
-                self.peers.record_sharings(&peer, &sharings);
+            Message::Inventory(inventory) => {
                 context.schedule_control();
+                self.record_inventory(peer, &inventory);
             }
             Message::Ceremony(CeremonyMessage::Reminder(_)) if !self.server.admit_request(context, peer) => {}
             Message::Ceremony(message) => {
@@ -173,11 +181,18 @@ impl Validator {
             self.certifier.handle_outcome(context, replica, peer, Outcome::Certificate(certificate), None)?;
         }
         self.catch_up.record_claim(context.now, peer, status.log_position, replica.log.get_head());
-        self.peers.record_sharings(&peer, &status.sharings);
+        self.record_inventory(peer, &status.inventory);
         if is_recovery_reply && self.peers.is_admitted(&peer) {
             self.catch_up.record_reply(peer, status);
         }
         Ok(())
+    }
+
+    fn record_inventory(&mut self, peer: PeerId, inventory: &Inventory) {
+        if self.peers.is_admitted(&peer) {
+            self.peers.record_sharings(&peer, &inventory.sharings);
+            self.retirement.record_claim(peer, inventory.stored_epoch_count);
+        }
     }
 
     fn handle_response(
@@ -209,12 +224,12 @@ impl Validator {
         let Self { context, replica, .. } = self;
         self.catch_up.handle_connection(context, peer, lane);
         if !self.peers.is_admitted(&peer) {
-            if self.catch_up.is_recovering() {
+            if self.catch_up.needs_contacts(&replica.ledger) {
                 self.fetcher.add_contact(context, peer);
             }
         } else if lane == Lane::Certification {
             self.certifier.handle_reconnection(context, replica, peer);
-            context.send_message([peer], Message::Shares(replica.signer.get_keys().list_sharings()));
+            context.send_message([peer], Message::Inventory(replica.signer.build_inventory()));
             self.ceremonies.repeat_messages(context, &mut replica.signer, peer);
         }
     }
@@ -282,6 +297,8 @@ impl Validator {
                 let has_new_key = adopt_group_key(context, replica).unwrap_or_else(|error| panic!("{error}"));
                 if has_jumped || (has_new_key && self.catch_up.is_recovering()) {
                     self.catch_up.restart_recovery(context, replica);
+                } else if replica.log.get_head().index == 0 {
+                    self.catch_up.handle_seal(context, replica);
                 }
                 self.follow_progress();
                 self.certifier.replay_deferred(&mut self.context, &mut self.replica);
@@ -359,6 +376,7 @@ impl Validator {
         }
         context.admitted_peers = addresses.keys().copied().collect();
         self.peers.set_admitted(&context.admitted_peers);
+        self.retirement.retain_peers(&context.admitted_peers);
         context.push_effect(Effect::SetPeers(addresses.into_iter().collect()));
         let committees: Vec<Arc<Committee>> = log.iterate_committees().cloned().collect();
         context.spawn_job(JobQueue::Arithmetic, move |_| {
@@ -377,7 +395,7 @@ impl Validator {
             .into_iter()
             .for_each(|highest| replica.log.record_final(&highest.body));
         let is_log_current = catch_up.advance_log(context, replica, fetcher);
-        catch_up.advance_recovery(context, (replica, &mut self.certifier), fetcher, is_log_current);
+        catch_up.advance_recovery(context, replica, fetcher, is_log_current);
         catch_up.publish_height(context, replica);
         if is_log_current {
             let log = (&mut replica.log, replica.ledger.get_final_height() + 1);
@@ -392,6 +410,7 @@ impl Validator {
             self.has_been_member = true;
             replica.signer.append_record(&Record::Membership);
         }
+        self.retirement.find_successor(&replica.ledger, replica.log.get_epochs());
         let claimants = self.peers.iterate_claimants(replica.get_certifying_epoch().get_newest_sharing());
         replica.objects.fetch_absent(context, fetcher, claimants);
         fetcher.evict_idle(context.now);
@@ -459,7 +478,7 @@ impl StateMachine for Validator {
             Input::ProbePeers => self.peers.probe_peers(&mut self.context),
             Input::HistoryLost(range) => {
                 self.replica.ledger.add_missing(range);
-                self.context.trigger_timer(Timer::Control);
+                self.follow_progress();
             }
         }
         self.flush_ledger();
@@ -535,8 +554,13 @@ impl StateMachine for Validator {
     }
 
     fn get_status(&self) -> StatusReport {
-        let state =
-            find_state(&self.context, &self.replica, self.catch_up.is_recovering(), self.has_been_member);
+        let state = find_state(
+            &self.context,
+            &self.replica,
+            &self.retirement,
+            self.catch_up.is_recovering(),
+            self.has_been_member,
+        );
         build_status_report(
             &self.context,
             &self.replica,

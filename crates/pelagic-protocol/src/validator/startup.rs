@@ -86,7 +86,7 @@ pub(super) fn restore_replica(
     let certified_height = stored_height.max(signer.get_checkpoint().height);
     let certified_logs = oldest_log..=schedule.compute_log(Position::Height(certified_height));
     let log = ControlLog::read_from(context, store, certified_logs, last_decision.as_ref())?;
-    signer.restore_checkpoint(stored_height, log.get_stored_head());
+    signer.initialize_checkpoint(log.build_stored_checkpoint(stored_height));
     let mut replica = Replica {
         schedule,
         signer,

@@ -6,7 +6,8 @@ use crate::context::Context;
 use crate::dkg::Ceremonies;
 use crate::finality::Epoch;
 use crate::reconfiguration::ControlLog;
-use crate::sync::{MAX_REPORTED_QUORUMS, Peers};
+use crate::safety::{MAX_REPORTED_QUORUMS, Retirement};
+use crate::sync::Peers;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::identifiers::{ControlLogId, InstanceId, Position};
 use crate::types::message::{PeerStatus, WireCertificate};
@@ -29,7 +30,7 @@ pub(super) fn build_peer_status(replica: &Replica, nonce: Bytes<16>) -> PeerStat
         quorums: quorums.take(MAX_REPORTED_QUORUMS).collect(),
         log_position: log.get_head().max(signer.get_checkpoint().head),
         has_intact_journal: signer.has_intact_journal(),
-        sharings: signer.get_keys().list_sharings(),
+        inventory: signer.build_inventory(),
     }
 }
 
@@ -48,6 +49,7 @@ pub(super) fn count_share_holders(
 pub(super) fn find_state(
     context: &Context,
     replica: &Replica,
+    retirement: &Retirement,
     is_recovering: bool,
     has_been_member: bool,
 ) -> State {
@@ -62,8 +64,7 @@ pub(super) fn find_state(
         false if !has_been_member || is_listed(log.get_current_epoch()) || is_in_roster || is_returning => {
             State::Joining
         }
-        // A leaver serves until it has erased its secrets.
-        false if replica.signer.get_keys().is_empty() => State::Retired,
+        false if retirement.is_complete(keys) => State::Retired,
         _ => State::Active,
     }
 }

@@ -114,7 +114,7 @@ impl Shadow {
                         quorums: Vec::new(),
                         log_position: LogPosition::default(),
                         has_intact_journal: true,
-                        sharings: Vec::new(),
+                        inventory: Default::default(),
                     };
                     let payload = Message::Status(Box::new(status)).encode();
                     let build_reply = |peer| Input::Message { peer, lane, payload: payload.clone() };

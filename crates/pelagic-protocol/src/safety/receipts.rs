@@ -1,0 +1,107 @@
+//! What this validator has made durable for the receipts that it signs (S6, S7), and for the leavers (S12).
+
+use pelagic_certificate::Certificate;
+
+use super::wal::WriteAheadLog;
+use crate::finality::Ledger;
+use crate::types::genesis::Schedule;
+use crate::types::identifiers::Height;
+use crate::types::message::WireCertificate;
+use crate::types::record::Record;
+
+pub(super) struct DurableCertificates {
+    schedule: Schedule,
+    /// The journaled certificates that the history lacks.
+    certificates: Vec<Certificate>,
+    /// The ledger's epoch and backfill count when the history was last synced.
+    synced_history: Option<(u64, u64)>,
+    /// Up to this height, the journal or the synced history has a certificate.
+    covered_height: Height,
+    /// How many epochs, from the first, the synced history holds whole.
+    stored_epoch_count: u64,
+    /// A higher count, and the sequence number of the write that syncs the history for it.
+    pending_epoch_count: Option<(u64, u64)>,
+}
+
+impl DurableCertificates {
+    pub fn new(schedule: Schedule) -> Self {
+        Self {
+            schedule,
+            certificates: Vec::new(),
+            synced_history: None,
+            covered_height: Height(0),
+            stored_epoch_count: 0,
+            pending_epoch_count: None,
+        }
+    }
+
+    pub fn restore_certificate(&mut self, certificate: Certificate) {
+        self.certificates.push(certificate);
+    }
+
+    /// Applies S6 and S7: makes `certificate` and all that precedes it part of the next write, if all that is held.
+    pub fn store_certificate(
+        &mut self,
+        wal: &mut WriteAheadLog,
+        ledger: &Ledger,
+        certificate: &Certificate,
+    ) -> bool {
+        let (schedule, final_height) = (&self.schedule, ledger.get_final_height());
+        let (height, epoch) = (Height::from_certificate(certificate), certificate.body.epoch);
+        let iterate_heights = |after: Height| (after.0 + 1..height.0).map(Height);
+        // A final height vouches for the receipts of the epochs before its own.
+        let required_epoch = schedule.compute_epoch(ledger.get_highest_final_height().0);
+        let is_held = schedule.compute_epoch(final_height.0 + 1) == epoch
+            && ledger
+                .get_highest_missing()
+                .is_none_or(|range| schedule.compute_epoch(*range.end()) < required_epoch)
+            && iterate_heights(final_height).all(|lower| ledger.find_certificate(lower).is_some());
+        if !is_held {
+            return false;
+        }
+        let history_state = Some((epoch, ledger.get_backfill_count()));
+        if self.synced_history != history_state
+            || iterate_heights(self.covered_height).any(|lower| ledger.find_certificate(lower).is_none())
+        {
+            wal.require_history_sync();
+            self.synced_history = history_state;
+            self.covered_height = final_height;
+        }
+        let lower = iterate_heights(self.covered_height).filter_map(|lower| ledger.find_certificate(lower));
+        for certificate in lower.chain([certificate]) {
+            let certificate = Certificate { receipt: None, ..certificate.clone() };
+            if !self.certificates.contains(&certificate) {
+                wal.append_record(&Record::Certificate(WireCertificate(certificate.clone())));
+                self.certificates.push(certificate);
+            }
+        }
+        self.covered_height = self.covered_height.max(height);
+        true
+    }
+
+    /// Forgets the certificates that the history holds, and syncs it once it holds another epoch whole.
+    pub fn follow_ledger(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger) {
+        self.certificates.retain(|certificate| !ledger.is_stored(Height::from_certificate(certificate)));
+        let epoch_count = ledger.count_complete_epochs();
+        self.stored_epoch_count = self.stored_epoch_count.min(epoch_count);
+        self.pending_epoch_count.take_if(|(count, _)| *count != epoch_count);
+        if epoch_count > self.stored_epoch_count && self.pending_epoch_count.is_none() {
+            wal.require_history_sync();
+            self.pending_epoch_count = Some((epoch_count, wal.get_pending_sequence()));
+        }
+    }
+
+    pub fn handle_persisted(&mut self, sequence: u64) {
+        if let Some((count, _)) = self.pending_epoch_count.take_if(|(_, required)| *required <= sequence) {
+            self.stored_epoch_count = count;
+        }
+    }
+
+    pub fn get_stored_epoch_count(&self) -> u64 {
+        self.stored_epoch_count
+    }
+
+    pub fn iterate_records(&self) -> impl Iterator<Item = Record> {
+        self.certificates.iter().cloned().map(WireCertificate).map(Record::Certificate)
+    }
+}

@@ -1,0 +1,198 @@
+//! Decides when recovery has ended (S8).
+//!
+//! `q` members of each current committee must answer a fresh nonce. That shows that the committee is still there, and
+//! any `q` include a correct member that knows of each final height, decision and lock.
+
+use std::collections::BTreeMap;
+
+use pelagic_crypto::random::RandomGenerator;
+
+use crate::finality::{Epoch, Epochs, Ledger};
+use crate::types::bytes::Bytes;
+use crate::types::identifiers::{ControlLogId, LogPosition, PeerId};
+use crate::types::message::PeerStatus;
+use crate::types::statement::QuorumCertificate;
+
+/// Covers the pipeline and the head of the control log.
+pub(crate) const MAX_REPORTED_QUORUMS: usize = 8;
+
+struct Reply {
+    log_position: LogPosition,
+    has_intact_journal: bool,
+    quorums: Vec<QuorumCertificate>,
+}
+
+/// The answers to one nonce.
+pub(crate) struct RecoveryPoll {
+    nonce: Bytes<16>,
+    replies: BTreeMap<PeerId, Reply>,
+}
+
+/// What the signer's durable state requires of a recovery.
+pub(crate) struct RecoveryRequirements {
+    pub(super) checkpoint_head: LogPosition,
+    pub(super) has_intact_journal: bool,
+    pub(super) has_share: bool,
+}
+
+/// Shows that enough members have answered, and holds the unverified vote quorums that each has reported.
+pub(crate) struct RecoveryProof(pub(super) Vec<(PeerId, Vec<QuorumCertificate>)>);
+
+impl RecoveryPoll {
+    pub fn new(rng: &mut RandomGenerator) -> Self {
+        Self { nonce: Bytes(rng.generate_array()), replies: BTreeMap::new() }
+    }
+
+    pub fn get_nonce(&self) -> Bytes<16> {
+        self.nonce
+    }
+
+    /// Returns whether `peer` has yet to answer from an intact journal.
+    pub fn awaits_peer(&self, peer: &PeerId) -> bool {
+        self.replies.get(peer).is_none_or(|reply| !reply.has_intact_journal)
+    }
+
+    /// Returns whether `status` is an awaited answer of `peer` to this poll.
+    pub fn is_expected(&self, peer: &PeerId, status: &PeerStatus) -> bool {
+        status.nonce == self.nonce && self.awaits_peer(peer)
+    }
+
+    /// Records the `status` of `peer` if it is expected. The ledger must have been given its certificates.
+    pub fn record_reply(&mut self, peer: PeerId, status: PeerStatus) {
+        if !self.is_expected(&peer, &status) {
+            return;
+        }
+        let PeerStatus {
+            log_position, has_intact_journal, mut quorums, certificate, final_certificate, ..
+        } = status;
+        quorums.truncate(MAX_REPORTED_QUORUMS);
+        // A peer that is still replaying its log has certificates beyond it.
+        let log_position = certificate
+            .into_iter()
+            .chain(final_certificate)
+            .map(|certificate| LogPosition {
+                log: ControlLogId::from_epoch(certificate.0.body.epoch),
+                index: 0,
+            })
+            .fold(log_position, LogPosition::max);
+        self.replies.insert(peer, Reply { log_position, has_intact_journal, quorums });
+    }
+
+    /// Returns whether a quorum of the committee of `epoch`, with this validator, has answered.
+    pub fn has_quorum(&self, epoch: &Epoch) -> bool {
+        self.has_quorum_where(epoch, |_| true)
+    }
+
+    /// Returns whether a member of `epoch` has reported a log beyond `head`.
+    pub fn is_log_behind(&self, epoch: &Epoch, head: LogPosition) -> bool {
+        self.iterate_replies(epoch).any(|reply| reply.log_position > head)
+    }
+
+    /// Returns the proof once the replies suffice, and this validator's log has caught up with them.
+    pub fn build_proof(
+        &self,
+        requirements: RecoveryRequirements,
+        ledger: &Ledger,
+        epochs: &Epochs,
+    ) -> Option<RecoveryProof> {
+        let head = epochs.get_head();
+        let first_log = ledger.compute_next_log().min(head.log);
+        let open_epochs: Vec<&Epoch> =
+            epochs.iterate_epochs().filter(|(log, _)| *log >= first_log).map(|(_, epoch)| epoch).collect();
+        let (certifying, newest) = (open_epochs.first()?, open_epochs.last()?);
+        // The only correct member that knows of a height may be one that reports a longer log, so such a reply does
+        // not count yet.
+        let is_synchronized = head >= requirements.checkpoint_head
+            && self.has_quorum_where(newest, |reply| reply.log_position <= head);
+        // Members that have all lost their journals would vouch for each other, and sign a final height again.
+        let needs_witnesses =
+            !requirements.has_intact_journal && (ledger.get_anchor().is_some() || requirements.has_share);
+        let witness_count = self.iterate_replies(certifying).filter(|reply| reply.has_intact_journal).count();
+        let has_ended = is_synchronized
+            && open_epochs.iter().all(|epoch| self.has_quorum(epoch))
+            && (!needs_witnesses || witness_count >= certifying.committee.get_weak_quorum());
+        has_ended.then(|| {
+            RecoveryProof(self.replies.iter().map(|(peer, reply)| (*peer, reply.quorums.clone())).collect())
+        })
+    }
+
+    fn has_quorum_where(&self, epoch: &Epoch, predicate: impl Fn(&&Reply) -> bool) -> bool {
+        self.iterate_replies(epoch).filter(predicate).count() + usize::from(epoch.own_index.is_some())
+            >= epoch.committee.get_quorum()
+    }
+
+    fn iterate_replies(&self, epoch: &Epoch) -> impl Iterator<Item = &Reply> {
+        epoch.committee.iterate_peers().filter_map(|peer| self.replies.get(&peer))
+    }
+}
+
+#[cfg(test)]
+impl RecoveryProof {
+    pub fn new_unchecked() -> Self {
+        Self(Vec::new())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{Fixture, create_position, create_rng};
+    use crate::types::message::WireCertificate;
+
+    /// Member 0 of four, at the start of the log of epoch 0.
+    struct Harness {
+        fixture: Fixture,
+        poll: RecoveryPoll,
+    }
+
+    impl Harness {
+        fn new() -> Self {
+            Self { fixture: Fixture::new(4), poll: RecoveryPoll::new(&mut create_rng()) }
+        }
+
+        fn record_reply(&mut self, index: u16, modify_status: impl FnOnce(&mut PeerStatus)) {
+            let mut status = PeerStatus::new(self.poll.get_nonce(), create_position(1, 0));
+            modify_status(&mut status);
+            self.poll.record_reply(self.fixture.get_peer(index), status);
+        }
+
+        fn has_ended(&self, has_intact_journal: bool, checkpoint_index: u32) -> bool {
+            let checkpoint_head = create_position(1, checkpoint_index);
+            let requirements = RecoveryRequirements { checkpoint_head, has_intact_journal, has_share: true };
+            self.poll
+                .build_proof(requirements, &self.fixture.create_ledger(), &self.fixture.create_epochs())
+                .is_some()
+        }
+    }
+
+    #[test]
+    fn needs_a_quorum_of_distinct_answers_to_the_nonce_and_the_checkpoint() {
+        let mut harness = Harness::new();
+        harness.record_reply(1, |_| {});
+        harness.record_reply(1, |_| {});
+        harness.record_reply(2, |status| status.nonce = Bytes([0; 16]));
+        assert!(!harness.has_ended(true, 0));
+        harness.record_reply(2, |_| {});
+        assert_eq!([0, 1].map(|checkpoint_index| harness.has_ended(true, checkpoint_index)), [true, false]);
+    }
+
+    #[test]
+    fn counts_no_answer_with_a_longer_log_or_a_certificate_of_a_later_epoch() {
+        let mut harness = Harness::new();
+        let later = harness.fixture.create_certificate(&harness.fixture.create_block(101, 0, 0)).into_inner();
+        harness.record_reply(1, |_| {});
+        harness.record_reply(2, |status| status.log_position = create_position(1, 1));
+        harness.record_reply(3, |status| status.certificate = Some(WireCertificate(later)));
+        assert!(!harness.has_ended(true, 0));
+    }
+
+    #[test]
+    fn lost_journal_needs_two_witnesses_which_may_answer_again() {
+        let mut harness = Harness::new();
+        harness.record_reply(1, |_| {});
+        harness.record_reply(2, |status| status.has_intact_journal = false);
+        assert_eq!([true, false].map(|is_intact| harness.has_ended(is_intact, 0)), [true, false]);
+        harness.record_reply(2, |_| {});
+        assert!(harness.has_ended(false, 0));
+    }
+}
