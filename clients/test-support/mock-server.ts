@@ -17,6 +17,15 @@ export async function startServer(context: Scope, handleRequest: Handler): Promi
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** Answers 401 to a request without Basic authentication as `credentials`. */
+export function requireCredentials(credentials: string, handleRequest: Handler): Handler {
+  const expected = `Basic ${Buffer.from(credentials).toString("base64")}`;
+  return (url, response) =>
+    response.req.headers.authorization === expected
+      ? handleRequest(url, response)
+      : response.writeHead(401, { "www-authenticate": 'Basic realm="test"' }).end();
+}
+
 export function sendJson(response: ServerResponse, body: unknown, status = 200): void {
   response.writeHead(status, { "content-type": "application/json" }).end(JSON.stringify(body));
 }

@@ -171,6 +171,7 @@ export class PelagicClient {
         return await this.#fetchLatest(new Call(signal, { retriesUnavailable: !this.#freshness }));
       } catch (error) {
         if (!(error instanceof EndpointsError) || isMisconfiguration(error.failures)) throw error;
+        this.#freshness?.requirePlausibleClock(this.#highestVerified);
         if (this.#computeFreshDurationMs() < 0) throw new EndpointsError(error.failures, "too_old");
       }
       await sleep(applyJitter(MAX_RETRY_DELAY_MS), signal);
@@ -192,6 +193,8 @@ export class PelagicClient {
       };
     });
     await this.#raiseHighWaterMark(certificate);
+    // This fails the call and not the endpoint: by a slow clock, a stale endpoint looks fresh.
+    this.#freshness?.requirePlausibleClock(this.#highestVerified);
     // A concurrent call may have returned a higher certificate in the meantime.
     return this.#highestVerified ?? certificate;
   }

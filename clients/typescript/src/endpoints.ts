@@ -6,6 +6,7 @@
  * dishonest endpoint, so the remaining endpoints get a grace period to provide a better one.
  * Answers are verified one at a time, best first, so agreeing endpoints cost one verification.
  */
+import { parseBaseUrl } from "./base-url.ts";
 import { parseMilliseconds } from "./encoding.ts";
 import { type EndpointFailure, EndpointsError, PelagicError } from "./errors.ts";
 import { applyJitter, Condition, MAX_RETRY_DELAY_MS, sleep } from "./scheduling.ts";
@@ -16,7 +17,7 @@ const DEFAULT_TIMEOUT_MS = 10_000;
 const DEFAULT_GRACE_PERIOD_MS = 750;
 
 export interface EndpointOptions {
-  /** Base URLs of nodes or relays, without `/v1`. The client uses all of them concurrently. */
+  /** Base URLs of nodes or relays, without `/v1`. `USER:PASSWORD@` is Basic authentication. */
   readonly endpoints: readonly string[];
   /** The limit on one request, and on the wait for a stream's next certificate. Default 10,000. */
   readonly timeoutMs?: number;
@@ -51,10 +52,13 @@ export class Call {
 }
 
 export class EndpointSet {
+  /** Without credentials. */
   readonly urls: readonly string[];
   readonly gracePeriodMs: number;
   readonly #options: EndpointOptions;
   readonly #timeoutMs: number;
+  /** By URL, the `Authorization` header. */
+  readonly #authorizations: ReadonlyMap<string, string | undefined>;
   /** The endpoints whose last verified answer was invalid. Their answers are never conclusive. */
   readonly #suspects = new Set<string>();
 
@@ -63,7 +67,8 @@ export class EndpointSet {
     if (!Array.isArray(endpoints) || endpoints.length === 0) {
       throw new PelagicError("invalid_argument", "endpoints must be an array of at least one URL");
     }
-    this.urls = [...new Set(endpoints.map(normalizeEndpoint))];
+    this.#authorizations = new Map(endpoints.map(parseBaseUrl));
+    this.urls = [...this.#authorizations.keys()];
     this.gracePeriodMs = parseMilliseconds(
       gracePeriodMs ?? DEFAULT_GRACE_PERIOD_MS,
       "gracePeriodMs",
@@ -74,7 +79,13 @@ export class EndpointSet {
   }
 
   createContext(endpoint: string, signal: AbortSignal): RequestContext {
-    return { endpoint, signal, fetch: this.#options.fetch ?? fetch, timeoutMs: this.#timeoutMs };
+    return {
+      endpoint,
+      authorization: this.#authorizations.get(endpoint),
+      signal,
+      fetch: this.#options.fetch ?? fetch,
+      timeoutMs: this.#timeoutMs,
+    };
   }
 
   /** Passes `error` to `onEndpointFailure`. Rethrows an error that the endpoint did not cause. */
@@ -227,14 +238,4 @@ class ConcurrentRequests<Response> {
 
 export function isNotFinal(error: unknown): error is PelagicError {
   return error instanceof PelagicError && error.code === "not_final";
-}
-
-function normalizeEndpoint(endpoint: string): string {
-  if (!/^https?:\/\/[^?#]+$/i.test(endpoint) || !URL.canParse(endpoint)) {
-    throw new PelagicError(
-      "invalid_argument",
-      `endpoint ${JSON.stringify(endpoint)} is not an http or https URL without a query`,
-    );
-  }
-  return new URL(endpoint).href.replace(/\/+$/, "");
 }

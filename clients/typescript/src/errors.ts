@@ -33,6 +33,7 @@ export type ErrorCode =
   | "invalid_argument"
   | "not_final"
   | "too_old"
+  | "future_round"
   | "endpoints_failed";
 
 /** An error with a stable, machine-readable `code`. */

@@ -12,6 +12,7 @@ const MAX_QUOTED_LENGTH = 200;
 export interface RequestContext {
   readonly fetch: typeof fetch;
   readonly endpoint: string;
+  readonly authorization: string | undefined;
   readonly timeoutMs: number;
   readonly signal: AbortSignal;
 }
@@ -126,9 +127,10 @@ class Exchange {
   }
 
   async sendRequest(path: string, accept: string): Promise<Response> {
-    const { fetch, endpoint } = this.#context;
+    const { fetch, endpoint, authorization } = this.#context;
+    const headers = { accept, ...(authorization && { authorization }) };
     // An untrusted endpoint must not direct the client's requests to another host.
-    const options = { headers: { accept }, redirect: "error" as const };
+    const options = { headers, redirect: "error" as const };
     const response = await this.#translateFailure(
       fetch(endpoint + path, { ...options, signal: this.#controller.signal }),
     );

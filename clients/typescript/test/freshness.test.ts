@@ -67,6 +67,29 @@ test("compares endpoints if the local clock is behind the chain", async (context
   assert.equal((await client.getLatest()).height, 5n);
 });
 
+test("fails with future_round if the local clock is far behind the chain", async (context) => {
+  const { client } = await startClient(context, [createChainHandler(chain, 5)], { freshness });
+  setClock(context, 5, -5000);
+  assert.equal((await client.getLatest()).height, 5n);
+
+  setClock(context, 5, -5001);
+  const expected = { code: "future_round", message: /height 5 is due 5001 ms in the future/ };
+  await assert.rejects(client.getLatest(), expected);
+  await assert.rejects(client.getCertificate(6), expected);
+  await assert.rejects(client.getRound(11), expected);
+  await assert.rejects(client.getRange(4, 3), expected);
+  for (const from of [undefined, 1, 6])
+    await assert.rejects(client.watch({ from }).next(), expected);
+  assert.deepEqual(listHeights(await client.getRange(4, 2)), [4, 5]);
+});
+
+test("does not prefer a stale endpoint that a slow clock makes look fresh", async (context) => {
+  const handlers = [createChainHandler(chain, 2), createChainHandler(chain, 3600)];
+  const { client } = await startClient(context, handlers, { freshness });
+  setClock(context, 2, -1);
+  await assert.rejects(client.getLatest(), { code: "future_round" });
+});
+
 test("does not report a forged old certificate as too_old", async (context) => {
   setClock(context, 20, 0);
   const { client } = await startClient(context, [createChainHandler(forgedChain, 1)], {

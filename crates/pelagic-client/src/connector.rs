@@ -1,29 +1,40 @@
 //! Opens connections: TCP, and TLS with the `https` feature.
 
+#[cfg(feature = "https")]
+use std::sync::{Arc, LazyLock};
+
 use hyper_util::client::legacy::connect::HttpConnector;
+#[cfg(feature = "https")]
+use rustls::{ClientConfig, RootCertStore};
 
 #[cfg(feature = "https")]
 pub(crate) type Connector = hyper_rustls::HttpsConnector<HttpConnector>;
 #[cfg(not(feature = "https"))]
 pub(crate) type Connector = HttpConnector;
 
-/// Returns a connector that trusts the system's root certificates, or those in `SSL_CERT_FILE`.
+/// The system's root certificates, or those in `SSL_CERT_FILE`.
+#[cfg(feature = "https")]
+static SYSTEM_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
+    let loaded = rustls_native_certs::load_native_certs();
+    for error in loaded.errors {
+        tracing::warn!(%error, "cannot load TLS root certificates");
+    }
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(loaded.certs);
+    Arc::new(roots)
+});
+
+/// Fails if `base_url` needs TLS, and there is no root certificate to verify its server with.
+#[cfg(feature = "https")]
+pub(crate) fn check_root_certificates(base_url: &str) -> Result<(), crate::EndpointError> {
+    if base_url.starts_with("https:") && SYSTEM_ROOTS.is_empty() {
+        return Err(crate::EndpointError::NoRootCertificates);
+    }
+    Ok(())
+}
+
 #[cfg(feature = "https")]
 pub(crate) fn create_connector(base_url: &str) -> Connector {
-    use std::sync::{Arc, LazyLock};
-
-    use rustls::{ClientConfig, RootCertStore};
-
-    static SYSTEM_ROOTS: LazyLock<Arc<RootCertStore>> = LazyLock::new(|| {
-        let loaded = rustls_native_certs::load_native_certs();
-        for error in loaded.errors {
-            tracing::warn!(%error, "cannot load TLS root certificates");
-        }
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(loaded.certs);
-        Arc::new(roots)
-    });
-
     let roots = if base_url.starts_with("https:") {
         Arc::clone(&SYSTEM_ROOTS)
     } else {

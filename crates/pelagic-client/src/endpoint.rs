@@ -8,14 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use hyper::header::{ACCEPT, USER_AGENT};
-use hyper::{Request, StatusCode, Uri};
+use hyper::header::{ACCEPT, AUTHORIZATION, USER_AGENT};
+use hyper::{Request, StatusCode};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Deserialize;
 
-use crate::EndpointError;
+use crate::base_url::BaseUrl;
 use crate::connector::{Connector, create_connector};
+use crate::{EndpointError, InvalidEndpoint};
 
 /// Holds 1,000 JSON certificates of the largest committee, and any epoch document.
 const MAX_RESPONSE_SIZE: usize = 4 << 20;
@@ -24,19 +25,12 @@ const MAX_ERROR_SIZE: usize = 4096;
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The base URL of a node or relay, with a connection pool that its clones share.
+///
+/// A `USER:PASSWORD@` in the URL is sent as Basic authentication. `Display` and `Debug` omit it.
 #[derive(Clone)]
 pub struct Endpoint {
-    /// Has no trailing slash.
-    base_url: Arc<str>,
+    base_url: Arc<BaseUrl>,
     pool: Arc<legacy::Client<Connector, Empty<Bytes>>>,
-}
-
-/// Why a string is not an endpoint URL.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("endpoint URL {url:?} is invalid: {reason}")]
-pub struct InvalidEndpoint {
-    url: String,
-    reason: &'static str,
 }
 
 #[derive(Default, Deserialize)]
@@ -53,17 +47,22 @@ struct ErrorDetails {
 }
 
 impl Endpoint {
-    fn new(base_url: Arc<str>) -> Self {
+    fn new(base_url: Arc<BaseUrl>) -> Self {
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .build(create_connector(&base_url));
+            .build(create_connector(&base_url.text));
         Self { base_url, pool: Arc::new(pool) }
     }
 
     /// Returns the same endpoint with connections of its own, for use on another async runtime.
     pub fn clone_with_new_pool(&self) -> Self {
         Self::new(Arc::clone(&self.base_url))
+    }
+
+    /// Returns the secret value of the `Authorization` header, if the URL has credentials.
+    pub fn get_authorization(&self) -> Option<&str> {
+        self.base_url.authorization.as_ref()?.to_str().ok()
     }
 
     /// Fetches the JSON document at `path`, such as `/v1/status`. Nothing in it is verified.
@@ -87,11 +86,14 @@ impl Endpoint {
         path: &str,
         media_type: &'static str,
     ) -> Result<Incoming, EndpointError> {
-        let request = Request::get(format!("{}{path}", self.base_url))
+        #[cfg(feature = "https")]
+        crate::connector::check_root_certificates(&self.base_url.text)?;
+        let mut request = Request::get(format!("{}{path}", self.base_url.text))
             .header(ACCEPT, media_type)
             .header(USER_AGENT, concat!("pelagic-client/", env!("CARGO_PKG_VERSION")))
             .body(Empty::new())
             .map_err(|error| EndpointError::from_transport(&error))?;
+        request.headers_mut().extend(self.base_url.authorization.clone().map(|value| (AUTHORIZATION, value)));
         let response =
             self.pool.request(request).await.map_err(|error| EndpointError::from_transport(&error))?;
         let status = response.status();
@@ -110,27 +112,13 @@ impl FromStr for Endpoint {
     type Err = InvalidEndpoint;
 
     fn from_str(url: &str) -> Result<Self, InvalidEndpoint> {
-        let build_error = |reason| InvalidEndpoint { url: url.to_owned(), reason };
-        let expected_form = "expected http://HOST[:PORT][/PREFIX], or the same with https";
-        let uri: Uri = url.trim().parse().map_err(|_| build_error(expected_form))?;
-        let (scheme, authority) = match (uri.scheme_str(), uri.authority(), uri.query()) {
-            (Some("https"), ..) if cfg!(not(feature = "https")) => {
-                return Err(build_error("this build lacks the `https` feature"));
-            }
-            (Some(scheme @ ("http" | "https")), Some(authority), None) => (scheme, authority),
-            _ => return Err(build_error(expected_form)),
-        };
-        let has_invalid_port = authority.port().is_none() && authority.as_str() != authority.host();
-        if authority.host().is_empty() || authority.as_str().contains('@') || has_invalid_port {
-            return Err(build_error(expected_form));
-        }
-        Ok(Self::new(format!("{scheme}://{authority}{}", uri.path().trim_end_matches('/')).into()))
+        Ok(Self::new(Arc::new(url.parse()?)))
     }
 }
 
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.base_url)
+        formatter.write_str(&self.base_url.text)
     }
 }
 

@@ -8,8 +8,6 @@ use pelagic_certificate::CertificateError;
 
 use crate::Endpoint;
 
-const BASE_URL_HINT: &str = "; an endpoint is a base URL, without /v1";
-
 /// Why a client call failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents its fields")]
@@ -27,6 +25,12 @@ pub enum ClientError {
     /// stalled, every endpoint is stale, or the local clock is wrong.
     #[error("latest height {height} is too old: its age {age:?} exceeds max_age {max_age:?}")]
     TooOld { height: u64, age: Duration, max_age: Duration },
+    /// The round of the latest certificate is far in the future, so its age is unknown.
+    #[error(
+        "the round of latest height {height} is due {lead:?} in the future: the local clock is slow, or \
+         genesis_time_ms or round_interval_ms is wrong"
+    )]
+    FutureRound { height: u64, lead: Duration },
     /// The high-water mark cannot be read or stored.
     #[error("high-water mark {path}: {message}")]
     HighWaterMark { path: PathBuf, message: String },
@@ -51,6 +55,14 @@ fn format_failures(failures: &[(Endpoint, EndpointError)]) -> String {
     failures.iter().map(|(endpoint, error)| format!("{endpoint}: {error}")).collect::<Vec<_>>().join("; ")
 }
 
+fn select_hint(status: u16, code: &str) -> &'static str {
+    match (status, code) {
+        (401, _) => "; the USER:PASSWORD@ of the URL is missing or wrong",
+        (_, "unknown_path") => "; an endpoint is a base URL, without /v1",
+        _ => "",
+    }
+}
+
 /// Why one endpoint gave no valid answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents its fields")]
@@ -58,11 +70,14 @@ pub enum EndpointError {
     /// The connection failed or ended early.
     #[error("{message}")]
     Connection { message: String },
+    /// The endpoint needs TLS, and the root store is empty.
+    #[error("no TLS root certificate was found; install the system's, or set SSL_CERT_FILE to a PEM file")]
+    NoRootCertificates,
     /// The endpoint did not answer in time.
     #[error("no answer within {timeout:?}")]
     Timeout { timeout: Duration },
     /// The endpoint answered with an error. Its text is untrusted, so it is displayed escaped.
-    #[error("status {status}, code {code:?}: {message:?}{}", if code == "unknown_path" { BASE_URL_HINT } else { "" })]
+    #[error("status {status}, code {code:?}: {message:?}{}", select_hint(*status, code))]
     Status { status: u16, code: String, message: String, next_height: Option<u64> },
     /// The response exceeds the size of any valid one.
     #[error("response exceeds {limit} bytes")]
@@ -87,7 +102,10 @@ pub enum EndpointError {
 impl EndpointError {
     /// Returns whether the endpoint sent a forged, stale or malformed answer.
     pub fn is_invalid_response(&self) -> bool {
-        !matches!(self, Self::Connection { .. } | Self::Timeout { .. } | Self::Status { .. })
+        !matches!(
+            self,
+            Self::Connection { .. } | Self::NoRootCertificates | Self::Timeout { .. } | Self::Status { .. }
+        )
     }
 
     /// Returns the API error code, if the endpoint answered with one.

@@ -6,6 +6,9 @@ use pelagic_certificate::CertificateBody;
 
 use crate::ClientError;
 
+/// A round may be due `max_age` in the future, and at least this much, before the local clock counts as wrong.
+const MIN_CLOCK_TOLERANCE: Duration = Duration::from_secs(5);
+
 /// The chain's schedule, and the greatest acceptable age of its latest certificate.
 ///
 /// Round `r` is due at `genesis_time_ms + r * round_interval_ms`. Pin both values with the trust anchor:
@@ -16,34 +19,43 @@ pub struct Freshness {
     pub genesis_time_ms: u64,
     /// The time between two rounds.
     pub round_interval_ms: u64,
-    /// Beyond this age, calls fail with [`ClientError::TooOld`].
+    /// Beyond this age, calls fail with [`ClientError::TooOld`]. For a round that is due more than this, and
+    /// more than 5 s, in the future, they fail with [`ClientError::FutureRound`].
     pub max_age: Duration,
 }
 
 impl Freshness {
-    /// Returns the time until `latest` is too old, or an error if it already is.
+    /// Returns the time until `latest` is too old, or an error if it already is or its age is unknown.
     pub(crate) fn check_age(
         &self,
         latest: &CertificateBody,
         now: SystemTime,
     ) -> Result<Duration, ClientError> {
-        let age = self.compute_age(latest.round, now).unwrap_or_default();
-        let max_age = self.max_age;
+        let (due_time, now, max_age) = (self.compute_due_time(latest.round), to_unix_time(now), self.max_age);
+        let (age, lead) = (now.saturating_sub(due_time), due_time.saturating_sub(now));
+        if lead > max_age.max(MIN_CLOCK_TOLERANCE) {
+            return Err(ClientError::FutureRound { height: latest.height, lead });
+        }
         max_age.checked_sub(age).ok_or(ClientError::TooOld { height: latest.height, age, max_age })
     }
 
     /// Returns whether `round` is due, and no later one has been due for more than `tolerance`.
     pub(crate) fn is_current_round(&self, round: u64, tolerance: Duration, now: SystemTime) -> bool {
         let max_age = Duration::from_millis(self.round_interval_ms).saturating_add(tolerance);
-        self.compute_age(round, now).is_some_and(|age| age <= max_age.min(self.max_age))
+        let age = to_unix_time(now).checked_sub(self.compute_due_time(round));
+        age.is_some_and(|age| age <= max_age.min(self.max_age))
     }
 
-    /// Returns `None` if `round` is not due yet.
-    fn compute_age(&self, round: u64, now: SystemTime) -> Option<Duration> {
-        let due_time_ms = round.checked_mul(self.round_interval_ms)?.checked_add(self.genesis_time_ms)?;
-        let now_ms = now.duration_since(UNIX_EPOCH).ok()?.as_millis() as u64;
-        now_ms.checked_sub(due_time_ms).map(Duration::from_millis)
+    fn compute_due_time(&self, round: u64) -> Duration {
+        Duration::from_millis(
+            round.saturating_mul(self.round_interval_ms).saturating_add(self.genesis_time_ms),
+        )
     }
+}
+
+/// Returns the time since the Unix epoch, in whole milliseconds.
+fn to_unix_time(time: SystemTime) -> Duration {
+    Duration::from_millis(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64)
 }
 
 #[cfg(test)]
@@ -51,6 +63,20 @@ mod tests {
     use pelagic_test_support::TestChain;
 
     use super::*;
+
+    #[test]
+    fn rejects_a_round_beyond_the_clock_tolerance() {
+        let mut body = TestChain::new(1, 4).build_body(4);
+        for (max_age_ms, round, is_accepted) in
+            [(1, 5000, true), (1, 5001, false), (9000, 9000, true), (9000, 9001, false), (1, u64::MAX, false)]
+        {
+            let max_age = Duration::from_millis(max_age_ms);
+            body.round = round;
+            let result = Freshness { genesis_time_ms: 1000, round_interval_ms: 1, max_age }
+                .check_age(&body, UNIX_EPOCH + Duration::from_secs(1));
+            assert_eq!(!matches!(result, Err(ClientError::FutureRound { .. })), is_accepted, "{round}");
+        }
+    }
 
     #[test]
     fn accepts_ages_up_to_the_limits() {

@@ -12,6 +12,7 @@
 //!   period, and a stream not at all.
 //! - Q5: with a [`Freshness`], every answer about the end of the chain rests on a certificate within
 //!   its `max_age`.
+//! - Q6: the credentials in an endpoint's URL go only to that endpoint, and appear in no error.
 //!
 //! ```no_run
 //! # async fn follow() -> Result<(), Box<dyn std::error::Error>> {
@@ -30,6 +31,7 @@
 //! ```
 
 mod backoff;
+mod base_url;
 mod client;
 mod connector;
 mod endpoint;
@@ -46,8 +48,9 @@ mod verifier;
 mod watcher;
 
 pub use backoff::Backoff;
+pub use base_url::{InvalidEndpoint, redact_url};
 pub use client::Client;
-pub use endpoint::{Endpoint, InvalidEndpoint};
+pub use endpoint::Endpoint;
 pub use error::{ClientError, EndpointError};
 pub use events::{EventDecoder, EventTooLarge};
 pub use freshness::Freshness;

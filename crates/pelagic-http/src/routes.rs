@@ -148,7 +148,10 @@ fn build_preflight_response() -> ApiResponse {
     *response.status_mut() = StatusCode::NO_CONTENT;
     response.headers_mut().extend([
         (ACCESS_CONTROL_ALLOW_METHODS, HeaderValue::from_static("GET, HEAD, OPTIONS")),
-        (ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static("Accept, Cache-Control, Last-Event-ID")),
+        (
+            ACCESS_CONTROL_ALLOW_HEADERS,
+            HeaderValue::from_static("Accept, Authorization, Cache-Control, Last-Event-ID"),
+        ),
         (ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("86400")),
     ]);
     response

@@ -49,7 +49,7 @@ fn start_servers() -> (TestChain, Origin, Proxy) {
     let origin =
         Origin::start_with(&chain.anchor, |config| config.min_height_timeout = Duration::from_millis(10));
     origin.publish_certificates(&chain.sign_range(1..=9));
-    let nginx = Proxy(Nginx::start(&origin.url));
+    let nginx = Proxy(Nginx::start(&[&origin.url]));
     (chain, origin, nginx)
 }
 
@@ -114,4 +114,25 @@ fn forwards_each_event_without_buffering() {
         origin.publish_certificates(&chain.sign_range(height..=height));
         assert_eq!(event_ids.next(), Some(format!("id: {height}")));
     }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn uses_the_second_relay_while_the_first_is_behind_or_stopped() {
+    let chain = TestChain::new(1, 4);
+    let [behind, healthy] = [(); 2].map(|()| Origin::start(&chain.anchor));
+    behind.server.set_ready(false);
+    healthy.publish_certificates(&chain.sign_range(1..=3));
+    let nginx = Proxy(Nginx::start(&[&behind.url, &healthy.url]));
+    // nginx alternates between the relays, so four requests start at both.
+    let fetch_statuses = |path| [(); 4].map(|()| nginx.fetch_path(path).status);
+    for path in ["/v1/certificates/latest", "/v1/certificates?from=1"] {
+        assert_eq!(fetch_statuses(path), [200; 4], "{path}");
+    }
+    // A 503 from every relay takes none of them out of service.
+    healthy.server.set_ready(false);
+    assert!(String::from_utf8(nginx.fetch_path("/readyz").body).unwrap().contains("catching_up"));
+    healthy.server.set_ready(true);
+    drop(behind);
+    assert_eq!(fetch_statuses("/v1/certificates/latest"), [200; 4]);
 }

@@ -63,24 +63,41 @@ pub struct MockServer {
 impl MockServer {
     /// Starts a server that passes each request's path and query to `respond`.
     pub fn start(respond: impl Fn(&str) -> MockResponse + Send + Sync + 'static) -> Self {
+        Self::start_with_authorization("", respond)
+    }
+
+    /// Like [`Self::start`], but answers 401 unless the `Authorization` header is `authorization`.
+    pub fn start_with_authorization(
+        authorization: &'static str,
+        respond: impl Fn(&str) -> MockResponse + Send + Sync + 'static,
+    ) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let respond = Arc::new(respond);
         thread::spawn(move || {
             for socket in listener.incoming().flatten() {
                 let respond = Arc::clone(&respond);
-                thread::spawn(move || serve_connection(&socket, &*respond));
+                thread::spawn(move || serve_connection(&socket, authorization, &*respond));
             }
         });
         Self { url }
     }
 }
 
-fn serve_connection(mut socket: &TcpStream, respond: &dyn Fn(&str) -> MockResponse) -> io::Result<()> {
+fn serve_connection(
+    mut socket: &TcpStream,
+    expected_authorization: &str,
+    respond: &dyn Fn(&str) -> MockResponse,
+) -> io::Result<()> {
     let head: Vec<_> =
         BufReader::new(socket).lines().map_while(Result::ok).take_while(|line| !line.is_empty()).collect();
     let Some(target) = head.first().and_then(|line| line.split(' ').nth(1)) else { return Ok(()) };
-    let response = respond(target);
+    let authorization = head.iter().find_map(|line| line.strip_prefix("authorization: ")).unwrap_or_default();
+    let response = if authorization == expected_authorization {
+        respond(target)
+    } else {
+        MockResponse::from_status(401, b"")
+    };
     socket.write_all(&response.bytes)?;
     if response.keeps_open {
         io::copy(&mut socket, &mut io::sink())?;

@@ -9,6 +9,8 @@ use tempfile::TempDir;
 
 use crate::wait_until;
 
+const SERVER_LINE: &str = "server 127.0.0.1:8080 max_fails=0;";
+
 /// A child process that is killed when dropped.
 pub struct ChildGuard(pub Child);
 
@@ -30,8 +32,8 @@ pub struct Nginx {
 }
 
 impl Nginx {
-    /// Starts a proxy for the server at `upstream_url`.
-    pub fn start(upstream_url: &str) -> Self {
+    /// Starts a proxy for the servers at `upstream_urls`.
+    pub fn start(upstream_urls: &[&str]) -> Self {
         let directory = TempDir::new().unwrap();
         let path = directory.path().to_str().unwrap();
         let openssl_arguments = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test-relay \
@@ -41,10 +43,14 @@ impl Nginx {
             Command::new("openssl").args(openssl_arguments.split_whitespace()).current_dir(path).output();
         assert!(output.expect("openssl is installed").status.success());
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let format_server =
+            |url: &&str| SERVER_LINE.replace("127.0.0.1:8080", url.trim_start_matches("http://"));
         let site =
             fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx/pelagic.conf"))
                 .unwrap()
-                .replace("127.0.0.1:8080", upstream_url.trim_start_matches("http://"))
+                .replace(SERVER_LINE, &upstream_urls.iter().map(format_server).collect::<String>())
+                // The test machine may have no IPv6 address.
+                .replace("listen [::]:443", &format!("listen unix:{path}/socket"))
                 .replace("listen 443", &format!("listen 127.0.0.1:{port}"))
                 .replace("/var/lib/nginx", path)
                 .replace("/etc/ssl/pelagic", path);

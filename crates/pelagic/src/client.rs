@@ -28,7 +28,13 @@ const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 #[derive(Args)]
 pub struct ServerArguments {
     /// A node or relay; repeat it for redundancy [default: the nodes of the devnet in --directory]
-    #[arg(long = "url", value_name = "URL", env = "PELAGIC_URL", value_delimiter = ',')]
+    #[arg(
+        long = "url",
+        value_name = "URL",
+        env = "PELAGIC_URL",
+        hide_env_values = true,
+        value_delimiter = ','
+    )]
     urls: Vec<Endpoint>,
     /// A devnet's directory, which supplies the defaults
     #[arg(long, value_name = "DIR", default_value = DEFAULT_DIRECTORY)]
@@ -45,7 +51,7 @@ struct ClientArguments {
     /// Stores the highest height seen, so that `latest` never decreases [default: in the user's state directory]
     #[arg(long, value_name = "FILE")]
     high_water_mark: Option<PathBuf>,
-    /// Exit with code 3 if the round of the latest certificate was due longer ago than this
+    /// Exit with code 3 if the round of the latest certificate was due longer ago than this, or is far in the future
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     max_age_ms: Option<u64>,
     /// For --max-age-ms: the Unix time of round 0 [default: that of the devnet in --directory]
@@ -273,6 +279,7 @@ fn is_transient(error: &ClientError) -> bool {
     let mut causes = error.get_failures().iter().map(|(_, cause)| cause);
     causes.any(|cause| match cause {
         EndpointError::Stale { .. } => true,
+        EndpointError::NoRootCertificates | EndpointError::Status { status: 401, .. } => false,
         _ => !cause.is_invalid_response() && cause.get_code() != Some("unknown_path"),
     })
 }

@@ -67,7 +67,7 @@ pub fn create_runtime() -> Result<tokio::runtime::Runtime> {
 pub fn fetch_json(url: &str, path: &str) -> Result<serde_json::Value> {
     let endpoint: Endpoint = url.parse()?;
     let document = create_runtime()?.block_on(endpoint.fetch_json(path, Duration::from_secs(10)));
-    document.with_context(|| format!("cannot fetch {url}{path}"))
+    document.with_context(|| format!("cannot fetch {endpoint}{path}"))
 }
 
 /// A process's total CPU time and current resident memory.

@@ -61,3 +61,21 @@ async fn waiting_watcher_fails_when_its_certificate_expires() {
     drop(origin);
     assert_too_old(watcher.next_certificate().await, 3);
 }
+
+#[tokio::test]
+async fn clock_that_is_an_hour_slow_fails_the_answers_that_depend_on_it() {
+    let origin = start_origin(3);
+    let client = create_fresh_client(&[&origin.url], 2, Duration::ZERO);
+    let errors = [
+        client.get_latest().await.err(),
+        client.get_certificate(4).await.err(),
+        client.get_range(2, 3).await.err(),
+        client.get_round(4).await.err(),
+        client.watch(None).next_certificate().await.err(),
+        client.watch(Some(2)).next_certificate().await.err(),
+    ];
+    for error in errors {
+        assert!(matches!(error, Some(ClientError::FutureRound { height: 3, .. })), "{error:?}");
+    }
+    assert_eq!(client.get_range(2, 2).await.unwrap(), CHAIN.sign_range(2..=3));
+}

@@ -1,5 +1,6 @@
 //! Checks the client against honest servers, and against mock servers that lie.
 
+mod credentials;
 mod freshness;
 mod redundancy;
 
@@ -273,14 +274,9 @@ fn parses_endpoint_urls() {
     {
         assert_eq!(url.parse::<Endpoint>().unwrap().to_string(), expected);
     }
-    for url in [
-        "",
-        "localhost:1",
-        "ftp://localhost",
-        "http://localhost:99999",
-        "http://u@localhost",
-        "http://localhost?a",
-    ] {
+    for url in
+        ["", "localhost:1", "ftp://localhost", "http://localhost:99999", "http://u@", "http://localhost?a"]
+    {
         assert!(url.parse::<Endpoint>().is_err(), "{url}");
     }
     assert_eq!("https://localhost".parse::<Endpoint>().is_ok(), cfg!(feature = "https"));

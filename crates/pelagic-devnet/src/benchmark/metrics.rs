@@ -3,19 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use http_body_util::{BodyExt, Empty, Limited};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
+use pelagic_client::Endpoint;
 use serde::Serialize;
 use tokio::time::timeout;
 
 /// The labels of `pelagic_step_duration_seconds`, in the order in which a height passes them.
 pub const STEPS: [&str; 3] = ["vote", "sign", "store"];
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_METRICS_SIZE: usize = 1 << 20;
 const MIB: f64 = 1024.0 * 1024.0;
 
 /// The mean time that a validator spent in each step of a height, in milliseconds.
@@ -130,21 +125,14 @@ pub fn parse_samples(text: &str) -> Samples {
     samples.filter_map(|(series, value)| Some((series.to_owned(), value.parse().ok()?))).collect()
 }
 
-/// Returns the metrics text of each base URL that answers, with `concurrency` requests at a time.
-pub async fn scrape_nodes(urls: Vec<String>, concurrency: usize) -> Vec<(String, String)> {
-    let client: Client<HttpConnector, Empty<Bytes>> =
-        Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build_http();
-    let scrape_node = |url: String| {
-        let client = client.clone();
-        let request = async move {
-            let response =
-                client.get(format!("{}/metrics", url.trim_end_matches('/')).parse().ok()?).await.ok()?;
-            let body = Limited::new(response.into_body(), MAX_METRICS_SIZE).collect().await.ok()?;
-            Some((url, String::from_utf8(body.to_bytes().into()).ok()?))
-        };
-        async { timeout(SCRAPE_TIMEOUT, request).await.ok().flatten() }
+/// Returns the base URL and metrics text of each endpoint that answers, with `concurrency` requests at a time.
+pub async fn scrape_nodes(endpoints: Vec<Endpoint>, concurrency: usize) -> Vec<(String, String)> {
+    let scrape_node = |endpoint: Endpoint| async move {
+        let body = timeout(SCRAPE_TIMEOUT, endpoint.fetch_body("/metrics", "text/plain")).await.ok()?.ok()?;
+        Some((endpoint.to_string(), String::from_utf8(body.into()).ok()?))
     };
-    let results: Vec<_> = stream::iter(urls).map(scrape_node).buffer_unordered(concurrency).collect().await;
+    let results: Vec<_> =
+        stream::iter(endpoints).map(scrape_node).buffer_unordered(concurrency).collect().await;
     results.into_iter().flatten().collect()
 }
 

@@ -172,16 +172,15 @@ impl Benchmark {
     }
 
     async fn record_metrics(self, stop: CancellationToken) -> Result<MetricsRecorder> {
-        let list_urls = || -> Result<Vec<String>> {
-            let extra_urls = self.metrics_endpoints.iter().map(Endpoint::to_string);
-            Ok(self
-                .list_manifest_urls()
-                .context("cannot list the nodes")?
-                .into_iter()
-                .chain(extra_urls)
-                .collect())
+        let list_endpoints = || -> Result<Vec<Endpoint>> {
+            let urls = self.list_manifest_urls().context("cannot list the nodes")?;
+            urls.iter()
+                .map(|url| Ok(url.parse()?))
+                .chain(self.metrics_endpoints.iter().cloned().map(Ok))
+                .collect()
         };
-        let initial_urls = list_urls()?;
+        let initial_endpoints = list_endpoints()?;
+        let initial_urls: Vec<_> = initial_endpoints.iter().map(Endpoint::to_string).collect();
         let mut recorder = MetricsRecorder::default();
         let mut record_scrapes = |scrapes: Vec<(String, String)>| {
             for (url, text) in scrapes {
@@ -189,15 +188,15 @@ impl Benchmark {
                 recorder.record_samples(url, &text, is_new_process);
             }
         };
-        record_scrapes(scrape_nodes(initial_urls.clone(), BOUNDARY_SCRAPE_CONCURRENCY).await);
+        record_scrapes(scrape_nodes(initial_endpoints, BOUNDARY_SCRAPE_CONCURRENCY).await);
         let scrape_later = async || -> Result<_> {
             sleep(SCRAPE_INTERVAL).await;
-            Ok(scrape_nodes(list_urls()?, BACKGROUND_SCRAPE_CONCURRENCY).await)
+            Ok(scrape_nodes(list_endpoints()?, BACKGROUND_SCRAPE_CONCURRENCY).await)
         };
         while let Some(scrapes) = stop.run_until_cancelled(scrape_later()).await {
             record_scrapes(scrapes?);
         }
-        record_scrapes(scrape_nodes(list_urls()?, BOUNDARY_SCRAPE_CONCURRENCY).await);
+        record_scrapes(scrape_nodes(list_endpoints()?, BOUNDARY_SCRAPE_CONCURRENCY).await);
         Ok(recorder)
     }
 }

@@ -17,7 +17,8 @@ pub async fn fetch_metrics(context: &Context, is_selected: impl Fn(u32) -> bool)
             Some((server.url.clone(), server.validator.filter(|number| is_selected(*number))?))
         })
         .collect();
-    let responses = scrape_nodes(validators.keys().cloned().collect(), validators.len().max(1)).await;
+    let endpoints = validators.keys().map(|url| url.parse().expect("the layout's URLs are valid")).collect();
+    let responses = scrape_nodes(endpoints, validators.len().max(1)).await;
     responses.iter().map(|(url, text)| (validators[url], parse_metrics(text))).collect()
 }
 

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use pelagic_test_support::{EventReader, MockResponse, MockServer, Nginx, Origin, TestChain};
+use pelagic_test_support::{EventReader, MockResponse, MockServer, Nginx, Origin, TestChain, fetch_url};
 
 use crate::support::PortBlock;
 use crate::support::process::{Process, Workspace};
@@ -54,11 +54,70 @@ fn commands_reject_an_old_chain_and_a_url_that_ends_in_v1() {
 }
 
 #[test]
+fn commands_authenticate_and_show_no_credentials() {
+    let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
+    let (_, origin) = start_origin(&workspace, 3);
+    let origin_url = origin.url.clone();
+    let proxy = MockServer::start_with_authorization("Basic dXNlcjpzZWNyZXQ=", move |target| match target {
+        _ if target.contains("stream") => MockResponse::from_events([]),
+        _ => MockResponse::from_body(fetch_url(format!("{origin_url}{target}")).body),
+    });
+    let [url, wrong_url] = ["//user:secret@", "//user:secret2@"].map(|text| proxy.url.replace("//", text));
+    workspace.write_file("invalid-url.toml", format!("relays = ['{url}?a']"));
+    workspace.write_file("invalid-syntax.toml", format!("relays = [{url}]"));
+    workspace.write_file("invalid-type.toml", format!("relays = '{url}'"));
+    for (arguments, expected_code) in [
+        ("get --anchor anchor.json".into(), 0),
+        ("watch --anchor anchor.json --count 1".into(), 0),
+        ("status".into(), 0),
+        ("get --help".into(), 0),
+        (format!("status --url {wrong_url}"), 1),
+        (format!("watch --anchor anchor.json --url {wrong_url}"), 1),
+        (format!("status --url {url}?a"), 2),
+        (format!("status --url {}", url.replace('@', ",secret@")), 2),
+        (format!("status {url}"), 2),
+        (format!("get {url}"), 2),
+        (format!("get --url{url}"), 2),
+        ("node --config invalid-url.toml".into(), 2),
+        ("node --config invalid-syntax.toml".into(), 2),
+        ("node --config invalid-type.toml".into(), 2),
+    ] {
+        let output = workspace.build_command(&arguments).env("PELAGIC_URL", &url).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{arguments}: {output:?}");
+        assert!(!format!("{output:?}").contains("secret"), "{arguments}: {output:?}");
+    }
+
+    let address = format!("127.0.0.1:{}", ports.base_port);
+    let options = format!("--listen {address} --upstream {wrong_url} --upstream {url}");
+    let mut relay = workspace
+        .spawn_command(&format!("relay --anchor anchor.json --data-directory relay {options}"), "log");
+    relay.wait_for_output("relay has caught up");
+    relay.wait_for_output("status 401");
+    let documents = ["metrics", "v1/status"].map(|path| fetch_url(format!("http://{address}/{path}")).body);
+    let text = relay.read_log() + str::from_utf8(&documents.concat()).unwrap();
+    assert!(!text.contains("secret"), "{text}");
+}
+
+#[test]
+#[cfg(feature = "https")]
+fn commands_name_an_empty_root_store() {
+    let workspace = Workspace::new();
+    let (_, origin) = start_origin(&workspace, 1);
+    workspace.write_file("empty.pem", "");
+    for name in ["get", "watch"] {
+        let url = origin.url.replace("http", "https");
+        let mut command = workspace.build_command(&format!("{name} --anchor anchor.json --url {url}"));
+        let output = command.env("SSL_CERT_FILE", "empty.pem").env_remove("SSL_CERT_DIR").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("set SSL_CERT_FILE"), "{output:?}");
+    }
+}
+
+#[test]
 #[ignore = "needs nginx and openssl"]
 fn commands_reach_a_server_through_nginx_only_with_a_trusted_certificate() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
     let (chain, origin) = start_origin(&workspace, 3);
-    let nginx = Nginx::start(&origin.url);
+    let nginx = Nginx::start(&[&origin.url]);
     let build_command = |arguments: &str, url: &str| -> Command {
         let mut command = workspace.build_command(&format!("{arguments} {url} --anchor anchor.json"));
         command.env("SSL_CERT_FILE", &nginx.certificate_path);

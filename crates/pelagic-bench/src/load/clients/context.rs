@@ -104,8 +104,6 @@ fn resolve_server(url: &str) -> Result<Server> {
         .to_socket_addrs()
         .ok()
         .and_then(|mut all| all.next());
-    Ok(Server {
-        endpoint,
-        address: address.with_context(|| format!("cannot resolve {url} as http://HOST:PORT"))?,
-    })
+    let address = address.with_context(|| format!("cannot resolve {endpoint} as http://HOST:PORT"))?;
+    Ok(Server { endpoint, address })
 }

@@ -66,14 +66,20 @@ pub async fn read_stream(
 }
 
 async fn open_stream(context: &Context, index: usize, from: u64) -> Result<TcpStream, Failure> {
-    let address = context.servers[index % context.servers.len()].address;
+    let server = &context.servers[index % context.servers.len()];
+    let address = server.address;
+    let authorization =
+        server.endpoint.get_authorization().map(|value| format!("authorization: {value}\r\n"));
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     if let Some(source) = fastrand::choice(&context.plan.source_addresses) {
         socket.bind(SocketAddr::new(*source, 0))?;
     }
     let mut socket = socket.connect(address).await?;
     // HTTP/1.0 keeps a proxy from chunking the body.
-    let request = format!("GET /v1/certificates/stream?from={from} HTTP/1.0\r\nhost: {address}\r\n\r\n");
+    let request = format!(
+        "GET /v1/certificates/stream?from={from} HTTP/1.0\r\nhost: {address}\r\n{}\r\n",
+        authorization.unwrap_or_default()
+    );
     socket.write_all(request.as_bytes()).await?;
     Ok(socket)
 }

@@ -1,0 +1,50 @@
+//! Credentials in an endpoint's URL (Q6).
+
+use super::*;
+
+#[tokio::test]
+async fn authenticates_requests_and_streams() {
+    let server = MockServer::start_with_authorization("Basic dXNlcjpzZWNyZXQ=", |target| match target {
+        _ if target.contains("stream") => MockResponse::from_events(&sign_heights(&[1])),
+        _ => encode_response(&sign_heights(&[1])),
+    });
+    let create = |user_info| create_client(&[&server.url.replace("//", &format!("//{user_info}"))]);
+    assert_next_heights(&mut create("user:secret@").watch(None), [1]).await;
+    for user_info in ["", "user:other-secret@"] {
+        let error = create(user_info).get_latest().await.unwrap_err();
+        let text = format!("{error} {error:?}");
+        assert!(text.contains("status 401") && !text.contains("user") && !text.contains("secret"), "{text}");
+    }
+}
+
+#[test]
+fn decodes_credentials_as_typed_or_percent_encoded() {
+    for (user_info, expected) in [
+        ("a:p%40%2F%C3%A9", "Basic YTpwQC/DqQ=="),
+        ("a:p@%2fé", "Basic YTpwQC/DqQ=="),
+        ("a:1%:", "Basic YToxJTo="),
+        ("token", "Basic dG9rZW46"),
+    ] {
+        let endpoint: Endpoint = format!("http://{user_info}@[::1]:2/a/").parse().unwrap();
+        assert_eq!(endpoint.clone_with_new_pool().get_authorization(), Some(expected));
+        assert_eq!(format!("{endpoint} {endpoint:?}"), "http://[::1]:2/a http://[::1]:2/a");
+    }
+}
+
+#[test]
+fn invalid_url_is_shown_without_credentials() {
+    for (url, expected) in [
+        ("ftp://user:secret@host", "ftp://***@host"),
+        ("user:secret@host:1", "***@host:1"),
+        ("user:secret://@host", "***@host"),
+        ("http://user:secret@host:99999", "http://***@host:99999"),
+        ("http://user:1/secret@host", "http://***@host"),
+        ("http://user:#secret@host", "http://***@host"),
+        ("http://user:secret", "http://user:***"),
+        ("http://host?key=secret", "http://host?***"),
+    ] {
+        let error = url.parse::<Endpoint>().unwrap_err();
+        let text = format!("{error} {error:?}");
+        assert!(text.contains(&format!("{expected:?}")) && !text.contains("secret"), "{text}");
+    }
+}
