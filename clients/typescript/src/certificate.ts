@@ -176,6 +176,12 @@ function decodeCandidate(anchor: TrustAnchor, encoded: Uint8Array | string): Can
   return { certificate, signedMessages };
 }
 
+/** Throws unless the signature of the final certificate `bytes` is valid. It skips the receipt. */
+export function* verifyWithoutReceipt(anchor: TrustAnchor, bytes: Uint8Array): Steps<void> {
+  const { body, signature } = splitCertificate(bytes);
+  yield* verifyCandidates(anchor, [decodeCandidate(anchor, concatBytes(body, signature))], false);
+}
+
 function listSetBits(bitmap: Uint8Array): number[] {
   const indices: number[] = [];
   for (const [byteIndex, byte] of bitmap.entries()) {

@@ -9,7 +9,7 @@
 import { TrustAnchor, type TrustAnchorJson } from "./anchor.ts";
 import type { FinalCertificate } from "./certificate.ts";
 import { parseUint64 } from "./encoding.ts";
-import { type Answer, Call, type EndpointOptions, EndpointSet, isNotFinal } from "./endpoints.ts";
+import { type EndpointOptions, EndpointSet } from "./endpoints.ts";
 import { EndpointsError, PelagicError } from "./errors.ts";
 import { Freshness, type FreshnessOptions } from "./freshness.ts";
 import type { HighWaterMarkStore } from "./high-water-mark.ts";
@@ -22,8 +22,10 @@ import {
   queryRound,
   type RoundOutcome,
 } from "./queries.ts";
-import { applyJitter, MAX_RETRY_DELAY_MS, sleep } from "./scheduling.ts";
-import { verifySingle } from "./sequence.ts";
+import { Backoff, sleep } from "./scheduling.ts";
+import { type Answer, Call, isNotFinal, PreferredSource, Selection } from "./selection.ts";
+import { screenCertificate, verifySingle } from "./sequence.ts";
+import { isOverload } from "./transport.ts";
 
 /** Certificates per range request, and per batch verification. */
 const PAGE_SIZE = 100;
@@ -52,6 +54,7 @@ export class PelagicClient {
   readonly #endpoints: EndpointSet;
   readonly #store: HighWaterMarkStore | undefined;
   readonly #freshness: Freshness | undefined;
+  readonly #pageSource = new PreferredSource();
   #highWaterMark = -1n;
   #highestVerified: FinalCertificate | undefined;
 
@@ -105,8 +108,13 @@ export class PelagicClient {
         const page = await this.#runLookup(
           call,
           (context) =>
-            this.#probeIfSlow(context, queryPage(context, height, pageSize, range.at(-1))),
+            this.#probeIfSlow(
+              context,
+              height + BigInt(pageSize - 1),
+              queryPage(context, height, pageSize, range.at(-1)),
+            ),
           (latest) => latest.height >= height,
+          this.#pageSource,
         );
         range.push(...page);
       }
@@ -141,40 +149,76 @@ export class PelagicClient {
    * is wrong, or no endpoint has a certificate that satisfies `freshness`.
    */
   async *watch({ from, signal }: WatchOptions = {}): AsyncGenerator<FinalCertificate, never> {
-    let stream: MergedStream;
-    if (from === undefined) {
-      const latest = await this.#waitForLatest(signal);
-      yield latest;
-      stream = new MergedStream(this.anchor, this.#endpoints, latest.height + 1n, latest);
-    } else {
-      stream = new MergedStream(this.anchor, this.#endpoints, this.#parseHeight(from, "from"));
-    }
+    let parent = from === undefined ? await this.#waitForLatest(signal) : undefined;
+    let nextHeight = parent
+      ? parent.height + 1n
+      : this.#parseHeight(from as bigint | number, "from");
+    let backlogEndHeight = -1n;
+    let stream: MergedStream | undefined;
+    if (parent) yield parent;
     try {
       for (;;) {
-        const certificates = await stream.readBatch(this.#computeFreshDurationMs(), signal);
-        await this.#raiseHighWaterMark(certificates.at(-1));
+        if (nextHeight > backlogEndHeight)
+          stream ??= new MergedStream(this.anchor, this.#endpoints, nextHeight, parent);
+        const certificates = await (stream?.readBatch(this.#computeFreshDurationMs(), signal) ??
+          this.#waitForPage(nextHeight, backlogEndHeight, parent, signal));
+        const backlogEnd = stream?.backlogEnd;
+        if (backlogEnd) {
+          stream?.close();
+          [stream, backlogEndHeight] = [undefined, backlogEnd.height];
+        }
+        await this.#raiseHighWaterMark(backlogEnd ?? certificates.at(-1));
         if (this.#computeFreshDurationMs() < 0) await this.#waitForLatest(signal);
         for (const certificate of certificates) {
           signal?.throwIfAborted();
+          [parent, nextHeight] = [certificate, certificate.height + 1n];
           yield certificate;
         }
       }
     } finally {
-      stream.close();
+      stream?.close();
     }
   }
 
-  /** Retries `getLatest` until it succeeds. A client that requires freshness cannot wait. */
-  async #waitForLatest(signal: AbortSignal | undefined): Promise<FinalCertificate> {
+  #waitForLatest(signal: AbortSignal | undefined): Promise<FinalCertificate> {
+    return this.#retryCall(signal, (call) => this.#fetchLatest(call));
+  }
+
+  /** Returns the next page of the final heights `from` to `lastHeight`. */
+  #waitForPage(
+    from: bigint,
+    lastHeight: bigint,
+    parent: FinalCertificate | undefined,
+    signal: AbortSignal | undefined,
+  ): Promise<FinalCertificate[]> {
+    const pageSize = Math.min(Number(lastHeight - from) + 1, PAGE_SIZE);
+    return this.#retryCall(signal, (call) =>
+      this.#runQuery(
+        call,
+        (context) => queryPage(context, from, pageSize, parent),
+        this.#pageSource,
+      ),
+    );
+  }
+
+  /** Repeats `runCall` until it succeeds. A client that holds no fresh certificate cannot wait. */
+  async #retryCall<Result>(
+    signal: AbortSignal | undefined,
+    runCall: (call: Call) => Promise<Result>,
+  ): Promise<Result> {
+    const backoff = new Backoff();
     for (;;) {
       try {
-        return await this.#fetchLatest(new Call(signal, { retriesUnavailable: !this.#freshness }));
+        return await runCall(new Call(signal, { retriesUnavailable: !this.#freshness }));
       } catch (error) {
         if (!(error instanceof EndpointsError) || isMisconfiguration(error.failures)) throw error;
         this.#freshness?.requirePlausibleClock(this.#highestVerified);
         if (this.#computeFreshDurationMs() < 0) throw new EndpointsError(error.failures, "too_old");
+        await sleep(
+          backoff.takeDelayMs(error.failures.every(({ error }) => isOverload(error))),
+          signal,
+        );
       }
-      await sleep(applyJitter(MAX_RETRY_DELAY_MS), signal);
     }
   }
 
@@ -185,7 +229,8 @@ export class PelagicClient {
       return {
         rank: latest.height,
         isConclusive: this.#freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false,
-        verifyResult: async () => {
+        verifyResult: async (isSuspect) => {
+          if (isSuspect) await screenCertificate(this.anchor, latest);
           const verified = await verifySingle(this.anchor, latest);
           this.#freshness?.requireFresh(verified);
           return verified;
@@ -207,15 +252,16 @@ export class PelagicClient {
     call: Call,
     fetchAnswer: (context: QueryContext) => Promise<Answer<Result>>,
     provesFinal: (latest: FinalCertificate) => boolean,
+    source?: PreferredSource,
   ): Promise<Result> {
     try {
-      return await this.#runQuery(call, fetchAnswer);
+      return await this.#runQuery(call, fetchAnswer, source);
     } catch (error) {
       if (!isNotFinal(error)) throw error;
       const isBelowMark = (this.#highestVerified?.height ?? -1n) < this.#highWaterMark;
       if (isBelowMark || this.#computeFreshDurationMs() < 0) await this.#fetchLatest(call);
       if (!this.#highestVerified || !provesFinal(this.#highestVerified)) throw error;
-      return this.#runQuery(call, fetchAnswer);
+      return this.#runQuery(call, fetchAnswer, source);
     }
   }
 
@@ -223,25 +269,32 @@ export class PelagicClient {
    * A page may take longer than the grace period to download. The endpoint's latest certificate
    * does not, and raises the mark so that a stale endpoint's empty page cannot end the range.
    */
-  async #probeIfSlow<Page>(context: QueryContext, page: Promise<Page>): Promise<Page> {
-    const probeLatest = async (): Promise<void> => {
-      const latest = await fetchLatest(context);
-      if (latest.height <= this.#highWaterMark) return;
+  async #probeIfSlow<Page>(
+    context: QueryContext,
+    lastHeight: bigint,
+    page: Promise<Page>,
+  ): Promise<Page> {
+    if (context.mark >= lastHeight || this.#endpoints.urls.length === 1) return page;
+    // A failure of the endpoint or the store also affects the page, which reports it.
+    const response = fetchLatest(context).catch(() => undefined);
+    const verifyLatest = async (): Promise<void> => {
+      const latest = await response;
+      if (!latest || latest.height <= this.#highWaterMark) return;
       await this.#raiseHighWaterMark(await verifySingle(this.anchor, latest));
     };
-    // A failure of the endpoint or the store also affects the page, which reports it.
-    const timer = setTimeout(() => probeLatest().catch(() => undefined), PROBE_DELAY_MS);
+    const timer = setTimeout(() => verifyLatest().catch(() => undefined), PROBE_DELAY_MS);
     return page.finally(() => clearTimeout(timer));
   }
 
   async #runQuery<Result>(
     call: Call,
     fetchAnswer: (context: QueryContext) => Promise<Answer<Result>>,
+    source?: PreferredSource,
   ): Promise<Result> {
     const mark = await this.#loadHighWaterMark();
-    return this.#endpoints.selectAnswer(call, (context) =>
+    return new Selection(this.#endpoints, call, (context) =>
       fetchAnswer({ ...context, anchor: this.anchor, mark }),
-    );
+    ).selectResult(source);
   }
 
   /** Returns how long the client still holds a fresh certificate; negative if it holds none. */

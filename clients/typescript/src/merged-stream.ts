@@ -4,10 +4,12 @@ import type { FinalCertificate } from "./certificate.ts";
 import type { EndpointSet } from "./endpoints.ts";
 import type { EndpointFailure } from "./errors.ts";
 import { Condition } from "./scheduling.ts";
-import { verifySequence } from "./sequence.ts";
+import { verifySequence, verifySingle } from "./sequence.ts";
 import { Subscription } from "./subscription.ts";
 
 export class MergedStream {
+  /** A certificate far ahead. It ends the stream: the caller must read up to it in pages. */
+  backlogEnd: FinalCertificate | undefined;
   readonly #anchor: TrustAnchor;
   readonly #endpoints: EndpointSet;
   readonly #subscriptions: readonly Subscription[];
@@ -30,11 +32,17 @@ export class MergedStream {
     );
   }
 
-  /** Returns the next verified heights, or none if `timeoutMs` passes first. */
+  /** Returns the next verified heights, or none at `timeoutMs` or a new `backlogEnd`. */
   async readBatch(timeoutMs: number, signal: AbortSignal | undefined): Promise<FinalCertificate[]> {
     const deadlineMs = performance.now() + timeoutMs;
     for (;;) {
       signal?.throwIfAborted();
+      const distant = this.#subscriptions.find((subscription) => subscription.peekBacklogEnd());
+      if (distant) {
+        await this.#verifyBacklog(distant);
+        if (this.backlogEnd) return [];
+        continue;
+      }
       this.#reportFailures();
       const retryDelaysMs = this.#subscriptions.map((subscription) => subscription.fillBuffer());
       const { source, batch } = this.#subscriptions
@@ -63,6 +71,15 @@ export class MergedStream {
 
   close(): void {
     for (const subscription of this.#subscriptions) subscription.closeConnection();
+  }
+
+  async #verifyBacklog(source: Subscription): Promise<void> {
+    try {
+      const latest = source.peekBacklogEnd();
+      this.backlogEnd = latest && (await verifySingle(this.#anchor, latest));
+    } catch (error) {
+      source.rejectBatch(error);
+    }
   }
 
   #reportFailures(): void {

@@ -2,10 +2,11 @@
 import type { TrustAnchor } from "./anchor.ts";
 import type { FinalCertificate } from "./certificate.ts";
 import { getProperty } from "./encoding.ts";
-import type { Answer } from "./endpoints.ts";
 import { PelagicError } from "./errors.ts";
+import type { Answer } from "./selection.ts";
 import {
   parseCertificateJson,
+  screenCertificate,
   type UnverifiedCertificate,
   verifySequence,
   verifySingle,
@@ -84,7 +85,7 @@ export async function queryPage(
     isConclusive: page.length === limit,
     async verifyResult(isSuspect) {
       // A forged page outranks the valid ones only by a last height that is not final.
-      if (isSuspect) await verifySingle(context.anchor, last);
+      if (isSuspect) await screenCertificate(context.anchor, last);
       return verifySequence(context.anchor, page, parent);
     },
   };
@@ -144,7 +145,7 @@ async function querySkippedRound(
   return { rank: 0n, isConclusive: true, verifyResult };
 }
 
-async function fetchCertificate(
+export async function fetchCertificate(
   context: RequestContext,
   path: string,
   expectedHeight?: bigint,

@@ -1,8 +1,10 @@
 /** Waiting, and sharing the event loop with the application. */
 import { MAX_TIMEOUT_MS } from "./encoding.ts";
 
-/** Bounds the lag behind an endpoint that has just recovered. */
-export const MAX_RETRY_DELAY_MS = 800;
+/** The maximum bounds the lag behind an endpoint that has just recovered. */
+const RETRY_DELAYS_MS = { minimum: 100, maximum: 800 };
+/** With jitter, the first delay after a refusal is at least its `Retry-After`. */
+const OVERLOAD_DELAYS_MS = { minimum: 2000, maximum: 8000 };
 const TIME_SLICE_MS = 8;
 
 /** A computation that yields wherever it may be suspended. */
@@ -74,4 +76,16 @@ export function sleep(durationMs: number, signal: AbortSignal | undefined): Prom
 /** Returns 50 to 100% of `delayMs`, which spreads out the clients of an endpoint that has failed. */
 export function applyJitter(delayMs: number): number {
   return delayMs * (0.5 + Math.random() / 2);
+}
+
+/** Exponential backoff with jitter. */
+export class Backoff {
+  #delayMs = 0;
+
+  /** Returns the next delay. With `isOverload` it is longer, so as not to sustain the overload. */
+  takeDelayMs(isOverload: boolean): number {
+    const { minimum, maximum } = isOverload ? OVERLOAD_DELAYS_MS : RETRY_DELAYS_MS;
+    this.#delayMs = Math.min(Math.max(2 * this.#delayMs, minimum), maximum);
+    return applyJitter(this.#delayMs);
+  }
 }

@@ -5,6 +5,7 @@ import {
   readPosition,
   splitCertificate,
   verifyFinalBatch,
+  verifyWithoutReceipt,
 } from "./certificate.ts";
 import { getProperty } from "./encoding.ts";
 import { PelagicError } from "./errors.ts";
@@ -52,6 +53,14 @@ export async function verifySequence(
     }
   }
   return certificates;
+}
+
+/** Rejects a forged signature at less than half the cost of `verifySingle`. It proves no finality. */
+export function screenCertificate(
+  anchor: TrustAnchor,
+  { bytes }: UnverifiedCertificate,
+): Promise<void> {
+  return runInTimeSlices(verifyWithoutReceipt(anchor, bytes));
 }
 
 export async function verifySingle(

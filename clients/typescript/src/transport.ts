@@ -8,6 +8,8 @@ export const MAX_CERTIFICATE_JSON_LENGTH = 8192;
 /** The limit on the comments and other text between two events of a stream. */
 const MAX_IDLE_LENGTH = 65_536;
 const MAX_QUOTED_LENGTH = 200;
+/** The number of characters that restart the timer of a download. A trickle of fewer does not. */
+const PROGRESS_LENGTH = 4096;
 
 export interface RequestContext {
   readonly fetch: typeof fetch;
@@ -19,6 +21,7 @@ export interface RequestContext {
 
 /** An error status, with the `error` object of the response body. */
 class StatusError extends PelagicError {
+  readonly status: number;
   readonly details: unknown;
 
   constructor(status: number, details: unknown) {
@@ -29,6 +32,7 @@ class StatusError extends PelagicError {
     const isUnknownPath = getProperty(details, "code") === "unknown_path";
     const advice = isUnknownPath ? "; an endpoint is the server's base URL, without /v1" : "";
     super(isUnknownPath ? "unknown_path" : "http_status", `HTTP status ${status}${quote}${advice}`);
+    this.status = status;
     this.details = details;
   }
 }
@@ -36,6 +40,14 @@ class StatusError extends PelagicError {
 /** Returns the field `name` of the API error that caused `error`, or undefined if none did. */
 export function getErrorField(error: unknown, name: string): unknown {
   return error instanceof StatusError ? getProperty(error.details, name) : undefined;
+}
+
+/** Returns whether the endpoint refused the request because of its limits. */
+export function isOverload(error: unknown): boolean {
+  return (
+    error instanceof StatusError &&
+    (error.status === 429 || getErrorField(error, "code") === "too_many_connections")
+  );
 }
 
 /** Returns the parsed body of `GET path`. */
@@ -148,9 +160,14 @@ class Exchange {
 
   async readText(maxLength: number): Promise<string> {
     let body = "";
+    let targetLength = PROGRESS_LENGTH;
     for await (const text of this.readChunks()) {
       body += text;
       if (body.length > maxLength) throw createSizeError(maxLength);
+      if (body.length < targetLength) continue;
+      targetLength = body.length + PROGRESS_LENGTH;
+      this.stopTimer();
+      this.startTimer();
     }
     return body;
   }

@@ -79,6 +79,37 @@ test("waits for a silent endpoint once per call", async (context) => {
   assert.deepEqual(codes, ["timeout", "timeout"]);
 });
 
+test("verifies answers while it waits for a silent endpoint", async (context) => {
+  const handlers = [createChainHandler(forgedChain, 200), replyAfterFailure(handleHealthy)];
+  const { client, codes } = await startClient(context, handlers);
+  assert.equal((await client.getLatest()).height, 121n);
+  assert.deepEqual(codes, ["invalid_signature"]);
+});
+
+test("accepts a valid answer from a former forger, beside a silent endpoint", async (context) => {
+  const script = [createChainHandler(forgedChain, 200)];
+  const handleRecovering: Handler = (url, response) =>
+    (script.shift() ?? handleHealthy)(url, response);
+  const fallSilent: Handler = (url, response) =>
+    url.pathname.endsWith("/1") && sendJson(response, {}, 503);
+  const { client } = await startClient(context, [fallSilent, handleRecovering], {
+    gracePeriodMs: 500,
+  });
+  await assert.rejects(client.getCertificate(1), { code: "endpoints_failed" });
+  assert.equal((await client.getLatest()).height, 121n);
+});
+
+test("returns to the streams after a backlog", async (context) => {
+  const handleGrowing: Handler = (url, response) =>
+    createChainHandler(chain, url.pathname.endsWith("stream") ? 42 : 40)(url, response);
+  const { client, codes } = await startClient(context, [handleGrowing, handleGrowing]);
+  assert.deepEqual(
+    listHeights(await collectItems(client.watch({ from: 1 }), 42)),
+    listIntegers(1, 42),
+  );
+  assert.deepEqual(codes, []);
+});
+
 test("verifies one forged page of an endpoint, not one per request", async (context) => {
   const handlers = [createChainHandler(forgedChain, 9), handleHealthy];
   const { client, codes } = await startClient(context, handlers);
@@ -122,7 +153,8 @@ test("joins a range from endpoints that each store a part", async (context) => {
 
 test("yields each height from whichever stream delivers it first", async (context) => {
   const streams: ServerResponse[] = [];
-  const holdStream: Handler = (_, response) => streams.push(response);
+  const holdStream: Handler = (url, response) =>
+    url.pathname.endsWith("stream") ? streams.push(response) : sendJson(response, {}, 503);
   const { client, codes } = await startClient(context, [holdStream, holdStream, holdStream]);
   const sendHeights = (index: number, heights: number[]): unknown =>
     streams[index]?.write(heights.map((height) => formatEvent(chain.getEncoded(height))).join(""));
@@ -148,7 +180,10 @@ for (const from of [undefined, 121]) {
   test(`watches from ${from ?? "the latest"} on a recovered endpoint, beside a silent one`, async (context) => {
     const script = [replyWith({}, 503), replyWith({}, 503)];
     const handleRecovering: Handler = (url, response) =>
-      (script.shift() ?? handleHealthy)(url, response);
+      ((url.pathname.endsWith(from ? "stream" : "latest") && script.shift()) || handleHealthy)(
+        url,
+        response,
+      );
     const { client, codes } = await startClient(context, [ignoreRequest, handleRecovering], {
       gracePeriodMs: 50,
     });

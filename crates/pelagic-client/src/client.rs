@@ -9,9 +9,10 @@ use crate::endpoint_set::EndpointSet;
 use crate::high_water_mark::HighWaterMark;
 use crate::queries::{HeightQuery, LatestQuery, PageQuery, QueryContext, RoundQuery};
 use crate::verifier::Verifier;
-use crate::{ClientError, ClientOptions, Endpoint, RoundOutcome, Watcher};
+use crate::{ClientError, ClientOptions, Endpoint, HedgeDelay, RoundOutcome, Watcher};
 
-const MAX_PAGE_SIZE: usize = 1000;
+/// The most certificates in one request: 76 KB at 400 validators.
+pub const PAGE_SIZE: usize = 250;
 
 /// A verifying client. Its clones share the connections and the high-water mark.
 #[derive(Clone)]
@@ -20,6 +21,7 @@ pub struct Client {
     pub(crate) endpoints: Arc<EndpointSet>,
     pub(crate) options: ClientOptions,
     high_water_mark: Arc<HighWaterMark>,
+    page_hedge_delay: Arc<HedgeDelay>,
 }
 
 impl Client {
@@ -36,6 +38,7 @@ impl Client {
             high_water_mark: Arc::new(HighWaterMark::open(options.high_water_mark_path.clone(), &anchor)?),
             verifier: Arc::new(Verifier::new(anchor)),
             endpoints: Arc::new(EndpointSet::new(endpoints, &options)),
+            page_hedge_delay: Arc::default(),
             options,
         })
     }
@@ -90,12 +93,9 @@ impl Client {
         let mut certificates = Vec::new();
         // A short page may be a truncated one, so only an empty page ends the range.
         while let (limit @ 1.., Some(from)) =
-            ((limit - certificates.len()).min(MAX_PAGE_SIZE), from.checked_add(certificates.len() as u64))
+            (limit - certificates.len(), from.checked_add(certificates.len() as u64))
         {
-            let query_page = || async {
-                self.endpoints.select_answer(PageQuery { context: self.create_context()?, from, limit }).await
-            };
-            let page = self.query_with_freshness(query_page, Vec::is_empty).await?;
+            let page = self.query_with_freshness(|| self.query_page(from, limit), Vec::is_empty).await?;
             if page.is_empty() {
                 break;
             }
@@ -123,6 +123,18 @@ impl Client {
     /// Follows the chain from height `from`, or by default from the latest certificate.
     pub fn watch(&self, from: Option<u64>) -> Watcher {
         Watcher::new(self.clone(), from)
+    }
+
+    /// Returns up to `limit` certificates from height `from`, and at most one page.
+    pub(crate) async fn query_page(
+        &self,
+        from: u64,
+        limit: usize,
+    ) -> Result<Vec<FinalCertificate>, ClientError> {
+        let (context, hedge_delay) = (self.create_context()?, Arc::clone(&self.page_hedge_delay));
+        self.endpoints
+            .select_answer(PageQuery { context, from, limit: limit.min(PAGE_SIZE), hedge_delay })
+            .await
     }
 
     pub(crate) fn check_height(&self, height: u64) -> Result<(), ClientError> {
@@ -206,6 +218,10 @@ impl Client {
     fn create_context(&self) -> Result<QueryContext, ClientError> {
         let verified_height = self.verifier.get_highest().map(|certificate| certificate.body.height);
         let known_height = self.high_water_mark.reload_height()?.max(verified_height);
-        Ok(QueryContext { verifier: Arc::clone(&self.verifier), known_height })
+        Ok(QueryContext {
+            verifier: Arc::clone(&self.verifier),
+            known_height,
+            request_timeout: self.options.request_timeout,
+        })
     }
 }

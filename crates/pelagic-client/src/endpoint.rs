@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, USER_AGENT};
 use hyper::{Request, StatusCode};
@@ -18,9 +18,11 @@ use crate::base_url::BaseUrl;
 use crate::connector::{Connector, create_connector};
 use crate::{EndpointError, InvalidEndpoint};
 
-/// Holds 1,000 JSON certificates of the largest committee, and any epoch document.
+/// Holds any page of certificates, and any epoch document.
 const MAX_RESPONSE_SIZE: usize = 4 << 20;
 const MAX_ERROR_SIZE: usize = 4096;
+/// The number of bytes that restart the timeout of a download. A trickle of fewer does not hold it open.
+const PROGRESS_SIZE: usize = 4096;
 /// Shorter than the server's header timeout, so that a request never races with its close.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -66,18 +68,31 @@ impl Endpoint {
     }
 
     /// Fetches the JSON document at `path`, such as `/v1/status`. Nothing in it is verified.
+    ///
+    /// `timeout` limits the wait for the response, and for each further 4 KiB of it.
     pub async fn fetch_json(
         &self,
         path: &str,
         timeout: Duration,
     ) -> Result<serde_json::Value, EndpointError> {
-        let body = run_with_timeout(timeout, self.fetch_body(path, "application/json")).await?;
+        let body = self.download_body(path, "application/json", timeout).await?;
         serde_json::from_slice(&body).map_err(EndpointError::from_malformed)
     }
 
     /// Fetches the body at `path`, with no timeout. Nothing in it is verified.
     pub async fn fetch_body(&self, path: &str, media_type: &'static str) -> Result<Bytes, EndpointError> {
-        collect_body(self.open_body(path, media_type).await?, MAX_RESPONSE_SIZE).await
+        self.download_body(path, media_type, Duration::MAX).await
+    }
+
+    /// Fetches the body at `path`, unless it makes no progress for `timeout` (Q7).
+    pub(crate) async fn download_body(
+        &self,
+        path: &str,
+        media_type: &'static str,
+        timeout: Duration,
+    ) -> Result<Bytes, EndpointError> {
+        let body = run_with_timeout(timeout, self.open_body(path, media_type)).await?;
+        collect_body(body, MAX_RESPONSE_SIZE, timeout).await
     }
 
     /// Sends a request, and returns the unread body of a 200 response.
@@ -101,7 +116,8 @@ impl Endpoint {
             return Ok(response.into_body());
         }
         // A proxy's error page is not JSON, and has only a status to report.
-        let body = collect_body(response.into_body(), MAX_ERROR_SIZE).await.unwrap_or_default();
+        let body =
+            collect_body(response.into_body(), MAX_ERROR_SIZE, Duration::MAX).await.unwrap_or_default();
         let ErrorDetails { code, message, next_height } =
             serde_json::from_slice::<ErrorDocument>(&body).unwrap_or_default().error;
         Err(EndpointError::Status { status: status.as_u16(), code, message, next_height })
@@ -135,10 +151,24 @@ pub(crate) async fn run_with_timeout<T>(
     tokio::time::timeout(timeout, request).await.map_err(|_| EndpointError::Timeout { timeout })?
 }
 
-async fn collect_body(body: Incoming, limit: usize) -> Result<Bytes, EndpointError> {
-    match Limited::new(body, limit).collect().await {
-        Ok(collected) => Ok(collected.to_bytes()),
-        Err(error) if error.is::<LengthLimitError>() => Err(EndpointError::TooLarge { limit }),
-        Err(error) => Err(EndpointError::from_transport(&*error)),
+/// Reads at most `limit` bytes. Each [`PROGRESS_SIZE`] of them must arrive within `timeout`.
+async fn collect_body(mut body: Incoming, limit: usize, timeout: Duration) -> Result<Bytes, EndpointError> {
+    let mut bytes = Vec::new();
+    while run_with_timeout(timeout, read_part(&mut body, &mut bytes, limit)).await? {}
+    Ok(bytes.into())
+}
+
+/// Appends at least [`PROGRESS_SIZE`] bytes of `body`. It returns `false` if the body ends first.
+async fn read_part(body: &mut Incoming, bytes: &mut Vec<u8>, limit: usize) -> Result<bool, EndpointError> {
+    let target_size = bytes.len() + PROGRESS_SIZE;
+    while bytes.len() < target_size {
+        let Some(frame) = body.frame().await else { return Ok(false) };
+        let data =
+            frame.map_err(|error| EndpointError::from_transport(&error))?.into_data().unwrap_or_default();
+        if bytes.len() + data.len() > limit {
+            return Err(EndpointError::TooLarge { limit });
+        }
+        bytes.extend_from_slice(&data);
     }
+    Ok(true)
 }

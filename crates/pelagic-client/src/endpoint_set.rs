@@ -1,6 +1,7 @@
 //! Sends one query to several endpoints concurrently, and selects the best valid answer (Q4).
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::endpoint::run_with_timeout;
+use crate::hedge_delay::MIN_HEDGE_DELAY;
 use crate::{ClientError, ClientOptions, Endpoint, EndpointError};
 
 /// How good an answer is, in ascending order.
@@ -24,11 +25,16 @@ pub(crate) enum Rank {
 
 /// A request that any endpoint can answer.
 pub(crate) trait Query: Clone + Send + Sync + 'static {
-    /// How long the endpoint that won the last query is the only one asked. It saves traffic.
-    const HEDGE_DELAY: Duration = Duration::from_millis(100);
-
     type Response: Send;
     type Answer;
+
+    /// Returns how long the endpoint that won the last query is the only one asked. It saves traffic.
+    fn get_hedge_delay(&self) -> Duration {
+        MIN_HEDGE_DELAY
+    }
+
+    /// Records that the first conclusive answer came `duration` after every endpoint had been asked.
+    fn record_race(&self, _duration: Duration) {}
 
     /// Asks `endpoint`. An endpoint that proves to be behind gets one retry, which waits for it to catch up.
     fn fetch_response(
@@ -83,27 +89,42 @@ impl EndpointSet {
         let preferred_index = self.preferred_index.load(Ordering::Relaxed);
         let mut requests = Requests { tasks: JoinSet::new(), first_attempts: BTreeMap::new() };
         self.send_request(&mut requests, &query, preferred_index, false);
-        let hedge_time = Instant::now() + Q::HEDGE_DELAY;
+        let hedge_time = Instant::now() + query.get_hedge_delay();
+        // Only a download that keeps progressing lasts this long. An endpoint that failed may be faster now.
+        let recheck_interval = self.request_timeout.saturating_mul(2);
+        let mut recheck = pin!(sleep(recheck_interval));
         let mut unasked: Vec<_> =
             (0..self.endpoints.len()).filter(|&index| index != preferred_index).collect();
         let mut best: Option<(Rank, usize, Q::Answer)> = None;
         let mut failures = BTreeMap::new();
-        let mut grace_start: Option<Instant> = None;
-        while !requests.tasks.is_empty() && (grace_start.is_none() || self.has_awaited_request(&requests)) {
-            let grace_elapsed = grace_start.map(|start| start.elapsed()).unwrap_or_default();
+        let mut failed_indices = Vec::new();
+        let mut race_start: Option<Instant> = None;
+        let mut grace_end = pin!(sleep(Duration::MAX));
+        let mut is_in_grace_period = false;
+        while !requests.tasks.is_empty() && (!is_in_grace_period || self.has_awaited_request(&requests)) {
             let completion = tokio::select! {
                 biased;
                 completion = join_next_task(&mut requests.tasks) => Some(completion),
                 () = sleep_until(hedge_time), if !unasked.is_empty() => None,
-                () = sleep(self.grace_period.saturating_sub(grace_elapsed)), if grace_start.is_some() => {
+                () = &mut recheck, if !requests.first_attempts.is_empty() => {
+                    recheck.set(sleep(recheck_interval));
+                    for index in failed_indices.drain(..) {
+                        self.send_request(&mut requests, &query, index, true);
+                    }
+                    None
+                }
+                () = &mut grace_end, if is_in_grace_period => {
                     self.record_overdue_requests(requests);
                     break;
                 }
             };
+            let race_duration = race_start.map(|start| start.elapsed());
             if let Some((index, attempt)) = completion {
                 let is_first_attempt = requests.first_attempts.remove(&index).is_some();
                 if is_first_attempt && is_behind::<Q>(&attempt) {
                     self.send_request(&mut requests, &query, index, true);
+                } else if attempt.is_err() {
+                    failed_indices.push(index);
                 }
                 let result = match attempt {
                     Ok((rank, _)) if best.as_ref().is_some_and(|best| best.0 >= rank) => Ok(()),
@@ -115,10 +136,22 @@ impl EndpointSet {
                 failures.extend(result.err().map(|error| (index, (self.endpoints[index].clone(), error))));
             }
             match best {
-                Some((Rank::Conclusive, ..)) => break,
-                Some((Rank::Provisional(_), ..)) => grace_start = grace_start.or(Some(Instant::now())),
+                Some((Rank::Conclusive, ..)) => {
+                    if let Some(duration) = race_duration {
+                        query.record_race(duration);
+                    }
+                    break;
+                }
+                Some((Rank::Provisional(_), ..)) if !is_in_grace_period => {
+                    is_in_grace_period = true;
+                    grace_end.set(sleep(compute_remaining_grace(
+                        self.grace_period,
+                        race_duration.unwrap_or_default(),
+                    )));
+                }
                 _ => {}
             }
+            race_start.get_or_insert_with(Instant::now);
             for index in unasked.drain(..) {
                 self.send_request(&mut requests, &query, index, false);
             }
@@ -131,10 +164,8 @@ impl EndpointSet {
     }
 
     fn send_request<Q: Query>(&self, requests: &mut Requests<Q>, query: &Q, index: usize, is_retry: bool) {
-        let (query, endpoint, timeout) = (query.clone(), self.endpoints[index].clone(), self.request_timeout);
-        let request = async move {
-            (index, run_with_timeout(timeout, query.fetch_response(&endpoint, is_retry)).await)
-        };
+        let (query, endpoint) = (query.clone(), self.endpoints[index].clone());
+        let request = async move { (index, query.fetch_response(&endpoint, is_retry).await) };
         let handle = requests.tasks.spawn(request);
         if !is_retry {
             requests.first_attempts.insert(index, handle);
@@ -158,6 +189,12 @@ impl EndpointSet {
     }
 }
 
+/// Returns how long to wait after a first answer that took `answer_duration`. `grace_period` runs from the
+/// request, but a slow answer suggests a slow local link, so the others get as long again.
+fn compute_remaining_grace(grace_period: Duration, answer_duration: Duration) -> Duration {
+    grace_period.saturating_sub(answer_duration).max(answer_duration.min(grace_period))
+}
+
 fn is_behind<Q: Query>(attempt: &Attempt<Q>) -> bool {
     matches!(attempt, Ok((Rank::Incomplete(_), _)) | Err(EndpointError::Stale { .. }))
 }
@@ -169,5 +206,19 @@ pub(crate) async fn join_next_task<T: 'static>(tasks: &mut JoinSet<T>) -> T {
         Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // A task is cancelled only when the runtime stops, which drops this future too.
         _ => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grace_period_runs_from_the_request_and_grows_on_a_slow_link() {
+        for (answer_ms, expected_end_ms) in [(0, 750), (375, 750), (500, 1000), (3000, 3750)] {
+            let remaining =
+                compute_remaining_grace(Duration::from_millis(750), Duration::from_millis(answer_ms));
+            assert_eq!(answer_ms + remaining.as_millis() as u64, expected_end_ms);
+        }
     }
 }

@@ -42,6 +42,11 @@ impl ClientError {
         self.get_failures().iter().any(|(_, error)| error.is_invalid_response())
     }
 
+    /// Returns whether every endpoint refused the request because of its limits.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::AllEndpointsFailed { failures } if failures.iter().all(|(_, error)| error.is_overload()))
+    }
+
     /// Returns each endpoint's error, if that is why the call failed.
     pub fn get_failures(&self) -> &[(Endpoint, EndpointError)] {
         match self {
@@ -106,6 +111,11 @@ impl EndpointError {
             self,
             Self::Connection { .. } | Self::NoRootCertificates | Self::Timeout { .. } | Self::Status { .. }
         )
+    }
+
+    /// Returns whether the endpoint refused the request because of its limits.
+    pub fn is_overload(&self) -> bool {
+        matches!(self, Self::Status { status, code, .. } if *status == 429 || code == "too_many_connections")
     }
 
     /// Returns the API error code, if the endpoint answered with one.

@@ -9,10 +9,12 @@
 //!   returned, and an answer that implies a lower latest height is rejected as stale.
 //! - Q3: a [`Watcher`] yields consecutive heights, across reconnections and endpoints.
 //! - Q4: an endpoint that is down, slow, behind or dishonest delays a query by at most the grace
-//!   period, and a stream not at all.
+//!   period, a page by at most its hedge delay, and a stream not at all.
 //! - Q5: with a [`Freshness`], every answer about the end of the chain rests on a certificate within
 //!   its `max_age`.
 //! - Q6: the credentials in an endpoint's URL go only to that endpoint, and appear in no error.
+//! - Q7: a download times out only if it stops progressing, and is repeated only if another endpoint
+//!   may be faster. A client that is far behind therefore downloads about one copy.
 //!
 //! ```no_run
 //! # async fn follow() -> Result<(), Box<dyn std::error::Error>> {
@@ -40,6 +42,7 @@ mod error;
 mod event_stream;
 mod events;
 mod freshness;
+mod hedge_delay;
 mod high_water_mark;
 mod merged_stream;
 mod options;
@@ -49,11 +52,12 @@ mod watcher;
 
 pub use backoff::Backoff;
 pub use base_url::{InvalidEndpoint, redact_url};
-pub use client::Client;
+pub use client::{Client, PAGE_SIZE};
 pub use endpoint::Endpoint;
 pub use error::{ClientError, EndpointError};
 pub use events::{EventDecoder, EventTooLarge};
 pub use freshness::Freshness;
+pub use hedge_delay::HedgeDelay;
 pub use options::{ClientOptions, DEFAULT_GRACE_PERIOD};
 pub use pelagic_certificate::{FinalCertificate, TrustAnchor};
 pub use queries::RoundOutcome;

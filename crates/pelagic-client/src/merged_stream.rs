@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, FinalCertificate};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::endpoint::run_with_timeout;
 use crate::event_stream::EventStream;
 use crate::verifier::Verifier;
-use crate::{Backoff, ClientError, ClientOptions, Endpoint, EndpointError};
+use crate::{Backoff, ClientError, ClientOptions, DEFAULT_GRACE_PERIOD, Endpoint, EndpointError};
+
+/// Every stream carries every height, so a longer backlog is read in pages instead (Q7).
+pub(crate) const MAX_STREAM_BACKLOG: u64 = 32;
 
 pub(crate) struct MergedStream {
     events: mpsc::Receiver<Event>,
@@ -30,7 +35,13 @@ struct Source {
 
 enum Event {
     Certificates(Vec<FinalCertificate>),
-    Failure { index: usize, endpoint: Endpoint, error: EndpointError },
+    /// A verified height is more than [`MAX_STREAM_BACKLOG`] ahead.
+    Backlog,
+    Failure {
+        index: usize,
+        endpoint: Endpoint,
+        error: EndpointError,
+    },
 }
 
 /// What the tasks share.
@@ -39,6 +50,7 @@ struct Merger {
     options: ClientOptions,
     /// With no other endpoint, a stream that only carries heartbeats is the best there is.
     is_heartbeat_progress: bool,
+    stream_count: usize,
     /// The first height not yet verified. Its lock is held until the verified heights are in `events`.
     next_height: Mutex<u64>,
     events: mpsc::Sender<Event>,
@@ -60,6 +72,7 @@ impl MergedStream {
             verifier,
             options,
             is_heartbeat_progress: endpoints.len() == 1,
+            stream_count,
             next_height: Mutex::new(from),
             events: sender,
             idle_sources: Mutex::new(endpoints.iter().cloned().enumerate().map(create_source).collect()),
@@ -69,6 +82,8 @@ impl MergedStream {
     }
 
     /// Returns the next heights, or an error once every endpoint has failed. Cancelling it loses nothing.
+    ///
+    /// An empty result ends the stream: the caller must read the backlog in pages.
     pub(crate) async fn read_certificates(&mut self) -> Result<Vec<FinalCertificate>, ClientError> {
         while self.failures.len() < self.endpoint_count {
             // The tasks end only when the runtime stops, which drops this future too.
@@ -78,6 +93,7 @@ impl MergedStream {
                     self.failures.clear();
                     return Ok(certificates);
                 }
+                Event::Backlog => return Ok(Vec::new()),
                 Event::Failure { index, endpoint, error } => self.failures.insert(index, (endpoint, error)),
             };
         }
@@ -93,14 +109,50 @@ impl Merger {
         let mut source = self.idle_sources.lock().await.pop_front().expect("each task has an endpoint");
         loop {
             source.backoff.wait_for_attempt().await;
-            let Err(error) = self.follow_stream(&source.endpoint).await;
-            source.backoff.record_failure();
+            let Err(error) = self.follow_endpoint(&source.endpoint).await;
+            source.backoff.record_failure(error.is_overload());
             let failure = Event::Failure { index: source.index, endpoint: source.endpoint.clone(), error };
             let _ = self.events.send(failure).await;
             let mut idle_sources = self.idle_sources.lock().await;
             idle_sources.push_back(source);
             source = idle_sources.pop_front().expect("a source was just added");
         }
+    }
+
+    async fn follow_endpoint(&self, endpoint: &Endpoint) -> Result<Infallible, EndpointError> {
+        let (mut check, mut stream) =
+            (pin!(self.check_backlog(endpoint)), pin!(self.follow_stream(endpoint)));
+        // A slow check continues beside the stream.
+        match timeout(DEFAULT_GRACE_PERIOD, &mut check).await {
+            Ok(result) => result?,
+            Err(_) => tokio::select! {
+                result = &mut stream => return result,
+                _ = check => {}
+            },
+        }
+        stream.await
+    }
+
+    /// Ends the merged stream if `endpoint` proves a long backlog. It fails only if `endpoint` is overloaded:
+    /// one that is catching up has no latest height, but serves a stream.
+    async fn check_backlog(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
+        if self.stream_count == 1 {
+            return Ok(());
+        }
+        let request = endpoint.fetch_body("/v1/certificates/latest", "application/json");
+        let body = match run_with_timeout(self.options.request_timeout, request).await {
+            Err(error) if error.is_overload() => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        let max_height = self.next_height.lock().await.saturating_add(MAX_STREAM_BACKLOG);
+        if let Ok(latest) = Certificate::parse(&body, self.verifier.get_anchor())
+            && latest.body.height > max_height
+            && self.verifier.verify_certificate(latest).is_ok()
+        {
+            let _ = self.events.send(Event::Backlog).await;
+            return std::future::pending().await;
+        }
+        Ok(())
     }
 
     async fn follow_stream(&self, endpoint: &Endpoint) -> Result<Infallible, EndpointError> {

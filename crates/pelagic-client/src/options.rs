@@ -17,10 +17,10 @@ pub struct ClientOptions {
     pub high_water_mark_path: Option<PathBuf>,
     /// The maximum age of the latest certificate. By default, any age is accepted.
     pub freshness: Option<Freshness>,
-    /// How long one endpoint may take to answer. The default is 5 s.
+    /// How long one endpoint may take to answer, and to send each further 4 KiB of a page. The default is 5 s.
     pub request_timeout: Duration,
-    /// How long the other endpoints may take to improve on an answer that may be stale, such as
-    /// "not final". The default is 750 ms.
+    /// How long after the request the other endpoints may improve on an answer that may be stale, such as
+    /// "not final". A slow first answer extends it by up to its own duration. The default is 750 ms.
     pub grace_period: Duration,
     /// How long a stream may carry no certificate before it counts as failed and is reopened. With one
     /// endpoint, heartbeats keep the stream open. The default is 5 s.

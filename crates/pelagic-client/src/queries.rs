@@ -2,12 +2,14 @@
 
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate};
 
+use crate::endpoint::run_with_timeout;
 use crate::endpoint_set::{Query, Rank};
 use crate::verifier::{Verifier, check_height};
-use crate::{ClientError, Endpoint, EndpointError};
+use crate::{ClientError, Endpoint, EndpointError, HedgeDelay};
 
 /// An endpoint cannot prove that something is not final yet, so that is the weakest provisional answer.
 const ABSENT: Rank = Rank::Provisional(None);
@@ -30,6 +32,7 @@ pub(crate) struct QueryContext {
     pub(crate) verifier: Arc<Verifier>,
     /// The highest height known to be final. It is at least the high-water mark.
     pub(crate) known_height: Option<u64>,
+    pub(crate) request_timeout: Duration,
 }
 
 /// Asks for the latest certificate. The answer is an error if the chain has none yet.
@@ -41,10 +44,12 @@ pub(crate) struct LatestQuery<F> {
 }
 
 impl<F: Fn(&CertificateBody) -> bool + Clone + Send + Sync + 'static> Query for LatestQuery<F> {
-    const HEDGE_DELAY: std::time::Duration = std::time::Duration::ZERO;
-
     type Response = Self::Answer;
     type Answer = Result<FinalCertificate, ClientError>;
+
+    fn get_hedge_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 
     async fn fetch_response(
         &self,
@@ -114,23 +119,32 @@ pub(crate) struct PageQuery {
     pub(crate) context: QueryContext,
     pub(crate) from: u64,
     pub(crate) limit: usize,
+    pub(crate) hedge_delay: Arc<HedgeDelay>,
 }
 
 impl Query for PageQuery {
     type Response = Vec<Certificate>;
     type Answer = Vec<FinalCertificate>;
 
+    fn get_hedge_delay(&self) -> Duration {
+        self.hedge_delay.get_duration()
+    }
+
+    fn record_race(&self, duration: Duration) {
+        self.hedge_delay.record_download(duration);
+    }
+
     async fn fetch_response(
         &self,
         endpoint: &Endpoint,
         is_retry: bool,
     ) -> Result<(Rank, Self::Response), EndpointError> {
-        let Self { ref context, from, limit } = *self;
+        let Self { ref context, from, limit, .. } = *self;
         if is_retry {
             context.wait_for_catch_up(endpoint).await;
         }
         let path = format!("/v1/certificates?from={from}&limit={limit}");
-        let body = endpoint.fetch_body(&path, "application/octet-stream").await?;
+        let body = endpoint.download_body(&path, "application/octet-stream", context.request_timeout).await?;
         // A cache that ignores `Vary` may answer with JSON.
         let mut certificates = match str::from_utf8(&body) {
             Ok(text) if text.trim_start().starts_with('{') => {
@@ -272,7 +286,8 @@ impl QueryContext {
         path: &str,
     ) -> Result<FinalCertificate, EndpointError> {
         // Unlike negotiated bytes, JSON may come from a cache.
-        let body = endpoint.fetch_body(path, "application/json").await?;
+        let body =
+            run_with_timeout(self.request_timeout, endpoint.fetch_body(path, "application/json")).await?;
         self.verifier.verify_certificate(Certificate::parse(&body, self.verifier.get_anchor())?)
     }
 }

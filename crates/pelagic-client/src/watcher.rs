@@ -13,24 +13,30 @@ use crate::{Backoff, Client, ClientError};
 /// Yields verified certificates at consecutive heights. [`Client::watch`] creates one.
 pub struct Watcher {
     client: Client,
-    /// `None` until an endpoint has named the latest height.
-    from: Option<u64>,
+    /// The height after those in `verified`. `None` until an endpoint has named the latest height.
+    next_height: Option<u64>,
+    /// The heights below this one are read in pages, and the later ones from `stream`.
+    backlog_end: u64,
     stream: Option<MergedStream>,
     verified: VecDeque<FinalCertificate>,
     /// At most one query for the latest height. It is a task, so that it outlives a cancelled call.
     latest_query: JoinSet<Result<u64, ClientError>>,
-    latest_backoff: Backoff,
+    /// At most one query for a page, likewise.
+    page_query: JoinSet<Result<Vec<FinalCertificate>, ClientError>>,
+    query_backoff: Backoff,
 }
 
 impl Watcher {
     pub(crate) fn new(client: Client, from: Option<u64>) -> Self {
         Self {
             client,
-            from,
+            next_height: from,
+            backlog_end: 0,
             stream: None,
             verified: VecDeque::new(),
             latest_query: JoinSet::new(),
-            latest_backoff: Backoff::default(),
+            page_query: JoinSet::new(),
+            query_backoff: Backoff::default(),
         }
     }
 
@@ -52,30 +58,55 @@ impl Watcher {
     }
 
     async fn wait_for_certificates(&mut self) -> Result<(), ClientError> {
-        self.from.map_or(Ok(()), |height| self.client.check_height(height))?;
+        self.next_height.map_or(Ok(()), |height| self.client.check_height(height))?;
         while self.verified.is_empty() {
-            let (Some(from), Some(fresh_duration)) = (self.from, self.client.get_fresh_duration()) else {
-                let latest_height = self.find_latest_height().await?;
-                self.from.get_or_insert(latest_height);
+            let (Some(from), Some(fresh_duration)) = (self.next_height, self.client.get_fresh_duration())
+            else {
+                let client = self.client.clone();
+                let query = async move { client.find_latest_height().await };
+                let latest_height = run_query(&mut self.latest_query, &mut self.query_backoff, query).await?;
+                self.next_height.get_or_insert(latest_height);
                 continue;
             };
-            let Client { endpoints, verifier, options, .. } = &self.client;
-            let stream = self.stream.get_or_insert_with(|| {
-                MergedStream::start(endpoints.get_endpoints(), verifier.clone(), options.clone(), from)
-            });
-            if let Ok(result) = timeout(fresh_duration, stream.read_certificates()).await {
+            if let Ok(result) = timeout(fresh_duration, self.read_certificates(from)).await {
                 self.verified = result?.into();
+                self.next_height = Some(from.saturating_add(self.verified.len() as u64));
             }
         }
         Ok(())
     }
 
-    async fn find_latest_height(&mut self) -> Result<u64, ClientError> {
-        if self.latest_query.is_empty() {
-            self.latest_backoff.wait_for_attempt().await;
-            let client = self.client.clone();
-            self.latest_query.spawn(async move { client.find_latest_height().await });
+    /// Returns zero or more certificates from height `from`. Cancelling it loses nothing.
+    async fn read_certificates(&mut self, from: u64) -> Result<Vec<FinalCertificate>, ClientError> {
+        if from < self.backlog_end {
+            let (client, limit) =
+                (self.client.clone(), (self.backlog_end - from).try_into().unwrap_or(usize::MAX));
+            let query = async move { client.query_page(from, limit).await };
+            return run_query(&mut self.page_query, &mut self.query_backoff, query).await;
         }
-        join_next_task(&mut self.latest_query).await.inspect_err(|_| self.latest_backoff.record_failure())
+        let Client { endpoints, verifier, options, .. } = &self.client;
+        let stream = self.stream.get_or_insert_with(|| {
+            MergedStream::start(endpoints.get_endpoints(), verifier.clone(), options.clone(), from)
+        });
+        let certificates = stream.read_certificates().await?;
+        if certificates.is_empty() {
+            self.stream = None;
+            self.backlog_end =
+                verifier.get_highest().map_or(0, |highest| highest.body.height.saturating_add(1));
+        }
+        Ok(certificates)
     }
+}
+
+/// Returns the result of the query in `tasks`, after starting `query` if there is none.
+async fn run_query<T: Send + 'static>(
+    tasks: &mut JoinSet<Result<T, ClientError>>,
+    backoff: &mut Backoff,
+    query: impl Future<Output = Result<T, ClientError>> + Send + 'static,
+) -> Result<T, ClientError> {
+    if tasks.is_empty() {
+        backoff.wait_for_attempt().await;
+        tasks.spawn(query);
+    }
+    join_next_task(tasks).await.inspect_err(|error| backoff.record_failure(error.is_overload()))
 }

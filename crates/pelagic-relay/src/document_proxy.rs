@@ -1,17 +1,19 @@
-//! Fetches documents that only nodes have, from several upstreams at once.
+//! Fetches documents that only nodes have, from whichever upstream is fastest.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use pelagic_client::{DEFAULT_GRACE_PERIOD, Endpoint};
+use pelagic_client::{DEFAULT_GRACE_PERIOD, Endpoint, HedgeDelay};
 use serde_json::Value;
 use tokio::time::{Instant, timeout, timeout_at};
 
 const CACHE_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_CACHED_DOCUMENTS: usize = 16;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds how long a slow upstream holds `fetch_lock` after the others have failed.
+const MAX_FETCH_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub(crate) enum ProxyError {
@@ -28,7 +30,14 @@ pub(crate) struct DocumentProxy {
     /// By path.
     cache: parking_lot::Mutex<HashMap<String, CacheEntry>>,
     /// Clients cause at most one request per upstream at a time.
-    fetch_lock: tokio::sync::Mutex<()>,
+    fetch_lock: tokio::sync::Mutex<Preference>,
+}
+
+/// The upstream that gave the last document, and for how long it is the only one asked.
+#[derive(Default)]
+struct Preference {
+    url: String,
+    hedge_delay: HedgeDelay,
 }
 
 impl DocumentProxy {
@@ -46,12 +55,12 @@ impl DocumentProxy {
         if let Some(result) = self.find_cached(path) {
             return result;
         }
-        let _fetch_guard =
+        let mut preference =
             timeout(FETCH_TIMEOUT, self.fetch_lock.lock()).await.map_err(|_| ProxyError::Unavailable)?;
         if let Some(result) = self.find_cached(path) {
             return result;
         }
-        let result = self.fetch_document(path, upstreams, is_valid).await;
+        let result = self.fetch_document(&mut preference, path, upstreams, is_valid).await;
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_DOCUMENTS {
             cache.clear();
@@ -67,26 +76,42 @@ impl DocumentProxy {
 
     async fn fetch_document(
         &self,
+        preference: &mut Preference,
         path: &str,
         upstreams: &[&Endpoint],
         is_valid: impl Fn(&Value) -> bool,
     ) -> Result<Value, ProxyError> {
-        let mut responses = FuturesUnordered::new();
-        for &endpoint in upstreams {
-            responses.push(async move { (endpoint, endpoint.fetch_json(path, FETCH_TIMEOUT).await) });
-        }
-        let (mut error, mut deadline) = (ProxyError::Unavailable, Instant::now() + FETCH_TIMEOUT);
-        while let Ok(Some((endpoint, response))) = timeout_at(deadline, responses.next()).await {
-            match response {
-                Ok(document) if is_valid(&document) => return Ok(document),
-                Ok(_) => tracing::warn!(upstream = %endpoint, path, "document contradicts the chain"),
-                Err(cause) if cause.get_code() == Some(self.not_found_code) => {
+        let fetch_from =
+            async |index: usize| (upstreams[index], upstreams[index].fetch_json(path, FETCH_TIMEOUT).await);
+        let (preferred, mut unasked): (Vec<_>, Vec<_>) =
+            (0..upstreams.len()).partition(|&index| upstreams[index].to_string() == preference.url);
+        let mut responses: FuturesUnordered<_> = preferred.into_iter().map(fetch_from).collect();
+        let (mut error, mut race_start) = (ProxyError::Unavailable, None::<Instant>);
+        let mut deadline = Instant::now() + MAX_FETCH_DURATION;
+        let mut completion =
+            timeout(preference.hedge_delay.get_duration(), responses.next()).await.ok().flatten();
+        loop {
+            match completion {
+                Some((endpoint, Ok(document))) if is_valid(&document) => {
+                    preference.url = endpoint.to_string();
+                    if let Some(start) = race_start {
+                        preference.hedge_delay.record_download(start.elapsed());
+                    }
+                    return Ok(document);
+                }
+                Some((endpoint, Ok(_))) => {
+                    tracing::warn!(upstream = %endpoint, path, "document contradicts the chain")
+                }
+                Some((_, Err(cause))) if cause.get_code() == Some(self.not_found_code) => {
                     error = ProxyError::NotFound;
                     deadline = deadline.min(Instant::now() + DEFAULT_GRACE_PERIOD);
                 }
-                Err(_) => {}
+                None if race_start.is_some() => return Err(error),
+                _ => {}
             }
+            race_start.get_or_insert_with(Instant::now);
+            responses.extend(unasked.drain(..).map(fetch_from));
+            completion = timeout_at(deadline, responses.next()).await.ok().flatten();
         }
-        Err(error)
     }
 }

@@ -1,16 +1,18 @@
 //! Follows one upstream.
 
 use std::convert::Infallible;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pelagic_client::{Backoff, Client, ClientError, Endpoint, FinalCertificate};
 use pelagic_history::HistoryError;
 
+use crate::pages::{PageSource, split_pages};
 use crate::store::Store;
 
 /// Up to this many missed heights are fetched in order, so that subscribers see no pause. Beyond
 /// it, the relay serves the latest height first and leaves the rest to backfill.
 const MAX_IN_ORDER_GAP: u64 = 5000;
+const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 enum FollowError {
@@ -28,10 +30,12 @@ pub(crate) async fn follow_upstream(
     index: usize,
     endpoint: &Endpoint,
     client: &Client,
+    source: &PageSource<'_>,
 ) -> Result<Infallible, HistoryError> {
     let mut backoff = Backoff::default();
     loop {
-        let Err(error) = follow_connection(store, index, client).await;
+        let Err(error) = follow_connection(store, index, client, source).await;
+        backoff.record_failure(matches!(&error, FollowError::Upstream(error) if error.is_overload()));
         let is_invalid_response = match error {
             FollowError::Storage(error) => return Err(error),
             FollowError::Upstream(ref error) => error.is_invalid_response(),
@@ -40,12 +44,16 @@ pub(crate) async fn follow_upstream(
         if store.progress.record_failure(index, is_invalid_response) {
             tracing::warn!(upstream = %endpoint, %error, "upstream failed; retrying");
         }
-        backoff.record_failure();
         backoff.wait_for_attempt().await;
     }
 }
 
-async fn follow_connection(store: &Store, index: usize, client: &Client) -> Result<Infallible, FollowError> {
+async fn follow_connection(
+    store: &Store,
+    index: usize,
+    client: &Client,
+    source: &PageSource<'_>,
+) -> Result<Infallible, FollowError> {
     let latest = match client.get_latest().await {
         Err(error)
             if error.get_failures().iter().any(|(_, error)| error.get_code() == Some("no_certificate")) =>
@@ -59,21 +67,39 @@ async fn follow_connection(store: &Store, index: usize, client: &Client) -> Resu
         return Err(FollowError::Behind(latest_height));
     }
     if let Some(latest) = latest {
-        let from = get_next_height(store);
-        let mut certificates = match latest.body.height.checked_sub(from) {
-            // An upstream that lacks these heights leaves them to backfill, which asks the others too.
-            Some(gap @ 1..=MAX_IN_ORDER_GAP) => {
-                client.get_range(from, gap as usize).await.unwrap_or_default()
-            }
-            _ => Vec::new(),
-        };
-        certificates.push(latest);
-        store_delivery(store, index, certificates).await?;
+        catch_up_in_order(store, index, source, latest.body.height).await?;
+        store_delivery(store, index, vec![latest]).await?;
     }
     let mut watcher = client.watch(Some(get_next_height(store)));
     loop {
         store_delivery(store, index, watcher.next_certificates().await?).await?;
     }
+}
+
+/// Stores the missed heights below `latest_height` in order, alongside the other upstreams.
+async fn catch_up_in_order(
+    store: &Store,
+    index: usize,
+    source: &PageSource<'_>,
+    latest_height: u64,
+) -> Result<(), HistoryError> {
+    while let from = get_next_height(store)
+        && let Some(1..=MAX_IN_ORDER_GAP) = latest_height.checked_sub(from)
+        && let Some(page) = split_pages(from, latest_height - 1).next()
+    {
+        if !source.claim_page(&page) {
+            tokio::time::sleep(CLAIM_POLL_INTERVAL).await;
+            continue;
+        }
+        match source.fetch_page(page).await {
+            Ok(certificates) if !certificates.is_empty() => {
+                store_delivery(store, index, certificates).await?
+            }
+            // An upstream that lacks these heights leaves them to backfill, which asks the others too.
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 async fn store_delivery(

@@ -10,6 +10,7 @@
 //! - U3: every height below the latest is eventually stored, if some upstream has it.
 //! - U4: the relay is ready only while some upstream is *live*: it delivers new heights, or the chain has
 //!   stalled and its status leads to an active validator.
+//! - U5: an upstream repeats the page of another only after twice the time that its own last page took.
 
 mod backfill;
 mod document_proxy;
@@ -18,6 +19,7 @@ mod follower;
 mod host;
 mod monitor;
 mod options;
+mod pages;
 mod progress;
 mod relay;
 mod store;

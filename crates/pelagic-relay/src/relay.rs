@@ -11,10 +11,11 @@ use pelagic_history::{History, HistoryError};
 use pelagic_http::{Server, bind_listener};
 
 use crate::RelayOptions;
-use crate::backfill::{PageClaims, backfill_history};
+use crate::backfill::backfill_history;
 use crate::follower::follow_upstream;
 use crate::host::RelayHost;
 use crate::monitor::monitor_upstream;
+use crate::pages::{PageClaims, PageSource};
 use crate::progress::Progress;
 use crate::store::Store;
 
@@ -85,9 +86,10 @@ impl Relay {
         let (store, claims) = (&self.store, &PageClaims::default());
         let upstream_tasks = self.upstream_clients.iter().enumerate().map(|(index, (endpoint, client))| {
             Box::pin(async move {
+                let source = &PageSource::new(store, claims, index, client);
                 tokio::select! {
-                    result = follow_upstream(store, index, endpoint, client) => result,
-                    result = backfill_history(store, claims, index, endpoint, client) => result,
+                    result = follow_upstream(store, index, endpoint, client, source) => result,
+                    result = backfill_history(store, index, endpoint, source) => result,
                     never = monitor_upstream(&store.progress, index, endpoint) => Ok(never),
                 }
             })

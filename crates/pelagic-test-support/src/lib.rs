@@ -5,6 +5,7 @@ mod http;
 mod mock;
 mod nginx;
 mod origin;
+mod slow_link;
 
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ pub use http::{
 pub use mock::{MockResponse, MockServer};
 pub use nginx::{ChildGuard, Nginx};
 pub use origin::{Origin, StaticHost};
+pub use slow_link::SlowLink;
 
 /// A generous bound on anything that a test waits for.
 pub const TIMEOUT: Duration = Duration::from_secs(30);

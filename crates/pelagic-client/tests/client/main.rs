@@ -3,6 +3,7 @@
 mod credentials;
 mod freshness;
 mod redundancy;
+mod slow_link;
 
 use std::net::TcpListener;
 use std::num::NonZeroUsize;

@@ -52,10 +52,9 @@ async fn wait_for_events(context: &StreamContext, from: u64) -> (Bytes, u64) {
     }
 }
 
+/// The kernel fails the write once the subscriber has accepted no byte for `write_timeout`.
 async fn write_bytes(context: &StreamContext, socket: &mut TcpStream, bytes: &[u8]) -> io::Result<()> {
-    let result = timeout(context.config.write_timeout, socket.write_all(bytes))
-        .await
-        .unwrap_or_else(|elapsed| Err(elapsed.into()));
+    let result = socket.write_all(bytes).await;
     if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
         context.metrics.slow_subscribers.inc();
     }

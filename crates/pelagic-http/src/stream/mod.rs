@@ -5,7 +5,7 @@
 //! - *live*: a broadcast thread holds its bare socket, and writes each new height to it.
 //!
 //! A live subscriber has no task, buffer, timer or epoll registration. One whose socket is full goes
-//! back to catching up, where it is disconnected after `write_timeout`.
+//! back to catching up, where it is disconnected once it has read nothing for `write_timeout`.
 
 mod broadcast;
 mod catch_up;

@@ -142,3 +142,28 @@ fn metrics_pass_promtool() {
     promtool.stdin.take().unwrap().write_all(&text).unwrap();
     assert!(promtool.wait().unwrap().success());
 }
+
+/// Starts an empty relay with three upstreams behind one link of 1 Mbit/s. They store 2,000 heights.
+fn assert_about_one_copy(first_height: u64) {
+    let (origin, link, directory) =
+        (Origin::start(&CHAIN.anchor), SlowLink::new(1_000_000), TempDir::new().unwrap());
+    let certificates = CHAIN.sign_range(first_height..=first_height + 1999);
+    origin.publish_certificates(&certificates);
+    let urls = [(); 3].map(|()| link.start_proxy(&origin.url));
+    let relay = RunningRelay::start_ready(&directory, &urls.each_ref().map(String::as_str));
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == first_height - 1);
+    let copy_count =
+        link.get_byte_count() as f64 / (certificates.len() * certificates[0].encode().len()) as f64;
+    println!("downloaded {copy_count:.2} copies");
+    assert!(copy_count < 1.6, "downloaded {copy_count:.2} copies");
+}
+
+#[test]
+fn catch_up_on_a_slow_link_downloads_about_one_copy() {
+    assert_about_one_copy(1);
+}
+
+#[test]
+fn backfill_on_a_slow_link_downloads_about_one_copy() {
+    assert_about_one_copy(10_000);
+}

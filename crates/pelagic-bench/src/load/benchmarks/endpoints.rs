@@ -1,4 +1,4 @@
-//! The Rust client with one healthy endpoint, listed after a stale, a slow, a silent and a forging one.
+//! The Rust client with one healthy endpoint, among stale, slow, silent and forging ones.
 
 use std::time::{Duration, Instant};
 
@@ -30,20 +30,22 @@ pub fn run_benchmark() -> Result<()> {
     let silent = MockServer::start(|_| MockResponse::from_silence());
     let forged = TestChain::new(2, 400).sign_height(999).encode();
     let forging = MockServer::start(move |_| MockResponse::from_body(&forged));
-    let create_client = || -> Result<Client> {
-        let urls = [&stale.url, &slow.url, &silent.url, &forging.url, &healthy.url];
+    let create_client = |bad_count: usize, healthy_index: usize| -> Result<Client> {
+        let bad_urls = [&stale.url, &slow.url, &silent.url, &forging.url];
+        let mut urls: Vec<_> = bad_urls.into_iter().cycle().take(bad_count).collect();
+        urls.insert(healthy_index, &healthy.url);
         let endpoints = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
         Ok(Client::new(chain.anchor.clone(), endpoints, ClientOptions::default())?)
     };
     let mut delays = CALLS.map(|_| Vec::new());
     create_runtime()?.block_on(async {
-        let mut watcher = create_client()?.watch(Some(121));
+        let mut watcher = create_client(4, 4)?.watch(Some(121));
         for expected in chain.sign_range(121..=140) {
             let height = expected.body.height;
             healthy.publish_certificates(std::slice::from_ref(&expected));
             for (call, delays) in CALLS.into_iter().zip(&mut delays) {
                 // A new client knows nothing about its endpoints, which is the worst case.
-                let (client, start) = (create_client()?, Instant::now());
+                let (client, start) = (create_client(4, 4)?, Instant::now());
                 let certificate = match call {
                     "watch" => Some(watcher.next_certificate().await?),
                     "get_certificate" => client.get_certificate(height).await?,
@@ -53,6 +55,18 @@ pub fn run_benchmark() -> Result<()> {
                 delays.push(start.elapsed());
                 ensure!(certificate.as_ref() == Some(&expected), "{call} did not return height {height}");
             }
+        }
+        for bad_count in [4, 16, 64, 256] {
+            let mut durations = Vec::new();
+            for healthy_index in [0, bad_count / 2, bad_count] {
+                let (client, start) = (create_client(bad_count, healthy_index)?, Instant::now());
+                ensure!(
+                    client.get_latest().await?.body.height == 140,
+                    "get_latest did not return height 140"
+                );
+                durations.push(start.elapsed());
+            }
+            println!("get_latest, listed first, in the middle and last of {bad_count} bad: {durations:.0?}");
         }
         Ok(())
     })?;
