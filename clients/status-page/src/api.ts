@@ -1,6 +1,18 @@
 /** The server's unsigned reports. A relay omits the fields that no upstream has supplied. */
+import type { ErrorCode } from "pelagic-client";
 
+/** Omits the credentials of the page's own URL, which `fetch` refuses and the page must not show. */
+export const BASE_URL = new URL(".", location.origin + location.pathname).href;
 export const REQUEST_TIMEOUT_MS = 4000;
+
+/** By the client's error code, the failures that show no invalid certificate. */
+export const FAILURE_TEXTS: Partial<Record<ErrorCode, string>> = {
+  request_failed: "The connection to the server failed.",
+  timeout: `The server sent no answer within ${REQUEST_TIMEOUT_MS / 1000} s.`,
+  malformed_response: "The answer is not in the format of a Pelagic server.",
+  http_status: "The server cannot serve that height now. Try again, or use another server.",
+  stale_response: "That height is final, but the server does not have it yet.",
+};
 
 export interface Status {
   readonly state: string;
@@ -11,6 +23,7 @@ export interface Status {
   readonly server_time_ms?: number;
   readonly genesis_time_ms?: number | null;
   readonly round_interval_ms?: number | null;
+  readonly max_block_interval_ms?: number | null;
   readonly epoch?: number | null;
   readonly sealed_epoch?: number | null;
   readonly member_index?: number | null;
@@ -64,11 +77,34 @@ export interface Member {
 export const fetchUncached: typeof fetch = (url, options) =>
   fetch(url, { ...options, cache: "no-store" });
 
+/** A failed request. Its message is a sentence for the user. */
+export class RequestError extends Error {}
+
 export async function fetchText(path: string): Promise<string> {
-  const response = await fetchUncached(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const text = await response.text();
-  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const throwRequestError = (): never => {
+    throw new RequestError(signal.aborted ? FAILURE_TEXTS.timeout : FAILURE_TEXTS.request_failed);
+  };
+  const response = await fetchUncached(BASE_URL + path, { signal }).catch(throwRequestError);
+  const text = await response.text().catch(throwRequestError);
+  if (!response.ok)
+    throw new RequestError(`The server or its proxy answered with HTTP status ${response.status}.`);
   return text;
+}
+
+/** Returns the JSON object at `path`, which must have the field `requiredField`. */
+export async function fetchDocument<Document>(
+  path: string,
+  requiredField: keyof Document,
+): Promise<Document> {
+  const text = await fetchText(path);
+  try {
+    const document = JSON.parse(text);
+    if (requiredField in document) return document;
+  } catch {
+    // The text is not a JSON object, such as a proxy's login page.
+  }
+  throw new RequestError(FAILURE_TEXTS.malformed_response);
 }
 
 /** Returns when `round` was due by the server's clock, if the server reports the schedule. */

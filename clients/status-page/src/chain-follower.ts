@@ -5,16 +5,9 @@ import {
   type PelagicClient,
   type PelagicError,
 } from "pelagic-client";
+import { FAILURE_TEXTS } from "./api.ts";
 
 export const WINDOW_SIZE = 20;
-/** The failures that show an unavailable server, as opposed to an invalid response. */
-const AVAILABILITY_CODES = [
-  "request_failed",
-  "timeout",
-  "http_status",
-  "stale_response",
-  "not_final",
-];
 
 export class ChainFollower {
   /** Newest first. */
@@ -48,5 +41,5 @@ export class ChainFollower {
 /** Returns why the server's response was invalid, or undefined if the server was unavailable. */
 export function findRejection(error: unknown): PelagicError | undefined {
   const cause = error instanceof EndpointsError ? error.failures[0]?.error : undefined;
-  return cause && AVAILABILITY_CODES.includes(cause.code) ? undefined : cause;
+  return cause && (cause.code in FAILURE_TEXTS || cause.code === "not_final") ? undefined : cause;
 }

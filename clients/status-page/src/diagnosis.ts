@@ -3,21 +3,35 @@ import { computeQuorum, type FinalCertificate, type TrustAnchor } from "pelagic-
 import type { AnchorChange } from "./anchor-pin.ts";
 import type { Problem, Status } from "./api.ts";
 import { formatDuration, formatInteger, formatSentence } from "./format.ts";
+import type { ChainView } from "./member-health.ts";
 import type { Age } from "./status-monitor.ts";
 
 const MIN_STALL_THRESHOLD_MS = 5000;
+const SERVER_FAULT_ADVICE = "The chain may still be live: check another server.";
 
-/** Titles in order of precedence: a server that is cut off cannot speak for the chain. */
-const STALL_TITLES = new Map([
-  ["upstreams_lost", "This relay is cut off from the chain"],
-  ["behind", "This server is behind the chain"],
-  ["no_quorum", "Finality has stalled: no quorum"],
-  ["chain_diverged", "Finality has stalled: the chain node has diverged"],
-  ["no_blocks", "Finality has stalled: no blocks"],
-]);
+type Heading = readonly [code: string, badge: string, title: string];
+
+/** Why this server does not follow the chain, with a badge and a title. It cannot speak for the chain. */
+const SERVER_FAULTS: readonly Heading[] = [
+  ["retired", "Retired", "This validator has retired"],
+  ["wrong_anchor", "Wrong anchor", "This validator has the wrong trust anchor"],
+  ["wrong_wire_version", "Wrong version", "This validator has the wrong wire version"],
+  ["upstreams_lost", "Cut off", "This relay is cut off from the chain"],
+  ["peers_lost", "Cut off", "This validator reaches no other member"],
+  ["catching_up", "Catching up", "This server is catching up"],
+  ["behind", "Behind", "This server is behind the chain"],
+];
+
+/** Why the final height is old. Both lists are in order of precedence. */
+const CHAIN_FAULTS: readonly Heading[] = [
+  ["no_quorum", "Stalled", "Finality has stalled: no quorum"],
+  ["chain_diverged", "Stalled", "Finality has stalled: the chain node has diverged"],
+  ["no_blocks", "Stalled", "Finality has stalled: no blocks"],
+  ["stalled", "Stalled", "Finality has stalled"],
+  ["slow_finality", "Slow", "Finality advances more slowly than the chain"],
+];
 
 const ADVICE = new Map([
-  ["upstreams_lost", "The chain may still be live: check another relay or a validator."],
   ["no_quorum", "Restore the members listed below, and delete no data directory."],
   ["no_blocks", "Check the chain node that feeds this validator."],
 ]);
@@ -36,6 +50,7 @@ export interface Diagnosis {
   /** At `error`, the figures are stale. */
   readonly level: "live" | "waiting" | "warning" | "error";
   readonly badge: string;
+  readonly chainView: ChainView;
   readonly notice?: {
     readonly title: string;
     readonly summary: string;
@@ -46,7 +61,13 @@ export interface Diagnosis {
 export function diagnoseState(observations: Observations): Diagnosis {
   const { status, requestError, latest, age, rejection, anchorChange } = observations;
   const summary = latest && age ? describeAge(latest, age) : "";
-  const createError = (badge: string, title: string, causes: string[]): Diagnosis => ({
+  const createError = (
+    badge: string,
+    title: string,
+    causes: string[],
+    chainView: ChainView = "unobserved",
+  ): Diagnosis => ({
+    chainView,
     level: "error",
     badge,
     notice: { title, summary, causes },
@@ -60,7 +81,8 @@ export function diagnoseState(observations: Observations): Diagnosis {
   }
   if (requestError !== undefined) {
     return createError("Server unreachable", "This server does not answer", [
-      `${formatSentence(requestError)} The chain may still be live: check another server.`,
+      requestError,
+      SERVER_FAULT_ADVICE,
     ]);
   }
   if (rejection) {
@@ -68,27 +90,56 @@ export function diagnoseState(observations: Observations): Diagnosis {
       formatSentence(rejection.message),
     ]);
   }
-  if (!status) return { level: "waiting", badge: "Connecting" };
+  if (!status) return { level: "waiting", badge: "Connecting", chainView: "unobserved" };
 
-  const thresholdMs = Math.max(MIN_STALL_THRESHOLD_MS, 3 * (status.round_interval_ms ?? 0));
-  if (latest && age && age.durationMs > thresholdMs) {
-    const problems = status.problems?.length ? status.problems : [inferProblem(status, latest)];
-    const [code, title] =
-      [...STALL_TITLES].find(([key]) => problems.some(({ code }) => code === key)) ?? [];
-    const badge = code === "upstreams_lost" ? "Cut off" : code === "behind" ? "Behind" : "Stalled";
-    return createError(badge, title ?? "Finality has stalled", listCauses(status, problems));
+  const thresholdMs =
+    Math.max(MIN_STALL_THRESHOLD_MS, 3 * (status.round_interval_ms ?? 0)) +
+    (status.max_block_interval_ms ?? 0);
+  const isOld = latest && age && age.durationMs > thresholdMs;
+  const problems = listProblems(status);
+  if (isOld && !findHeading([...SERVER_FAULTS, ...CHAIN_FAULTS], problems))
+    problems.push(inferProblem(status, latest));
+  const causes = listCauses(status, problems);
+  const serverFault = findHeading(SERVER_FAULTS, problems);
+  // The genesis ceremony is reported as `catching_up`.
+  if (serverFault && (status.state !== "genesis" || serverFault[0] !== "catching_up")) {
+    const [, badge, title] = serverFault;
+    return createError(badge, title, [
+      ...problems.map(({ message }) => formatSentence(message)),
+      SERVER_FAULT_ADVICE,
+    ]);
+  }
+  const chainFault = isOld && findHeading(CHAIN_FAULTS, problems);
+  if (chainFault) {
+    const [code, badge, title] = chainFault;
+    return createError(badge, title, causes, code === "slow_finality" ? "live" : "stalled");
   }
 
-  const causes = listCauses(status, status.problems ?? []);
   const notice =
     causes.length > 0 ? { title: "This server reports a problem", summary: "", causes } : undefined;
   if (!age || age.isLowerBound) {
     const badge =
       status.state === "genesis" ? "Generating the group key" : "Waiting for a certificate";
-    return { level: "waiting", badge, notice };
+    return { level: "waiting", badge, notice, chainView: "stalled" };
   }
-  if (notice) return { level: "warning", badge: "Live, with warnings", notice };
-  return { level: "live", badge: "Live, verified in this browser" };
+  if (notice) return { level: "warning", badge: "Live, with warnings", notice, chainView: "live" };
+  return { level: "live", badge: "Live, verified in this browser", chainView: "live" };
+}
+
+function findHeading(
+  headings: readonly Heading[],
+  problems: readonly Problem[],
+): Heading | undefined {
+  return headings.find(([key]) => problems.some(({ code }) => code === key));
+}
+
+/** Returns the reported problems, after those that the rest of `status` implies. */
+function listProblems({ state, problems = [], connected_peers: peerCount }: Status): Problem[] {
+  if (state === "retired")
+    return [{ code: "retired", message: "it has left the committee, and can be shut down" }];
+  if (peerCount === 0 && problems.some(({ code }) => code === "no_quorum"))
+    return [{ code: "peers_lost", message: "check its network and its peer port" }, ...problems];
+  return [...problems];
 }
 
 function describeAge({ height }: FinalCertificate, { durationMs, isLowerBound }: Age): string {
@@ -100,19 +151,17 @@ function describeAnchor({ chainId, firstHeight, epochLength, groupKey }: TrustAn
   return `chain ${chainId}, first height ${firstHeight}, epoch length ${epochLength}, group key ${groupKey.point.toHex()}`;
 }
 
-/** Explains a stall for which the server reports no problem. */
+/** Explains a stall for which the server reports no cause. */
 function inferProblem(status: Status, { committeeSize, height }: FinalCertificate): Problem {
   const { role, state, connected_peers: peerCount = committeeSize } = status;
   const quorum = computeQuorum(committeeSize);
   if (role === "relay" && peerCount === 0) {
     return { code: "upstreams_lost", message: "no upstream is connected" };
   }
-  if (role !== "relay" && state !== "retired" && peerCount + 1 < quorum) {
+  if (state === "recovering") return { code: "catching_up", message: "it has just started" };
+  if (role !== "relay" && peerCount + 1 < quorum) {
     const message = `this server reaches ${peerCount + 1} of ${committeeSize} members, and the quorum is ${quorum}`;
     return { code: "no_quorum", message };
-  }
-  if (state === "recovering" || state === "retired") {
-    return { code: "behind", message: `the server's state is ${state}` };
   }
   if ((status.final_height ?? 0) > height) {
     return {
@@ -121,7 +170,7 @@ function inferProblem(status: Status, { committeeSize, height }: FinalCertificat
     };
   }
   return {
-    code: "unknown",
+    code: "stalled",
     message: "this server reports no cause; check the chain nodes and the members",
   };
 }

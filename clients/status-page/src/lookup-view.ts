@@ -5,9 +5,12 @@ import {
   type PelagicClient,
   PelagicError,
 } from "pelagic-client";
+import { BASE_URL, FAILURE_TEXTS } from "./api.ts";
 import { findRejection } from "./chain-follower.ts";
 import { getElement, setFacts, setText } from "./dom.ts";
 import { formatInteger, formatSentence } from "./format.ts";
+
+const LAYOUT_TIMEOUT_MS = 10_000;
 
 export function enableLookupForm(client: PelagicClient): void {
   const input = getElement<HTMLInputElement>("lookup-height");
@@ -25,11 +28,22 @@ export function enableLookupForm(client: PelagicClient): void {
     lookUpFragment();
   });
   addEventListener("hashchange", () => {
-    getElement("lookup").focus();
+    revealLookup();
     lookUpFragment();
   });
-  if (location.hash) getElement("lookup").focus();
+  if (location.hash) revealLookup();
   lookUpFragment();
+}
+
+/** Scrolls to the form, and keeps it there while the cards above it load, unless the user acts. */
+function revealLookup(): void {
+  const card = getElement("lookup");
+  card.focus({ preventScroll: true });
+  const observer = new ResizeObserver(() => card.scrollIntoView());
+  observer.observe(document.body);
+  for (const type of ["pointerdown", "wheel", "keydown"])
+    addEventListener(type, () => observer.disconnect(), { once: true });
+  setTimeout(() => observer.disconnect(), LAYOUT_TIMEOUT_MS);
 }
 
 async function lookUpHeight(
@@ -48,7 +62,7 @@ async function lookUpHeight(
     const certificate = await (digits === ""
       ? client.getLatest({ signal })
       : client.getCertificate(BigInt(digits), { signal }));
-    if (!signal.aborted) renderCertificate(certificate);
+    if (!signal.aborted) renderCertificate(certificate, client.anchor.fingerprint);
   } catch (error) {
     if (!signal.aborted) renderVerdict("faulty", describeError(error));
   }
@@ -56,8 +70,10 @@ async function lookUpHeight(
 
 function describeError(error: unknown): string {
   if (!(error instanceof PelagicError)) throw error;
-  const { message } = (error instanceof EndpointsError && error.failures[0]?.error) || error;
-  return formatSentence(findRejection(error) ? `rejected: ${message}` : message);
+  const { code, message } = (error instanceof EndpointsError && error.failures[0]?.error) || error;
+  return (
+    FAILURE_TEXTS[code] ?? formatSentence(findRejection(error) ? `rejected: ${message}` : message)
+  );
 }
 
 function renderVerdict(className: "accent" | "faulty" | "note", text: string): void {
@@ -66,7 +82,7 @@ function renderVerdict(className: "accent" | "faulty" | "note", text: string): v
   getElement("lookup-result").hidden = className !== "accent";
 }
 
-function renderCertificate(certificate: FinalCertificate): void {
+function renderCertificate(certificate: FinalCertificate, anchorFingerprint: string): void {
   const { height, round, epoch, view, signers, committeeSize } = certificate;
   renderVerdict(
     "accent",
@@ -81,5 +97,7 @@ function renderCertificate(certificate: FinalCertificate): void {
     Transcript: certificate.transcriptRoot,
   });
   setText("lookup-encoded", certificate.encoded);
-  getElement<HTMLAnchorElement>("lookup-json").href = `v1/certificates/${height}`;
+  // The response is immutable, so a cache needs another URL for another chain on this server.
+  getElement<HTMLAnchorElement>("lookup-json").href =
+    `${BASE_URL}v1/certificates/${height}?anchor=${anchorFingerprint}`;
 }

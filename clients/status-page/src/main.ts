@@ -5,10 +5,13 @@
 import { PelagicClient } from "pelagic-client";
 import { AnchorPin } from "./anchor-pin.ts";
 import {
+  BASE_URL,
+  fetchDocument,
   fetchText,
   fetchUncached,
   type MemberList,
   REQUEST_TIMEOUT_MS,
+  RequestError,
   type Status,
 } from "./api.ts";
 import { renderCeremonies } from "./ceremony-view.ts";
@@ -24,7 +27,6 @@ import { renderMemberTable, renderSignerGrid } from "./member-view.ts";
 import { StatusMonitor } from "./status-monitor.ts";
 import { renderDiagnosis, renderFigures, renderServerFacts } from "./summary-view.ts";
 
-const ENDPOINT = new URL(".", location.href).href;
 /** Below the usual round interval, so that nearly every height gets a latency sample. */
 const STATUS_INTERVAL_MS = 400;
 const DETAIL_INTERVAL_MS = 3000;
@@ -48,16 +50,16 @@ async function updateAnchor(): Promise<void> {
   if (!anchor || client) return;
   client = new PelagicClient({
     anchor,
-    endpoints: [ENDPOINT],
+    endpoints: [BASE_URL],
     fetch: fetchUncached,
     timeoutMs: REQUEST_TIMEOUT_MS,
   });
-  renderIntegration(anchor, ENDPOINT);
+  renderIntegration(anchor, BASE_URL);
 }
 
 async function updateStatus(): Promise<void> {
   try {
-    const status: Status = JSON.parse(await fetchText("v1/status"));
+    const status = await fetchDocument<Status>("v1/status", "state");
     if (client && pin.trusted && status.final_height != null) {
       const isFirstLoad = follower.certificates.length === 0;
       await follower.advanceToHeight(client, status.final_height);
@@ -69,7 +71,8 @@ async function updateStatus(): Promise<void> {
     if (latest) chart.recordSample(status, latest);
     if (hasNewEpoch) void updateMembers();
   } catch (error) {
-    monitor.requestError = `the status request failed: ${(error as Error).message}`;
+    if (!(error instanceof RequestError)) throw error;
+    monitor.requestError = error.message;
   }
 }
 
@@ -78,8 +81,8 @@ async function updateMembers(): Promise<void> {
   const epoch = monitor.status?.epoch;
   if (!monitor.status) return;
   try {
-    memberList = JSON.parse(
-      await fetchText("v1/members").catch(() => fetchText(`v1/epochs/${epoch ?? 0}`)),
+    memberList = await fetchDocument<MemberList>("v1/members", "members").catch(() =>
+      fetchDocument<MemberList>(`v1/epochs/${epoch ?? 0}`, "members"),
     );
   } catch {
     // The last list stays only while the whole page is marked stale.
@@ -94,17 +97,17 @@ function renderPage(): void {
   const anchorChange = pin.change;
   const age = monitor.computeAge();
   const diagnosis = diagnoseState({ status, requestError, latest, age, rejection, anchorChange });
-  const isStale = diagnosis.level === "error" || diagnosis.level === "waiting";
-  const members = memberList ? assessMembers(memberList, certificates, isStale, status) : [];
+  const { chainView } = diagnosis;
+  const members = memberList ? assessMembers(memberList, certificates, chainView, status) : [];
   renderDiagnosis(diagnosis);
   document.body.classList.toggle("unreachable", requestError !== undefined);
   getElement("accept-anchor").hidden = !anchorChange;
-  renderMemberTable(members, isStale);
+  renderMemberTable(members, chainView);
   table.renderRows(certificates);
   chart.renderChart();
   if (status) {
     renderServerFacts(status);
-    renderCeremonies(status);
+    renderCeremonies(status, pin.trusted);
   }
   if (client && latest) {
     renderFigures(client.anchor, latest);

@@ -6,6 +6,9 @@ import { formatInteger } from "./format.ts";
 
 const MIN_PARTICIPATION = 0.5;
 
+/** A server that does not follow the committee has `unobserved` members, and can blame none. */
+export type ChainView = "live" | "stalled" | "unobserved";
+
 export interface MemberHealth {
   readonly index: number;
   readonly member: Member;
@@ -20,7 +23,7 @@ export interface MemberHealth {
 export function assessMembers(
   { epoch, members }: MemberList,
   certificates: readonly FinalCertificate[],
-  isStalled: boolean,
+  chainView: ChainView,
   status: Pick<Status, "collector_indices" | "member_index"> = {},
 ): MemberHealth[] {
   // An index names another member in another epoch.
@@ -33,20 +36,22 @@ export function assessMembers(
   const isCollector =
     !collectors || collectors.length === members.length || collectors.includes(ownIndex ?? -1);
   const hasPendingVotes =
-    isStalled &&
+    chainView === "stalled" &&
     isCollector &&
     members.some(({ last_vote_height }) => (last_vote_height ?? 0) > finalHeight);
 
   const findFault = (member: Member, lastVoteHeight: number): string | undefined => {
-    // A member that only this server cannot reach still appears in the bitmaps.
-    if (!isStalled && lastVoteHeight >= finalHeight && member.has_share !== false) return undefined;
+    if (chainView === "unobserved") return undefined;
+    // A member that only this server cannot reach still appears in some bitmaps, though not in each.
+    const hasRecentVote = lastVoteHeight > Math.max(finalHeight - WINDOW_SIZE, -1);
+    if (chainView === "live" && hasRecentVote && member.has_share !== false) return undefined;
     if (member.reachable === false) return "Unreachable";
     if (member.has_share === false) return "No share";
     if (hasPendingVotes && lastVoteHeight <= finalHeight)
       return `No vote for ${formatInteger(finalHeight + 1)}`;
     // A distant member is in few bitmaps, and its votes reach this server only now and then.
     if ((member.participation ?? 0) >= MIN_PARTICIPATION) return undefined;
-    const isAbsent = bitmaps.length === WINDOW_SIZE && lastVoteHeight <= finalHeight - WINDOW_SIZE;
+    const isAbsent = bitmaps.length === WINDOW_SIZE && !hasRecentVote;
     return isAbsent ? `Absent for ${WINDOW_SIZE}+ heights` : undefined;
   };
 

@@ -3,7 +3,7 @@ import type { FinalCertificate } from "pelagic-client";
 import type { Status } from "./api.ts";
 import { getElement, setCells, setText, updateChildren } from "./dom.ts";
 import { formatDuration, formatInteger } from "./format.ts";
-import type { MemberHealth } from "./member-health.ts";
+import type { ChainView, MemberHealth } from "./member-health.ts";
 
 const MIN_COLUMN_COUNT = 4;
 
@@ -34,15 +34,16 @@ export function renderSignerGrid(
 }
 
 /** Lists the members that match the filter, with those that are not signing first. */
-export function renderMemberTable(members: readonly MemberHealth[], isStale: boolean): void {
+export function renderMemberTable(members: readonly MemberHealth[], chainView: ChainView): void {
   const faultyCount = members.filter(({ fault }) => fault).length;
-  setText("member-summary", summarizeMembers(members.length, faultyCount, isStale));
+  setText("member-summary", summarizeMembers(members.length, faultyCount, chainView));
   getElement("member-summary").classList.toggle("faulty", faultyCount > 0);
 
   const filter = getElement<HTMLInputElement>("member-filter").value.trim().toLowerCase();
   const rows = members
-    .filter((health) => matchesFilter(health, filter))
+    .filter((health) => matchesFilter(health, describeState(health, chainView), filter))
     .sort((left, right) => Number(!left.fault) - Number(!right.fault));
+  getElement("no-members").hidden = rows.length > 0 || members.length === 0;
   updateChildren(getElement("members"), "tr", rows, (row, health) => {
     const { index, member, fault, lastVoteHeight, participation } = health;
     row.classList.toggle("faulty", fault !== undefined);
@@ -50,7 +51,7 @@ export function renderMemberTable(members: readonly MemberHealth[], isStale: boo
     setCells(row, [
       index,
       member.address,
-      describeState(health, isStale),
+      describeState(health, chainView),
       formatInteger(lastVoteHeight),
       participation === undefined ? undefined : `${formatInteger(100 * participation)}%`,
       formatDuration(member.round_trip_ms),
@@ -60,21 +61,31 @@ export function renderMemberTable(members: readonly MemberHealth[], isStale: boo
   });
 }
 
-function summarizeMembers(memberCount: number, faultyCount: number, isStale: boolean): string {
+function summarizeMembers(memberCount: number, faultyCount: number, chainView: ChainView): string {
   if (memberCount === 0) return "no list available";
+  if (chainView === "unobserved") return `${memberCount}, whose state this server cannot report`;
   if (faultyCount === 0) return `${memberCount}, no fault known`;
-  return `${isStale ? "at least " : ""}${faultyCount} of ${memberCount} not signing`;
+  return `${chainView === "stalled" ? "at least " : ""}${faultyCount} of ${memberCount} not signing`;
 }
 
-function describeState({ fault, member, lastVoteHeight }: MemberHealth, isStale: boolean): string {
+function describeState(
+  { fault, member, lastVoteHeight }: MemberHealth,
+  chainView: ChainView,
+): string {
   if (fault) return fault;
-  if (!isStale && lastVoteHeight !== undefined) return "Signing";
+  if (chainView === "unobserved") return "Unknown";
+  if (chainView === "live" && lastVoteHeight !== undefined) return "Signing";
   return member.reachable ? "Reachable" : "Unknown";
 }
 
 /** A number selects an index, and any other text is searched for. */
-function matchesFilter({ index, member, fault }: MemberHealth, filter: string): boolean {
+function matchesFilter(
+  { index, member, fault }: MemberHealth,
+  state: string,
+  filter: string,
+): boolean {
   if (/^\d{1,3}$/.test(filter)) return index === Number(filter);
+  if (filter === "not signing") return fault !== undefined;
   const { address, transport_key, version, dealing } = member;
-  return [address, transport_key, version, dealing, fault].join(" ").toLowerCase().includes(filter);
+  return [address, transport_key, version, dealing, state].join(" ").toLowerCase().includes(filter);
 }

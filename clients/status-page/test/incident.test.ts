@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { readRows, waitForText } from "../../test-support/browser.ts";
+import type { Handler } from "../../test-support/mock-server.ts";
 import { listIntegers, TestChain } from "../../test-support/test-chain.ts";
 import type { Member, MemberList, Status } from "../src/api.ts";
-import { MARKUP, PageServer } from "./page-server.ts";
+import { createCommittee, MARKUP, PageServer } from "./page-server.ts";
 
 /** Members 8 and 9 of 10 never sign. */
 class SmallChain extends TestChain {
@@ -96,6 +97,74 @@ for (const [name, status, title, cause] of STALLS) {
     assert.deepEqual([await page.isHidden("#notice"), await readStaleLabel(page)], [true, "none"]);
   });
 }
+
+test("names the server's own fault, and blames none of 400 members for it", async (context) => {
+  const report = (...codes: string[]): Partial<Status> => ({
+    problems: codes.map((code) => ({ code, message: code })),
+  });
+  const documents = { "v1/members": createCommittee(() => ({ reachable: false })) };
+  const server = new PageServer({ ageMs: 754_000, documents });
+  const page = await server.openPage(context);
+  await waitForText(page, "#member-summary", "400 of 400");
+  for (const [status, title] of [
+    [{ state: "recovering", ...report("catching_up") }, "is catching up"],
+    [report("wrong_wire_version", "catching_up"), "wrong wire version"],
+    [report("wrong_anchor", "no_quorum"), "wrong trust anchor"],
+    [{ state: "retired" }, "has retired"],
+    [{ connected_peers: 0, ...report("no_quorum") }, "reaches no other member"],
+    [report("behind", "no_blocks"), "is behind the chain"],
+  ] as const) {
+    server.status = status;
+    await waitForText(page, "#notice-title", title);
+    assert.doesNotMatch(await page.innerText("#notice"), /stalled|Restore the members/);
+    assert.equal(await page.locator(":is(#members, #signer-grid) .faulty").count(), 0);
+  }
+});
+
+test("calls neither slow finality nor the pause between batches of blocks a stall", async (context) => {
+  const problems = [{ code: "slow_finality", message: "finality is 25 s behind" }];
+  const server = new PageServer({ latencyMs: 25_000, status: { problems } });
+  const page = await server.openPage(context);
+  await waitForText(page, "#notice-title", "more slowly than the chain");
+  server.status = { max_block_interval_ms: 384_000 };
+  await waitForText(page, "#connection", "Live, verified");
+});
+
+test("filters 400 members by their state", async (context) => {
+  const members = createCommittee((index) => ({ has_share: index >= 133, reachable: index < 300 }));
+  const status = { round_interval_ms: 600_000 };
+  const page = await new PageServer({ status, documents: { "v1/members": members } }).openPage(
+    context,
+  );
+  // The unreachable members sign three heights in four.
+  await waitForText(page, "#member-summary", /^133 of 400/);
+  for (const [filter, expectedCount] of [
+    ["Signing", 267],
+    ["not signing", 133],
+    ["No share", 133],
+    ["xyz", 0],
+  ] as const) {
+    await page.fill("#member-filter", filter);
+    assert.equal(await page.locator("#members tr").count(), expectedCount, filter);
+    assert.equal(await page.isVisible("#no-members"), expectedCount === 0);
+  }
+});
+
+test("describes failed requests without JavaScript's error texts", async (context) => {
+  const server = new PageServer();
+  const page = await server.openPage(context);
+  await waitForText(page, "#lookup-verdict", "is final");
+  for (const [handler, expected] of [
+    [(_, response) => response.end("<h1>Log in</h1>"), "not in the format of a Pelagic server"],
+    [(_, response) => response.destroy(), "connection to the server failed"],
+    [(_, response) => response.end("null"), "not in the format of a Pelagic server"],
+  ] as [Handler, string][]) {
+    server.interceptRequest = handler;
+    await waitForText(page, "#notice-causes", expected);
+    await page.click("#lookup-submit");
+    await waitForText(page, "#lookup-verdict", expected);
+  }
+});
 
 test("does not call a server that reports no times live until a height arrives", async (context) => {
   const server = new PageServer({ status: { final_age_ms: undefined, server_time_ms: undefined } });

@@ -7,12 +7,13 @@ import { DESKTOP, launchBrowser, openPage, waitForText } from "../../test-suppor
 import {
   createChainHandler,
   type Handler,
+  requireCredentials,
   sendError,
   sendJson,
   startServer,
 } from "../../test-support/mock-server.ts";
 import { listIntegers, TestChain } from "../../test-support/test-chain.ts";
-import type { Status } from "../src/api.ts";
+import type { Member, MemberList, Status } from "../src/api.ts";
 
 export const MARKUP = '<img src="x" onerror="alert(1)">';
 const GENESIS_TIME_MS = 1_000_000;
@@ -28,6 +29,16 @@ for (const height of listIntegers(79, 20)) chain.getEncoded(height);
 const browser = await launchBrowser();
 after(() => browser.close());
 
+/** Returns 400 members, each with the fields that `getFields` gives its index. */
+export function createCommittee(getFields?: (index: number) => Partial<Member>): MemberList {
+  const members = listIntegers(0, 400).map((index) => ({
+    address: `host-${index}:7400`,
+    transport_key: `key${index}`,
+    ...getFields?.(index),
+  }));
+  return { epoch: 0, members };
+}
+
 /** Its clock is in 1970, so every test also has a device clock that is wrong by decades. */
 export class PageServer {
   chain = chain;
@@ -36,6 +47,10 @@ export class PageServer {
   latencyMs = 80;
   ageMs = 10;
   isReachable = true;
+  /** `USER:PASSWORD`, if the server requires Basic authentication. */
+  credentials: string | undefined;
+  /** Answers every request instead of the server. */
+  interceptRequest: Handler | undefined;
   /** Overrides fields of `/v1/status`. */
   status: Partial<Status> = {};
   /** Further JSON responses, by path. */
@@ -46,9 +61,14 @@ export class PageServer {
   }
 
   /** Opens the page. The test fails if the page throws, or turns server text into markup. */
-  async openPage(context: TestContext, device = DESKTOP): Promise<Page> {
+  async openPage(context: TestContext, device = DESKTOP, fragment = ""): Promise<Page> {
     const browserContext = await browser.newContext(device);
-    const url = `${await startServer(context, this.#handleRequest)}/prefix/`;
+    const { credentials } = this;
+    const origin = await startServer(
+      context,
+      credentials ? requireCredentials(credentials, this.#handleRequest) : this.#handleRequest,
+    );
+    const url = `${credentials ? origin.replace("//", `//${credentials}@`) : origin}/prefix/${fragment}`;
     const [page, errors] = await openPage(browserContext, url);
     context.after(async () => {
       const imageCount = await page.locator("img").count();
@@ -65,7 +85,11 @@ export class PageServer {
 
   readonly #handleRequest: Handler = (url, response) => {
     const path = url.pathname.replace(/^\/prefix\//, "") || "index.html";
-    if (!this.isReachable) {
+    if (/certificates\/\d+$/.test(path))
+      response.setHeader("cache-control", "max-age=3600, immutable");
+    if (this.interceptRequest) {
+      this.interceptRequest(url, response);
+    } else if (!this.isReachable) {
       sendError(response, 503, "upstream_unavailable");
     } else if (path in CONTENT_TYPES) {
       response.writeHead(200, {

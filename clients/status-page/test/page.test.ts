@@ -4,7 +4,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { DESKTOP, openPage, PHONE, readRows, waitForText } from "../../test-support/browser.ts";
 import { listIntegers, TestChain } from "../../test-support/test-chain.ts";
-import { chain, MARKUP, PageServer } from "./page-server.ts";
+import { chain, createCommittee, MARKUP, PageServer } from "./page-server.ts";
 
 const CEREMONY = {
   kind: "handoff",
@@ -50,7 +50,7 @@ test("charts no latency for heights that the page or the server catches up on", 
   await server.advanceToHeight(page, 98);
   Object.assign(server, { latencyMs: 90_000, status: { state: "recovering" } });
   await server.advanceToHeight(page, 99);
-  await waitForText(page, "#notice-title", "behind the chain");
+  await waitForText(page, "#notice-title", "is catching up");
   Object.assign(server, { latencyMs: 70, status: {} });
   await server.advanceToHeight(page, 50_000);
   assert.equal(await page.textContent("#latency-note"), "Maximum 70 ms");
@@ -62,7 +62,7 @@ test("lists recent ceremonies, or else the current one", async (context) => {
   const page = await server.openPage(context);
   await waitForText(page, "#phases [aria-current=step]", "Respond");
   assert.deepEqual(await readRows(page, "#ceremonies tr"), [
-    ["–", "handoff", "respond", "–", "3", "400", "1", "–"],
+    ["–", "handoff", "Same group key", "respond", "–", "3", "400", "1", "–"],
   ]);
   const finished = {
     kind: "refresh",
@@ -79,13 +79,98 @@ test("lists recent ceremonies, or else the current one", async (context) => {
   };
   await waitForText(page, "#ceremonies", "refresh");
   assert.deepEqual(await readRows(page, "#ceremonies tr"), [
-    ["4", "handoff", "respond", "–", "3", "400", "1", "–"],
-    ["3", "refresh", "activated", "8.2 s", "3", "400", "0", "abababababab…"],
+    [
+      "4",
+      "handoff",
+      "Same group key, planned from height 401",
+      "respond",
+      "–",
+      "3",
+      "400",
+      "1",
+      "–",
+    ],
+    [
+      "3",
+      "refresh",
+      "Same group key, new shares",
+      "activated",
+      "8.2 s",
+      "3",
+      "400",
+      "0",
+      "abababababab…",
+    ],
   ]);
   assert.equal(
     await page.textContent("#disqualifications"),
     `Dealer 7 (epoch 4 handoff), on the complaint of member 12: ${MARKUP}`,
   );
+});
+
+test("gives each handoff and carried-over epoch a row with its first height", async (context) => {
+  const recent_ceremonies = [
+    { epoch: 3, kind: "refresh", phase: "activated" },
+    { epoch: 2, kind: "handoff", phase: "abandoned" },
+    { epoch: 1, kind: "handoff", phase: "activated" },
+    { epoch: 0, kind: "genesis", phase: "activated" },
+  ].map((fields) => ({ ...CEREMONY, ...fields }));
+  const server = new PageServer({
+    status: { recent_ceremonies, sealed_epoch: 4, carried_over: true },
+  });
+  const page = await server.openPage(context);
+  await waitForText(page, "#ceremonies", "height 401");
+  assert.deepEqual(
+    (await readRows(page, "#ceremonies tr")).map((cells) => cells.slice(0, 3).join(" ")),
+    [
+      "4 carry-over Same group key and members, from height 401",
+      "3 refresh Same group key, new shares",
+      "3 carry-over Same group key and members, from height 301",
+      "2 carry-over Same group key and members, from height 201",
+      "2 handoff No new shares",
+      "1 handoff Same group key, from height 101",
+      "0 genesis New group key, from height 1",
+    ],
+  );
+});
+
+test("opens a height's link at its certificate on a phone, with 400 members", async (context) => {
+  const server = new PageServer({
+    status: { ceremony: CEREMONY },
+    documents: { "v1/members": createCommittee() },
+  });
+  const page = await server.openPage(context, PHONE, "#height=5");
+  await waitForText(page, "#member-summary", "400");
+  await waitForText(page, "#lookup-verdict", "Height 5 is final");
+  await page.waitForFunction(() => {
+    const { top = -1, bottom = 0 } =
+      document.getElementById("lookup")?.getBoundingClientRect() ?? {};
+    return top >= 0 && bottom <= innerHeight;
+  });
+});
+
+test("links to JSON that no cache holds from another chain", async (context) => {
+  const server = new PageServer({ finalHeight: 2 });
+  const page = await server.openPage(context);
+  const openJson = async (): Promise<string> => {
+    await page.click("#lookup-json");
+    await page.waitForURL(/certificates/);
+    const { encoded } = JSON.parse(await page.innerText("pre"));
+    await page.goBack();
+    return encoded;
+  };
+  assert.equal(await openJson(), chain.getEncoded(2));
+  const newChain = new TestChain(2, MARKUP);
+  Object.assign(server, { chain: newChain, anchor: newChain.anchor });
+  await page.reload();
+  await page.click("#accept-anchor");
+  assert.equal(await openJson(), newChain.getEncoded(2));
+});
+
+test("works at a URL with credentials, and does not show them", async (context) => {
+  const page = await new PageServer({ credentials: "user:secret" }).openPage(context);
+  await waitForText(page, "#lookup-verdict", "Height 98 is final");
+  assert.doesNotMatch(await page.content(), /secret/);
 });
 
 test("looks up and verifies any height", async (context) => {
