@@ -16,6 +16,7 @@ const SERVER_FAULTS: readonly Heading[] = [
   ["retired", "Retired", "This validator has retired"],
   ["wrong_anchor", "Wrong anchor", "This validator has the wrong trust anchor"],
   ["wrong_wire_version", "Wrong version", "This validator has the wrong wire version"],
+  ["upgrade_unconfirmed", "Upgrading", "This validator's upgrade is unconfirmed"],
   ["upstreams_lost", "Cut off", "This relay is cut off from the chain"],
   ["peers_lost", "Cut off", "This validator reaches no other member"],
   ["catching_up", "Catching up", "This server is catching up"],

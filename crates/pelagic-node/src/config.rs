@@ -91,10 +91,18 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let text = read_text_file(path)?;
         let mut config: Self = toml::Deserializer::parse(&text)
-            .map_err(|error| FileError::invalid(path, error))
+            .map_err(|error| {
+                // No error quotes a line, or the value of `relays`, since a URL may have credentials.
+                let offset = error.span().unwrap_or_default().start;
+                let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+                FileError::invalid(path, format!("line {line_number}: {}", error.message()))
+            })
             .and_then(|document| {
                 serde_path_to_error::deserialize(document).map_err(|error| {
-                    FileError::invalid(path, format!("`{}`: {}", error.path(), error.inner().message()))
+                    let key = error.path().to_string();
+                    let reason =
+                        if key == "relays" { "expected an array of URLs" } else { error.inner().message() };
+                    FileError::invalid(path, format!("`{key}`: {reason}"))
                 })
             })?;
         let directory = path.parent().unwrap_or(Path::new(""));
@@ -133,8 +141,7 @@ impl NodeConfig {
 
     /// Returns `relays` as endpoints.
     pub(crate) fn parse_relays(&self) -> Result<Vec<Endpoint>, String> {
-        let parse_relay =
-            |url: &String| url.parse().map_err(|error| format!("`relays` entry {url:?}: {error}"));
+        let parse_relay = |url: &String| url.parse().map_err(|error| format!("`relays`: {error}"));
         self.relays.iter().map(parse_relay).collect()
     }
 

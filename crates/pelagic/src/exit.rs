@@ -54,7 +54,7 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     }
     let message = format_error(&error);
     crate::runtime::write_with_timeout(move || eprintln!("error: {message}"));
-    if let Some(ClientError::TooOld { .. }) = error.downcast_ref() {
+    if let Some(ClientError::TooOld { .. } | ClientError::FutureRound { .. }) = error.downcast_ref() {
         return ExitCode::from(TOO_OLD_EXIT_CODE);
     }
     if let Some(NodeError::DuplicateIdentity { .. } | NodeError::Start(StartError::Conflict { .. })) =

@@ -20,7 +20,9 @@ use std::io::{Write, stdout};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
+use pelagic_client::redact_url;
 
 /// Returns a ceremony's 20 MiB of dealings to the system, which glibc keeps (`journal/node-runtime.md`).
 #[global_allocator]
@@ -89,7 +91,7 @@ enum Command {
 
 fn main() -> ExitCode {
     runtime::install_panic_hook();
-    let arguments = Arguments::parse();
+    let arguments = Arguments::try_parse().unwrap_or_else(|error| redact_arguments(error).exit());
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Relay(_));
     let log_guard = arguments.logging.install_logger(is_server);
     let result = run_command(arguments.command);
@@ -97,6 +99,20 @@ fn main() -> ExitCode {
         runtime::write_with_timeout(|| drop(log_guard));
     }
     exit::report_result(result.map_err(upgrade::execute_required_binary))
+}
+
+/// Removes the credentials of any URL that `error` quotes.
+fn redact_arguments(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidValue, ContextKind::InvalidArg, ContextKind::InvalidSubcommand] {
+        if let Some(ContextValue::String(text)) = error.get(kind)
+            && (text.contains("://") || text.contains('@'))
+        {
+            error.insert(kind, ContextValue::String(redact_url(text)));
+            // A tip repeats the argument.
+            error.remove(ContextKind::Suggested);
+        }
+    }
+    error
 }
 
 fn run_command(command: Command) -> Result<()> {

@@ -47,6 +47,13 @@ fn commands_reject_an_old_chain_and_a_url_that_ends_in_v1() {
             3,
             "height 3 is too old",
         );
+        let future_schedule =
+            format!("--genesis-time-ms {} --round-interval-ms 500", genesis_time_ms + 3_600_000);
+        workspace.expect_failure(
+            &format!("{command} {future_schedule} --max-age-ms 2000"),
+            3,
+            "in the future",
+        );
         workspace.expect_failure(&format!("{command} --max-age-ms 2000"), 2, "--genesis-time-ms");
         workspace.expect_failure(&format!("{command} {schedule}"), 2, "--max-age-ms");
         workspace.expect_failure(&format!("{command}/v1"), 1, "without /v1");
@@ -56,10 +63,10 @@ fn commands_reject_an_old_chain_and_a_url_that_ends_in_v1() {
 #[test]
 fn commands_authenticate_and_show_no_credentials() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
-    let (_, origin) = start_origin(&workspace, 3);
+    let (chain, origin) = start_origin(&workspace, 3);
     let origin_url = origin.url.clone();
     let proxy = MockServer::start_with_authorization("Basic dXNlcjpzZWNyZXQ=", move |target| match target {
-        _ if target.contains("stream") => MockResponse::from_events([]),
+        _ if target.contains("stream") => MockResponse::from_events([&*chain.sign_height(3)]),
         _ => MockResponse::from_body(fetch_url(format!("{origin_url}{target}")).body),
     });
     let [url, wrong_url] = ["//user:secret@", "//user:secret2@"].map(|text| proxy.url.replace("//", text));
