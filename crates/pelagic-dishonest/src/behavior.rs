@@ -32,6 +32,8 @@ pub enum Behavior {
     OversizedChunks { magnitude_bits: u8 },
     /// Completes its dealing with a corrupted encryption, or with none.
     InvalidCompletions,
+    /// The same, and proposes a draft that names that completion.
+    InvalidDrafts,
     /// Sends each peer another registration.
     ConflictingRegistrations,
     /// Asks for a refresh at every position of the log.
@@ -112,6 +114,7 @@ pub fn list_behaviors() -> Vec<Behavior> {
         Behavior::WrongSecretDealings,
         Behavior::OversizedChunks { magnitude_bits: 18 },
         Behavior::InvalidCompletions,
+        Behavior::InvalidDrafts,
         Behavior::ConflictingRegistrations,
         Behavior::RefreshRequests,
         Behavior::WithheldAcknowledgements,
@@ -180,7 +183,10 @@ impl Behavior {
                 let magnitude = 2_u64.saturating_pow(magnitude_bits.into());
                 box_all![deal(DealingFault::OversizedChunks { magnitude })]
             }
-            Self::InvalidCompletions => box_all![deal(DealingFault::InvalidCompletion)],
+            Self::InvalidCompletions => {
+                box_all![deal(DealingFault::InvalidCompletion { is_proposed: false })]
+            }
+            Self::InvalidDrafts => box_all![deal(DealingFault::InvalidCompletion { is_proposed: true })],
             Self::ConflictingRegistrations => box_all![ConflictingRegistrations],
             Self::RefreshRequests => box_all![RefreshRequests::default()],
             Self::WithheldAcknowledgements => box_all![withhold(Acknowledgements)],

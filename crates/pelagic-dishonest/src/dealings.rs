@@ -1,10 +1,13 @@
 //! Dealers that publish something other than the dealing or completion of the wrapped validator.
 
+use std::collections::BTreeMap;
+
 use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::Dealing;
 use pelagic_protocol::types::completion::{CeremonyParameters, Completion};
+use pelagic_protocol::types::entry::{CompleteDealing, Draft};
 use pelagic_protocol::types::identifiers::CeremonyId;
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
 use pelagic_protocol::types::statement::Claim;
@@ -13,6 +16,9 @@ use pelagic_protocol::{Bytes, Hash, PeerId, SecretName};
 use crate::coalition::Signatures;
 use crate::context::{Context, compute_portion};
 use crate::strategy::{Outgoing, Strategy};
+
+/// Among how many corrupted completions a dealer chooses.
+const VARIANT_COUNT: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum DealingFault {
@@ -24,8 +30,10 @@ pub(crate) enum DealingFault {
     OversizedChunks {
         magnitude: u64,
     },
-    /// The completion has a corrupted encryption, or none.
-    InvalidCompletion,
+    /// The completion has a corrupted encryption, or none. If it `is_proposed`, the dealer names it in a draft.
+    InvalidCompletion {
+        is_proposed: bool,
+    },
 }
 
 /// What the dealer publishes in one ceremony.
@@ -40,6 +48,8 @@ struct Forgery {
     rival: Option<(Hash, Vec<PeerId>)>,
     acknowledgements: Signatures,
     completion_hash: Option<Hash>,
+    /// The completions that the other dealers have announced, until this one has proposed a draft.
+    announced: Option<BTreeMap<u16, CompleteDealing>>,
 }
 
 /// Completes its dealing at the `q`-th acknowledgement, without waiting for the other receivers.
@@ -104,7 +114,7 @@ impl Forgery {
                     context.coalition.split_peers(receivers, parameters.receivers.get_quorum() - 1);
                 rival = Some((serve_dealing(context, &parameters, second.sign_and_encode(key)).0, victims));
             }
-            (DealingFault::OversizedChunks { .. } | DealingFault::InvalidCompletion, _) => {}
+            (DealingFault::OversizedChunks { .. } | DealingFault::InvalidCompletion { .. }, _) => {}
         }
         let (dealing_hash, dealing) = serve_dealing(context, &parameters, content.sign_and_encode(key));
         let acknowledgements = Signatures::default();
@@ -116,6 +126,7 @@ impl Forgery {
             rival,
             acknowledgements,
             completion_hash: None,
+            announced: (fault == DealingFault::InvalidCompletion { is_proposed: true }).then(BTreeMap::new),
         })
     }
 
@@ -142,19 +153,12 @@ impl Forgery {
             context.coalition.complete_quorum(&self.acknowledgements, &parameters.receivers, hash_claim)?;
         let (bitmap, acknowledgements) = signatures.compute_sum(&parameters.receivers);
         let receivers = parameters.list_unacknowledged(&bitmap);
-        let mut encryption = match fault {
+        let encryption = match fault {
             DealingFault::OversizedChunks { magnitude } if !receivers.is_empty() => parameters
                 .ceremony
                 .encrypt_oversized_chunks(dealing, secret, &receivers, &receivers, magnitude, rng),
             _ => parameters.ceremony.encrypt_verifiably(dealing, secret, &receivers, rng),
         };
-        if fault == DealingFault::InvalidCompletion {
-            let offset = rng.generate_u64() as usize % (2 * encryption.len() + 1);
-            match encryption.get_mut(offset) {
-                Some(byte) => *byte ^= 1,
-                None => encryption.clear(),
-            }
-        }
         let mut completion = Completion {
             dealing_hash: *dealing_hash,
             bitmap,
@@ -162,14 +166,68 @@ impl Forgery {
             encryption,
             signature: Bytes([0; 80]),
         };
-        completion.signature.0 =
-            context.keys.authentication_key.sign_message(&completion.compute_signed_digest().0);
-        let encoded = borsh::to_vec(&completion).ok()?;
+        let encoded = match fault {
+            DealingFault::InvalidCompletion { .. } => corrupt_completion(context, parameters, completion),
+            _ => sign_completion(context, &mut completion),
+        }?;
         let hash = *self.completion_hash.insert(Completion::compute_hash(&encoded));
         context.forged_responses.insert(Request::Completion(hash), encoded);
         self.announce_progress(context, context.peers.clone());
         Some(())
     }
+
+    /// Proposes its own completion with those of `q - 1` other dealers, whatever its rank.
+    fn propose_draft(&mut self, context: &mut Context) -> Option<()> {
+        let (dealers, ceremony) = (&self.parameters.dealers, self.parameters.get_id());
+        let own = CompleteDealing {
+            dealer: dealers.find_index(&context.own_peer)?,
+            dealing_hash: self.dealing_hash,
+            completion_hash: self.completion_hash?,
+        };
+        let others = self.announced.take_if(|announced| announced.len() + 1 >= dealers.get_quorum())?;
+        let mut dealings = Vec::from_iter(others.into_values().take(dealers.get_quorum() - 1).chain([own]));
+        dealings.sort_by_key(|named| named.dealer);
+        let draft = Draft::Activate { dealings, complaints: Vec::new() };
+        context.forged_responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).ok()?);
+        let position = CeremonyId { index: ceremony.index + 1, ..ceremony };
+        context.send_message(
+            context.list_other_members(dealers),
+            CeremonyMessage::Candidate { position, draft: draft.compute_hash() },
+        );
+        Some(())
+    }
+}
+
+/// Signs `completion`, and returns its encoding.
+fn sign_completion(context: &Context, completion: &mut Completion) -> Option<Vec<u8>> {
+    completion.signature.0 =
+        context.keys.authentication_key.sign_message(&completion.compute_signed_digest().0);
+    borsh::to_vec(completion).ok()
+}
+
+/// Returns the signed encoding of `completion` without its encryption, or with the corrupted one that the most correct
+/// endorsers skip.
+fn corrupt_completion(
+    context: &mut Context,
+    parameters: &CeremonyParameters,
+    mut completion: Completion,
+) -> Option<Vec<u8>> {
+    if completion.encryption.is_empty() || context.draw_index(2) == 0 {
+        completion.encryption.clear();
+        return sign_completion(context, &mut completion);
+    }
+    let variants = (0..VARIANT_COUNT).filter_map(|_| {
+        let mut variant = completion.clone();
+        variant.encryption[context.draw_index(completion.encryption.len())] ^= 1;
+        let encoded = sign_completion(context, &mut variant)?;
+        let hash = Completion::compute_hash(&encoded);
+        let exempt = (0..).zip(parameters.dealers.get_members()).filter(|(index, member)| {
+            !context.coalition.keys.contains_key(&member.transport_key)
+                && parameters.is_exempt(*index, &variant, &hash)
+        });
+        Some((exempt.count(), encoded))
+    });
+    variants.max().map(|(_, encoded)| encoded)
 }
 
 impl DishonestDealer {
@@ -195,14 +253,22 @@ impl Strategy for DishonestDealer {
     fn inspect_input(&mut self, context: &mut Context, peer: PeerId, message: &Message) {
         self.forge_pending_dealing(context);
         let fault = self.fault;
-        if let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = message
-            && let Some(signature) = &contribution.acknowledgement
-            && let Some(forgery) = self.find_forgery(contribution.ceremony)
+        let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = message else { return };
+        let Some(forgery) = self.find_forgery(contribution.ceremony) else { return };
+        if let Some(signature) = &contribution.acknowledgement
             && forgery.rival.as_ref().is_none_or(|(_, victims)| !victims.contains(&peer))
         {
             forgery.acknowledgements.insert_encoded(&forgery.parameters.receivers, &peer, signature);
             forgery.complete_dealing(context, fault);
         }
+        if let Some(announced) = &mut forgery.announced
+            && let Some(dealer) = forgery.parameters.dealers.find_index(&peer)
+            && let Some((dealing_hash, completion_hash)) = contribution.dealing.zip(contribution.completion)
+            && !context.coalition.keys.contains_key(&peer)
+        {
+            announced.insert(dealer, CompleteDealing { dealer, dealing_hash, completion_hash });
+        }
+        forgery.propose_draft(context);
     }
 
     fn alter_message(&mut self, context: &mut Context, mut outgoing: Outgoing) {

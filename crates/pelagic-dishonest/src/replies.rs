@@ -39,7 +39,7 @@ impl Strategy for FalseStatus {
             let LogPosition { log, index } = status.log_position;
             let positions = [
                 LogPosition::default(),
-                LogPosition { log, index: index + 1 },
+                LogPosition { log, index: index.saturating_add(1) },
                 LogPosition { log: log + 1, index },
                 LogPosition { log: log + u64::MAX, index: u32::MAX },
             ];

@@ -1,11 +1,11 @@
 //! The read-only view of a run that the network, the fault injector and the checkers share.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::Genesis;
+use pelagic_protocol::{Committee, Genesis};
 
 use crate::node::Nodes;
 use crate::parameters::Parameters;
@@ -34,6 +34,13 @@ macro_rules! trace {
 pub(crate) use trace;
 
 impl Cluster<'_> {
+    /// Returns whether the nodes `signers` and the faulty members form a quorum of `committee`.
+    pub fn can_complete_quorum(&self, committee: &Committee, signers: &BTreeSet<usize>) -> bool {
+        let members = self.nodes.list_members(committee).into_iter();
+        members.filter(|index| signers.contains(index) || self.nodes[*index].is_faulty()).count()
+            >= committee.get_quorum()
+    }
+
     pub fn increment_counter(&self, name: &'static str) {
         self.add_to_counter(name, 1);
     }

@@ -34,6 +34,9 @@ struct Arguments {
     /// The attack of every seed [default: each in turn].
     #[arg(long)]
     attack: Option<Attack>,
+    /// Corrupts no public file, of a node or of its shadow.
+    #[arg(long)]
+    no_corruption: bool,
     /// Starts no further seed after a failure.
     #[arg(long)]
     fail_fast: bool,
@@ -138,8 +141,11 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
         {
             CURRENT_SEED.set(seed);
             let attack = arguments.attack.unwrap_or(Attack::from_seed(seed));
-            let parameters =
+            let mut parameters =
                 Parameters { is_tracing: arguments.trace.is_some(), ..attack.draw_parameters(seed) };
+            if arguments.no_corruption {
+                (parameters.corruption_probability, parameters.corrupts_shadows) = (0.0, false);
+            }
             let Ok(outcome) = panic::catch_unwind(|| run_seed(parameters)) else {
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 continue;

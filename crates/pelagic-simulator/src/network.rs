@@ -34,12 +34,33 @@ pub(crate) struct Network {
     starved: Vec<(MessageClass, Vec<usize>)>,
     /// When the last message of each `(sender, recipient, lane)` arrives.
     arrival_times: HashMap<(usize, usize, Lane), Duration>,
+    /// The nodes that have the next wire version. They connect only to each other.
+    upgraded: BTreeSet<usize>,
     filter: Option<Filter>,
 }
 
 impl Network {
     pub fn set_filter(&mut self, filter: Filter) {
         self.filter = Some(filter);
+    }
+
+    fn is_upgraded(&self, index: usize) -> bool {
+        self.upgraded.contains(&index)
+    }
+
+    pub fn set_upgraded(&mut self, index: usize, is_upgraded: bool) {
+        if is_upgraded {
+            self.upgraded.insert(index);
+        } else {
+            self.upgraded.remove(&index);
+        }
+    }
+
+    /// Returns whether the packets of `sender` reach a process of `recipient`.
+    pub fn is_reachable(&self, cluster: Cluster<'_>, sender: usize, recipient: usize) -> bool {
+        self.blocked_until.get(&(sender, recipient)).is_none_or(|until| cluster.now >= *until)
+            && cluster.nodes[recipient].is_running()
+            && ![sender, recipient].iter().any(|index| self.isolated.contains(index))
     }
 
     pub fn block_link(&mut self, sender: usize, recipient: usize, until: Duration) {
@@ -125,15 +146,14 @@ impl Network {
     /// Establishes the connection if there is none. Returns whether `sender` reaches `recipient`.
     pub fn connect_nodes(
         &mut self,
-        Cluster { nodes, now, .. }: Cluster<'_>,
+        cluster @ Cluster { nodes, .. }: Cluster<'_>,
         scheduler: &mut Scheduler,
         sender: usize,
         recipient: usize,
         lane: Lane,
     ) -> bool {
-        if self.blocked_until.get(&(sender, recipient)).is_some_and(|until| now < *until)
-            || !nodes[recipient].is_running()
-            || [sender, recipient].iter().any(|index| self.isolated.contains(index))
+        if !self.is_reachable(cluster, sender, recipient)
+            || self.is_upgraded(sender) != self.is_upgraded(recipient)
         {
             return false;
         }

@@ -53,10 +53,16 @@ pub struct Parameters {
     pub stall_probability: f64,
     /// The probability that a fault corrupts a public file. That happens at most once.
     pub corruption_probability: f64,
+    /// Whether a second shadow starts with a corrupt public file.
+    pub corrupts_shadows: bool,
     /// The probability that a round has competing blocks. It applies in every phase.
     pub fork_probability: f64,
     /// The probability that a roster replaces a member. It applies in every phase.
     pub churn_probability: f64,
+    /// The probability, at each tick, that the operator of a retired leaver stops it. It applies in every phase.
+    pub shutdown_probability: f64,
+    /// The `upgrade_height` that each operator configures at a random time.
+    pub upgrade_height: Option<u64>,
     /// The roles of at most `f` random genesis members.
     pub faulty_roles: Vec<Role>,
     /// The coordinated adversary. Its members and `faulty_roles` together are at most `f`.
@@ -144,8 +150,11 @@ impl Parameters {
             duplication_probability: 0.0,
             stall_probability: 0.0,
             corruption_probability: 0.0,
+            corrupts_shadows: true,
             fork_probability: 0.0,
             churn_probability: 0.0,
+            shutdown_probability: 0.0,
+            upgrade_height: None,
             faulty_roles: Vec::new(),
             plan: None,
             is_tracing: false,
@@ -157,11 +166,12 @@ impl Parameters {
         let rng = &mut Rng::with_seed(!seed);
         let committee_size = choose_item(rng, &[4, 4, 4, 4, 4, 4, 4, 5, 5, 7]);
         let faulty_count = if rng.u8(..6) == 0 { 0 } else { (committee_size - 1) / 3 };
+        let first_height = choose_item(rng, &[1, 1, 1000]);
         let (latency_ms, disk_latency_ms) =
             (choose_item(rng, &[1, 5, 20, 60]), choose_item(rng, &[1, 5, 20]));
         Self {
             committee_size,
-            first_height: choose_item(rng, &[1, 1, 1000]),
+            first_height,
             epoch_length: rng.u64(8..=16),
             round_interval_ms: choose_item(rng, &[200, 500, 500, 800]),
             // The window covers a fetch, a verification and a response, as the synchrony assumption requires.
@@ -178,6 +188,8 @@ impl Parameters {
             corruption_probability: choose_item(rng, &[0.0, 0.1, 0.3]),
             fork_probability: choose_item(rng, &[0.0, 0.05, 0.2, 0.5]),
             churn_probability: choose_item(rng, &[0.0, 0.5, 1.0]),
+            shutdown_probability: choose_item(rng, &[0.0, 0.1, 1.0]),
+            upgrade_height: (rng.u8(..4) == 0).then(|| first_height + rng.u64(..30)),
             faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),
             ..Self::new_fault_free(seed)
         }

@@ -21,6 +21,7 @@ use crate::parameters::{Parameters, choose_item, draw_duration};
 use crate::plan::Placement;
 use crate::rosters::{Rosters, add_joiner};
 use crate::scheduler::{Envelope, Event, ProcessEvent, Scheduler};
+use crate::upgrades::Upgrades;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// More effects in one batch indicate an infinite loop.
@@ -44,6 +45,7 @@ pub struct Simulation {
     pub(crate) adversary: Adversary,
     chain: Chain,
     rosters: Rosters,
+    upgrades: Upgrades,
     fault_injector: FaultInjector,
 }
 
@@ -90,6 +92,7 @@ impl Simulation {
             network: Network::default(),
             chain: Chain::default(),
             rosters: Rosters::default(),
+            upgrades: Upgrades::default(),
             fault_injector: FaultInjector::default(),
             statistics: RefCell::default(),
             now: Duration::ZERO,
@@ -196,10 +199,12 @@ impl Simulation {
         );
         node.start_process(&self.genesis, &self.parameters.config, coalition, &mut self.scheduler);
         self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Tick);
+        self.network.set_upgraded(index, node.disk.lock_contents().upgrade_certificate.is_some());
         if index >= self.parameters.committee_size && node.id.incarnation == 1 {
             borrow_cluster!(self).increment_counter("joiners");
         }
         self.checker.record_start(index);
+        self.upgrades.record_start(borrow_cluster!(self), index);
         self.chain.resubmit_blocks(borrow_cluster!(self), &mut self.scheduler, index);
     }
 
@@ -294,6 +299,7 @@ impl Simulation {
                 trace!(self, "node {index} receives {block:?}");
                 match self.submit_block(index, block) {
                     Ok(_) => {}
+
                     Err(BlockError::BacklogFull { .. } | BlockError::TooManyCandidates { .. }) => {
                         self.scheduler.schedule_process_event(
                             self.nodes[index].id,
@@ -321,7 +327,10 @@ impl Simulation {
                 self.checker.check_disk_changes(borrow_cluster!(self), index);
                 self.deliver_input(index, Input::JobCompleted(output));
             }
-            ProcessEvent::Tick => self.run_tick(index),
+            ProcessEvent::Tick => {
+                self.run_tick(index);
+                self.poll_upgrade(index);
+            }
             ProcessEvent::Restart => {
                 self.crash_node(index);
                 self.start_node(index);
@@ -409,6 +418,31 @@ impl Simulation {
                 ),
                 "roster: node {index} refused the valid roster of epoch {epoch}: {result:?}"
             );
+        }
+    }
+
+    /// Restarts node `index` with the next wire version if its history or a handshake justifies that.
+    fn poll_upgrade(&mut self, index: usize) {
+        let (cluster, node) = (borrow_cluster!(self), &self.nodes[index]);
+        if self.parameters.upgrade_height.is_none() {
+            return;
+        }
+        let seeds = self.checker.get_log().get_newest_committee();
+        let peers = self.nodes.list_indices(|peer| {
+            (node.has_address(&peer.get_peer())
+                || peer.has_address(&node.get_peer())
+                || seeds.find_index(&peer.get_peer()).is_some())
+                && self.network.is_reachable(cluster, index, peer.id.index)
+                && self.network.is_reachable(cluster, peer.id.index, index)
+        });
+        if self.upgrades.poll_switch(cluster, &mut self.scheduler.rng, index, &peers) {
+            trace!(self, "node {index} switches to the next wire version");
+            assert!(
+                self.get_final_height() >= self.parameters.upgrade_height,
+                "upgrade: node {index} switched before `upgrade_height` was final"
+            );
+            cluster.increment_counter("upgrades");
+            self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Restart);
         }
     }
 

@@ -3,6 +3,7 @@
 mod certificates;
 mod control_log;
 mod durability;
+mod endorsements;
 mod events;
 mod journal;
 mod publications;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use certificates::Ledger;
 pub(crate) use control_log::ControlLog;
 use durability::check_durability;
+use endorsements::Endorsements;
 use events::check_event;
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
@@ -40,6 +42,7 @@ pub(crate) struct Checker {
     ledger: Ledger,
     publications: Publications,
     signatures: Signatures,
+    endorsements: Endorsements,
     secrets: Secrets,
     restarts: Restarts,
     timing: Timing,
@@ -52,6 +55,7 @@ impl Checker {
             ledger: Ledger::default(),
             publications: Publications::default(),
             signatures: Signatures::default(),
+            endorsements: Endorsements::default(),
             secrets: Secrets::default(),
             restarts: Restarts::new(seed),
             timing: Timing::default(),
@@ -186,6 +190,7 @@ impl Checker {
             "wire: node {index} sent a malformed or oversized message"
         );
         let Ok(message) = message else { return };
+        self.endorsements.check_message(cluster, &self.log, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {
                 AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. }

@@ -41,7 +41,7 @@ impl Restarts {
         forgotten: &[Vote],
     ) {
         let node = &cluster.nodes[index];
-        for is_corrupt in [false, true] {
+        for is_corrupt in [false].into_iter().chain(cluster.parameters.corrupts_shadows.then_some(true)) {
             let disk = node.disk.copy_synced_contents();
             let file = is_corrupt.then(|| disk.lock_contents().corrupt_random_file(&mut self.rng)).flatten();
             trace!(cluster, "a shadow of node {index} starts with the corrupt file {file:?}");

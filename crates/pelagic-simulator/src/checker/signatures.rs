@@ -157,10 +157,7 @@ impl Signatures {
         let committee = log.get_committees().get(log_id.0 as usize);
         let committee =
             committee.unwrap_or_else(|| panic!("P3: node {index} signed in the unsealed log {log_id}"));
-        let members = cluster.nodes.list_members(committee).into_iter();
-        if members.filter(|member| signers.contains(member) || cluster.nodes[*member].is_faulty()).count()
-            >= committee.get_quorum()
-        {
+        if cluster.can_complete_quorum(committee, signers) {
             self.decisions.push(vote);
         }
     }
