@@ -204,6 +204,14 @@ def check_isolation() -> None:
                 service,
                 output,
             )
+
+
+def check_keygen_keeps_keys() -> None:
+    """Without --reuse-keys, a second run changes no credential, and leaves none decrypted."""
+    checksum_command = "sha256sum /etc/pelagic/credentials/*"
+    expected_checksums = run_shell(checksum_command)
+    assert "never overwrites a key" in run_shell("! pelagic-keygen --address validator.example.org:7400 2>&1")
+    assert run_shell(checksum_command) == expected_checksums
     run_shell("test ! -e /var/lib/pelagic/identity.json -a ! -e /var/lib/pelagic/chain-token")
 
 
@@ -260,6 +268,7 @@ def main() -> None:
         scenario.start_bridge,
         scenario.replace_anchor,
         check_isolation,
+        check_keygen_keeps_keys,
         check_reinstallation,
         check_duplicate_stays_stopped,
         check_purge_keeps_keys,
