@@ -238,7 +238,7 @@ def check_duplicate_stays_stopped() -> None:
     wait_for_response(CLIENT_PORT, "/v1/certificates/latest")
     run_shell("systemctl start pelagic-node")
     wait_until("pelagic-node has failed", lambda: get_property("pelagic-node", "SubState") == "failed")
-    assert get_property("pelagic-node", "NRestarts") == "0"
+    assert [get_property("pelagic-node", name) for name in ("ExecMainStatus", "NRestarts")] == ["4", "0"]
 
 
 def check_purge_keeps_keys() -> None:
