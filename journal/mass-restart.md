@@ -77,3 +77,29 @@ Every validator verified all 400 proofs of possession of each roster, about 120 
 verifies only the members that its last roster lacks (9a858af). That gain was not measured by itself.
 
 A new 400-validator devnet printed its first certificate after 23.1 s at 3920e5f and 19.3 s at 0c06ede, one run each.
+
+## The regression in 0.2
+
+The rewrite of the protocol dropped the half poll, and moved the poll to the Background lane. At 400 validators, a restart
+of all then took 7 to 15 s, and a scheduled upgrade 10 to 12 s. The logs and the kernel's counters showed two causes:
+
+- Recovery waited 5 ms per member, 2 s at 400, for connections that would come anyway. None came: the transport delays a
+  connection without demand by at least twice that, to let recovery go first. Each waited for the other.
+- Both sides of each pair then dialed the Background lane at once, and certification needed a third connection.
+
+Now each validator at once polls the half of its peers that follows it, on the Certification lane.
+
+These are devnets of 150 validators, which have 11,175 pairs, with their data in memory. Each cell has three alternating
+runs, of 61fb0ba without and with only this change, counted until the first certificate. Other work saturated the machine, so
+the durations are omitted, and the core-seconds are rough.
+
+| | accepted connections | refused | thousands of TCP segments | core-seconds |
+| --- | --- | --- | --- | --- |
+| upgrade, before | 33,329; 31,459; 33,521 | 177; 293; 246 | 592; 509; 607 | 40; 38; 37 |
+| upgrade, after | 12,119; 11,939; 13,277 | 6,341; 5,745; 8,001 | 267; 262; 308 | 20; 16; 18 |
+| restart, before | 30,827; 31,665; 32,438 | 85; 94; 103 | 370; 419; 458 | 29; 29; 31 |
+| restart, after | 12,518; 12,787; 12,278 | 14,322; 17,655; 12,709 | 197; 212; 203 | 15; 18; 16 |
+
+The cost is the refused connections to peers that have yet to start. And a validator that its peers no longer admit reaches
+the Background lane after 10 ms per member instead of 5. The profile afterwards is flat: about half is the kernel, and the
+largest function is the X25519 ladder, with 5%.

@@ -29,3 +29,32 @@ machine that other work shared. The pause is the time from height H to the next.
 The processors were saturated in the three runs that recorded them. In the second, 267 validators had started 1.1 s after
 the first switch, and had recovered after 4.0 s. The longer delay is meant to let recovery precede the mesh; these runs do
 not show whether it gains anything.
+
+The pause of 0.2 was a restart of all, and had the same causes (`mass-restart.md`).
+
+## The certificate of a switch
+
+0.2 recorded the switch, but not the certificate behind it. A node that switched on an announced certificate, or lost power
+before its history was synced, could make nobody follow, and neither wire version had a quorum.
+
+- **The record holds the certificate.** Inserting it into the history and syncing that also works, but takes two writes in
+  order, and puts a height into the history that the protocol has not seen.
+- **0.2 performs the next switch without that fix,** so its successor converts no data until it has the certificate. It asks
+  peers in a bare handshake with wire version 0, which both releases answer. Running the whole node on the old data was the
+  alternative, but then every write would need a guard.
+- **Without an answer in 30 s it exits,** having deleted the record, and the service manager starts 0.2 again. Waiting for an
+  operator would keep the chain stalled. A test does this with the 0.2.0 binary.
+
+A devnet of 31 validators switched live from 0.2.0 at height 10, and then completed three handoffs. None of them had to ask a peer.
+
+## Mistyped heights
+
+A past height made a node switch alone. Comparing it with the own final height at the start is not enough: a node that is behind
+passes the height while it catches up, a mistyped future height arrives later, and the record of the preceding upgrade satisfied
+any lower height. So a node switches first only if a quorum announces its height too, and the record names its wire version.
+
+One announced certificate still suffices to follow, so a dishonest peer can make a node with a mistyped past height switch.
+Requiring `f + 1` upgraded peers would bring back the split above.
+
+The seeded search found that a member that has missed the genesis can verify no certificate, and never followed. It now follows
+`f + 1` genesis members.

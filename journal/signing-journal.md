@@ -56,5 +56,21 @@ and 52 against 71 ms. Identical runs differed by 20 ms, so that gain was unprove
 A reused file has no end marker, so each frame carries its generation, and its checksum covers its offset.
 One commit is in flight at a time. An invalid frame followed by a valid one of the same generation is
 therefore corruption, and stops the node; otherwise it is a torn tail. The first generation is random, because
-block hashes come from outside and could otherwise spell a frame. Damage to the very last commit cannot be
-told from a torn write, and counts as a rolled-back disk.
+block hashes come from outside and could otherwise spell a frame.
+
+Up to 0.2, damage to the last commit looked like a torn write, and the node silently forgot a vote or lock that it had sent.
+So did a zeroed last block, with every commit in it. The options, none of which may add an `fsync`:
+
+| option | verdict |
+| --- | --- |
+| Treat any invalid tail as a lost journal | A power cut that tears the writes of most members leaves fewer than `f + 1` intact journals, and halts the chain. |
+| A checksum per 512-byte sector, so that a torn write leaves only valid sectors | It needs a new format, and a disk that tears a sector would stop a healthy node. |
+| Each frame twice in one write | It repairs a flipped bit, but a lost block takes both copies. |
+| After each `fdatasync`, overwrite a 28-byte file with the end position, and never sync it | Chosen. |
+
+That position is never ahead of the disk, so it gives no false alarm, and it catches any kind of damage. It costs one buffered
+`pwrite` per commit, which was not timed. It misses only a double fault: a power loss before the kernel has written the file
+back, and damage to the commits of just that interval.
+
+The audit found another rollback: with `journal-0` and `format.json` removed, a new random generation competed with the outdated
+one in `journal-1`. Both files are now created together. A process test damages every file of a data directory in six ways.

@@ -7,8 +7,9 @@ use pelagic_crypto::scalar::Scalar;
 use pelagic_devnet::chain::{Block, derive_block};
 use pelagic_node::StoppedNode;
 use pelagic_test_support::{MockResponse, MockServer};
-use serde_json::json;
+use serde_json::{Value, json};
 
+use crate::support::TIMEOUT;
 use crate::support::network::{CHAIN_ID, Network, derive_child, derive_main_block};
 use crate::support::oracle::CIPHERSUITE;
 
@@ -84,6 +85,29 @@ fn journal_yields_only_the_corrected_and_possible_blocks() {
     assert_eq!(json!(node.list_blocks()), json!([corrected]));
     let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &impossible);
     assert_eq!((status, &reply["can_become_final"]), (200, &json!(false)), "{reply}");
+}
+
+#[test]
+fn extreme_heights_rounds_and_epochs_do_not_stop_a_node() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    let (node, extremes) = (&network.nodes[0], [0, 1, 2, u64::MAX - 1, u64::MAX]);
+    let genesis: Value =
+        serde_json::from_slice(&fs::read(network.workspace.join("genesis.json")).unwrap()).unwrap();
+    for value in extremes {
+        for round in extremes {
+            let block = Block { height: value, round, ..derive_main_block(2) };
+            let (status, reply) = node.call_chain_api("POST", "/v1/blocks", &block);
+            assert!([200, 422].contains(&status), "{block:?}: {reply}");
+            node.wait_for_status("answers", TIMEOUT, |_| true);
+        }
+        let roster = json!({"members": genesis["members"]});
+        let (status, reply) = node.call_chain_api("PUT", &format!("/v1/rosters/{value}"), &roster);
+        assert!([200, 409, 503].contains(&status), "epoch {value}: {reply}");
+    }
+    network.kill_nodes([0, 3]);
+    network.start_nodes([0]);
+    network.finalize_height(3);
 }
 
 #[test]
