@@ -46,7 +46,7 @@ transaction block all later ones, and pay for heights that are already stale.
 
 ## Revision for 0.3
 
-Each fault below was reproduced on 0.2. The tests now put a proxy before anvil that injects 14 kinds of
+These are faults of 0.2. The tests now put a proxy before anvil that injects 14 kinds of
 provider fault. Rejected options were again judged by reasoning. Signed identities made two of the roster
 rules above obsolete: the validator's candidates endpoint replaces `verify-identity`, which has no sealed
 state, and a new address is no longer churn.
@@ -90,6 +90,10 @@ Two blocks in one second got one round, which halted the chain. A round is now a
 1. The recursion starts at the final certificate's round, so an adapter needs no history. That rule would
 also turn a wrong clock into valid but different rounds, so an adapter first reproduces the last
 certificate's round. That check in turn forbids any change of clock, hence `@HEIGHT`.
+
+With the `finalized` tag, a batch of 32 blocks every 32 s and 25 requests/s, one run sampled `/readyz` 96
+times. A validator with `max_block_interval_ms = 32000` and its adapter passed all of them, and a
+validator without it failed 62.
 
 ### Stakers that never run
 

@@ -66,9 +66,11 @@ export function createFileParser<Value>(
 }
 
 export const readTokenFile = createFileParser((token): string => {
+  if (!/^[!-~]{16,}$/.test(token)) {
+    throw new Error("Expected a token of at least 16 ASCII characters, without spaces.");
+  }
   registerSecret(token);
-  if (/^[!-~]{16,}$/.test(token)) return token;
-  throw new Error("Expected a token of at least 16 ASCII characters, without spaces.");
+  return token;
 });
 
 function parseListenAddress(text: string): ListenAddress {
