@@ -28,5 +28,5 @@ segment, so it has expired before the first probe, at 110 s. It is now the idle 
 ## Result
 
 Ten validators in a network namespace with an MTU of 1,500, where nftables drops the large packets of three. With the
-small segments, all ten had shares and finalized two heights after one stall of about 12 s. Without them, a member
+small segments, all ten had shares and finalized two heights. Without them, a member
 still had no share when the test ended after 180 s. The effect of `TCP_RTO_MIN_US` under loss is still not measured.

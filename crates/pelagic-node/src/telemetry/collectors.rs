@@ -114,7 +114,7 @@ impl Collector for DiagnosisCollector {
             &mut encoder,
             "leader_changes",
             "Changes of the leader.",
-            ConstCounter::new(status.term),
+            ConstCounter::new(status.leader_change_count),
         )?;
         let help = "1 while /v1/status lists the problem.";
         let mut problems = encoder.encode_descriptor("problem", help, None, MetricType::Gauge)?;

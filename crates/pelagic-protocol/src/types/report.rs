@@ -42,7 +42,8 @@ pub struct StatusReport {
     /// Whether it holds a share of the newest sharing of `epoch`.
     pub has_share: bool,
     /// How often the leader has changed since this process started.
-    pub term: u64,
+    #[serde(rename = "term")]
+    pub leader_change_count: u64,
     /// The member index of the leader among the collectors.
     pub collector_index: u16,
     /// The members to which this validator sends the signatures of the next height.

@@ -94,7 +94,7 @@ pub(super) fn build_status_report(
         member_index: certifying.own_index,
         committee_size: certifying.committee.get_size(),
         has_share: signer.get_keys().has_share(&certifying.get_newest_sharing()),
-        term: collector.get_leader_change_count(),
+        leader_change_count: collector.get_leader_change_count(),
         collector_index: collector_indices[0],
         collector_indices,
         share_holder_margin: present_count.min(sealed_count) as i32 - context.get_quorum() as i32,

@@ -97,7 +97,7 @@ impl StateMachine for ScriptedMachine {
             member_index: None,
             committee_size: 4,
             has_share: true,
-            term: 0,
+            leader_change_count: 0,
             collector_index: 0,
             collector_indices: vec![0],
             share_holder_margin: -1,
