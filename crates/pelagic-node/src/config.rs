@@ -2,13 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use pelagic_client::Endpoint;
-use pelagic_protocol::{PeerId, WIRE_VERSION, is_valid_address};
+use pelagic_protocol::{Config, PeerId, WIRE_VERSION, is_valid_address};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, read_text_file};
+
+/// Lower values would leave the timeouts no room for disk writes and verification.
+const MAX_ROUND_TRIP_RANGE_MS: RangeInclusive<u64> = 100..=5000;
 
 /// Everything that [`crate::run_node`] needs. Keys missing from a file take the values of [`Default`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +43,8 @@ pub struct NodeConfig {
     pub retain_transcripts: bool,
     /// The longest normal pause between the chain node's blocks. By default it is one round.
     pub max_block_interval_ms: Option<u32>,
+    /// The longest round trip between validators, which scales the protocol's timeouts. By default it is 250.
+    pub max_round_trip_ms: Option<u64>,
     /// Whether `data_directory` may be on tmpfs or overlayfs. Only for a network whose group key may be lost.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_volatile_storage: bool,
@@ -75,6 +82,7 @@ impl Default for NodeConfig {
             relays: Vec::new(),
             retain_transcripts: false,
             max_block_interval_ms: None,
+            max_round_trip_ms: None,
             allow_volatile_storage: false,
             upgrade_height: None,
             upgrade_binary: None,
@@ -145,7 +153,16 @@ impl NodeConfig {
         self.relays.iter().map(parse_relay).collect()
     }
 
+    /// Returns the protocol's parameters for `max_round_trip_ms`.
+    pub(crate) fn build_protocol_config(&self) -> Config {
+        self.max_round_trip_ms.map(Duration::from_millis).map(Config::new).unwrap_or_default()
+    }
+
     pub(crate) fn validate(&self) -> Result<(), String> {
+        if let Some(value) = self.max_round_trip_ms.filter(|value| !MAX_ROUND_TRIP_RANGE_MS.contains(value)) {
+            let (minimum, maximum) = MAX_ROUND_TRIP_RANGE_MS.into_inner();
+            return Err(format!("`max_round_trip_ms` is {value}; it must be from {minimum} to {maximum}"));
+        }
         if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_address(seed)) {
             return Err(format!("`seeds` entry {seed:?} is not of the form host:port"));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pelagic_certificate::TrustAnchor;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{Server, ServerConfig, bind_listener};
-use pelagic_protocol::{Config, Genesis, StartError, Startup, Store, Validator, check_anchor};
+use pelagic_protocol::{Genesis, StartError, Startup, Store, Validator, check_anchor};
 use rustix::io::Errno;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -108,7 +108,7 @@ pub fn run_node_with<M: StateMachine>(
         journal_records,
         history_ranges,
         retain_transcripts: config.retain_transcripts,
-        config: Config::default(),
+        config: config.build_protocol_config(),
         seed: create_random_generator().generate_array(),
     };
     let origin = Instant::now();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use pelagic_crypto::random::RandomGenerator;
 
 use crate::config::Config;
+use crate::congestion::CongestionSignal;
 use crate::io::{Effect, Event};
 use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
 use crate::safety::{SecretName, Signer};
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub rng: RandomGenerator,
     pub hasher: Hasher,
     pub timers: TimerTable,
+    congestion: CongestionSignal,
     effects: VecDeque<Effect>,
     /// The unsent parts of spread messages, by when they are due.
     deferred_sends: BTreeMap<Duration, Vec<Effect>>,
@@ -57,6 +59,7 @@ impl Context {
             admitted_peers: Arc::default(),
             rng: RandomGenerator::from_seed(seed),
             timers: TimerTable::default(),
+            congestion: CongestionSignal::default(),
             effects: VecDeque::new(),
             deferred_sends: BTreeMap::new(),
             local_messages: VecDeque::new(),
@@ -81,6 +84,43 @@ impl Context {
     pub fn get_reminder_interval(&self) -> Duration {
         let (minimum, maximum) = self.config.reminder_interval;
         (self.get_phase_window() / 2).clamp(minimum, maximum)
+    }
+
+    /// Replaces [`Self::admitted_peers`] by the ascending `peers`.
+    pub fn set_admitted_peers(&mut self, peers: Arc<[PeerId]>) {
+        self.congestion.retain_peers(&peers);
+        self.admitted_peers = peers;
+    }
+
+    pub fn record_round_trips(&mut self, samples: &[(PeerId, Duration)]) {
+        for (peer, round_trip) in samples {
+            if self.admitted_peers.binary_search(peer).is_ok() {
+                self.congestion.record_round_trip(self.now, *peer, *round_trip);
+            }
+        }
+    }
+
+    /// Returns the delay that the queues of this validator's own link and host add to a round trip.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.congestion.compute_queueing_delay(self.now)
+    }
+
+    /// Returns whether this validator has a standing queue, which any additional message would lengthen.
+    #[allow(dead_code, reason = "certification does not use it yet")]
+    pub fn is_congested(&self) -> bool {
+        self.get_queueing_delay() > self.config.max_round_trip / 5
+    }
+
+    /// Returns the `q`-th smallest base round trip to `members`, in which this validator counts as zero.
+    #[allow(dead_code, reason = "collectors do not use it yet")]
+    pub fn find_quorum_round_trip(&self, members: impl IntoIterator<Item = PeerId>) -> Option<Duration> {
+        let find_round_trip = |peer| match peer == self.own_peer {
+            true => Some(Duration::ZERO),
+            false => self.congestion.find_base_round_trip(&peer),
+        };
+        let mut round_trips: Vec<Duration> = members.into_iter().filter_map(find_round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips.get(self.get_quorum() - 1).copied()
     }
 
     /// Makes `timer` expire at once.

@@ -8,7 +8,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | [`types`], `config`, `timer` | formats, tuning parameters and deadlines |
+//! | [`types`], `config`, `timer`, `congestion` | formats, tuning parameters, deadlines and the queueing delay |
 //! | `finality` | submitted blocks, certificates and final heights |
 //! | `safety` | the keys, shares and journal: all signing and erasure |
 //! | `job`, `io`, `context` | background work, inputs and effects |
@@ -24,6 +24,7 @@
 mod certification;
 mod collector;
 mod config;
+mod congestion;
 mod consensus;
 mod context;
 mod dkg;

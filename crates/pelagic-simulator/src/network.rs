@@ -20,6 +20,9 @@ const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) const MAX_REGIONAL_JITTER: Duration = Duration::from_millis(1);
 
+/// How many peers a node probes in one tick.
+const PROBE_COUNT: usize = 6;
+
 type Filter = Box<dyn FnMut(&Envelope) -> bool>;
 
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub(crate) struct Network {
     arrival_times: HashMap<(usize, usize, Lane), Duration>,
     /// The nodes that have the next wire version. They connect only to each other.
     upgraded: BTreeSet<usize>,
+    /// How many round trips each node has tried to sample.
+    probe_counts: BTreeMap<usize, usize>,
     filter: Option<Filter>,
 }
 
@@ -141,6 +146,32 @@ impl Network {
             delay = *arrival_time - cluster.now;
         }
         scheduler.schedule_process_event(cluster.nodes[recipient].id, delay, ProcessEvent::Message(envelope));
+    }
+
+    /// Returns the round trips from node `index` to the next of its peers in cyclic order.
+    pub fn sample_round_trips(
+        &mut self,
+        cluster @ Cluster { nodes, .. }: Cluster<'_>,
+        index: usize,
+    ) -> Input {
+        let peers = nodes.list_indices(|peer| nodes[index].has_address(&peer.get_peer()));
+        let probe_count = self.probe_counts.entry(index).or_insert(index);
+        let offset = *probe_count % peers.len().max(1);
+        *probe_count += PROBE_COUNT;
+        let probed = peers.iter().cycle().skip(offset).take(PROBE_COUNT.min(peers.len()));
+        let sample_peer =
+            |peer: &usize| Some((nodes[*peer].get_peer(), self.measure_round_trip(cluster, index, *peer)?));
+        Input::RoundTrips(probed.filter_map(sample_peer).collect())
+    }
+
+    /// Returns the round trip of a probe from `sender`, if `recipient` answers. Random delays count with their mean.
+    fn measure_round_trip(&self, cluster: Cluster<'_>, sender: usize, recipient: usize) -> Option<Duration> {
+        let is_answered =
+            self.is_reachable(cluster, sender, recipient) && self.is_reachable(cluster, recipient, sender);
+        is_answered.then(|| match cluster.parameters.regional_loss_probability {
+            Some(_) => Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]),
+            None => cluster.parameters.max_latency,
+        })
     }
 
     /// Establishes the connection if there is none. Returns whether `sender` reaches `recipient`.

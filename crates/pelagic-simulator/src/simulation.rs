@@ -328,6 +328,11 @@ impl Simulation {
                 self.deliver_input(index, Input::JobCompleted(output));
             }
             ProcessEvent::Tick => {
+                let samples = self.network.sample_round_trips(borrow_cluster!(self), index);
+                let process = self.nodes[index].get_process();
+                process.call_validator(&mut self.scheduler, |validator, now| {
+                    validator.handle_input(now, samples)
+                });
                 self.run_tick(index);
                 self.poll_upgrade(index);
             }

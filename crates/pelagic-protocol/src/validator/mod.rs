@@ -374,7 +374,7 @@ impl Validator {
         if let Some(address) = addresses.remove(&context.own_peer) {
             context.report_event(Event::Listed { address });
         }
-        context.admitted_peers = addresses.keys().copied().collect();
+        context.set_admitted_peers(addresses.keys().copied().collect());
         self.peers.set_admitted(&context.admitted_peers);
         self.retirement.retain_peers(&context.admitted_peers);
         context.push_effect(Effect::SetPeers(addresses.into_iter().collect()));
@@ -476,6 +476,7 @@ impl StateMachine for Validator {
                 }
             }
             Input::ProbePeers => self.peers.probe_peers(&mut self.context),
+            Input::RoundTrips(samples) => self.context.record_round_trips(&samples),
             Input::HistoryLost(range) => {
                 self.replica.ledger.add_missing(range);
                 self.follow_progress();
