@@ -9,7 +9,7 @@ const url = process.argv[2];
 if (!url) throw new Error("usage: screenshot.ts URL");
 const browser = await launchBrowser();
 const [page] = await openPage(
-  await browser.newContext({ ...DESKTOP, viewport: { width: 1240, height: 1110 } }),
+  await browser.newContext({ ...DESKTOP, viewport: { width: 1240, height: 1190 } }),
   url,
 );
 await setTimeout(CHART_FILL_DURATION_MS);

@@ -42,6 +42,7 @@ async function startNginx(
   const site = readFileSync(SITE_FILE, "utf8")
     .replace("127.0.0.1:8080", new URL(upstreamUrl).host)
     .replace("listen 443", `listen 127.0.0.1:${port}`)
+    .replace("listen [::]:443", `listen unix:${directory}/socket`)
     .replaceAll("/var/lib/nginx", directory)
     .replaceAll("/etc/ssl/pelagic", keyDirectory);
   const temporaryPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
