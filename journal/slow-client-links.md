@@ -10,8 +10,8 @@ history; the Rust rows count binary copies, and a stream is JSON.
 
 | reader | heights, endpoints | 0.2 | now |
 | --- | --- | --- | --- |
-| Rust `get_range`, with timeouts of 60 s | 2,000, 3 | 3.01 | 1.24 to 1.26 |
-| Rust watcher, likewise | 2,000, 3 | 13.90 | 1.24 to 1.26 |
+| Rust `get_range`, with timeouts of 60 s | 2,000, 3 | 3.01 | 1.23 to 1.26 |
+| Rust watcher, likewise | 2,000, 3 | 13.90 | 1.23 to 1.26 |
 | relay, backfill and catch-up in order | 2,000, 3 | unfinished after 30 s; one copy takes 5 s | 1.03 and 1.28 |
 | TypeScript `getRange` and `watch` | 400, 2 | 2.01 and 2.00 | 1.25 |
 

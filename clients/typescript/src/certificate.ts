@@ -179,7 +179,7 @@ function decodeCandidate(anchor: TrustAnchor, encoded: Uint8Array | string): Can
 /** Throws unless the signature of the final certificate `bytes` is valid. It skips the receipt. */
 export function* verifyWithoutReceipt(anchor: TrustAnchor, bytes: Uint8Array): Steps<void> {
   const { body, signature } = splitCertificate(bytes);
-  yield* verifyCandidates(anchor, [decodeCandidate(anchor, concatBytes(body, signature))], false);
+  yield* verifyCandidates(anchor, [decodeCandidate(anchor, concatBytes(body, signature))], true);
 }
 
 function listSetBits(bitmap: Uint8Array): number[] {
@@ -229,11 +229,11 @@ function* verifyCandidates(
   locatesError: boolean,
 ): Steps<void> {
   const { groupKey } = anchor;
-  if (yield* groupKey.verifySignatures(candidates.flatMap(({ signedMessages }) => signedMessages)))
-    return;
+  const batch = candidates.flatMap(({ signedMessages }) => signedMessages);
+  if (yield* groupKey.verifySignatures(batch)) return;
   for (const { certificate, signedMessages } of locatesError ? candidates : []) {
     for (const [index, signedMessage] of signedMessages.entries()) {
-      if (yield* groupKey.verifySignatures([signedMessage])) continue;
+      if (batch.length > 1 && (yield* groupKey.verifySignatures([signedMessage]))) continue;
       const name = index === 0 ? "signature" : "receipt";
       throw new PelagicError(
         `invalid_${name}`,

@@ -96,6 +96,16 @@ export class Selection<Result> {
         signal?.throwIfAborted();
         this.#reportErrors();
         const nowMs = performance.now();
+        const hasConclusive = [...this.#unverified].some(({ answer }) => answer.isConclusive);
+        if (
+          hedgeAtMs < Infinity &&
+          (this.#pending.size > 0 ? nowMs >= hedgeAtMs : !hasConclusive)
+        ) {
+          hedgeAtMs = Infinity;
+          this.#raceStartMs = nowMs;
+          for (const url of this.#endpoints.urls)
+            if (url !== preferredEndpoint) void this.#runRequest(url);
+        }
         const response = this.#selectUnverified(nowMs);
         if (response) {
           const best = await this.#verifyResponse(response);
@@ -103,12 +113,6 @@ export class Selection<Result> {
           if (hedgeAtMs === Infinity)
             source.recordRace(response.endpoint, response.receivedAtMs - this.#raceStartMs);
           return best.result;
-        }
-        if (hedgeAtMs < Infinity && (nowMs >= hedgeAtMs || this.#pending.size === 0)) {
-          hedgeAtMs = Infinity;
-          this.#raceStartMs = nowMs;
-          for (const url of this.#endpoints.urls)
-            if (url !== preferredEndpoint) void this.#runRequest(url);
         }
         const graceEndMs = this.#computeGraceEndMs();
         if (nowMs >= graceEndMs || this.#listAwaited().length === 0) return this.#finishSelection();

@@ -70,7 +70,7 @@ export class Subscription {
   rejectBatch(error: unknown): void {
     this.#buffer = [];
     this.#batchLimit = MIN_BATCH_SIZE;
-    this.#scheduleRetry(error, INVALID_BATCH_RETRY_DELAY_MS);
+    this.#scheduleRetry(error, applyJitter(INVALID_BATCH_RETRY_DELAY_MS));
   }
 
   /** Discards the heights below `height`, including those that have yet to arrive. */
@@ -110,7 +110,7 @@ export class Subscription {
   #scheduleRetry(error: unknown, delayMs: number): void {
     this.closeConnection();
     this.#errors.push(error);
-    this.#retryAtMs = performance.now() + applyJitter(delayMs);
+    this.#retryAtMs = performance.now() + delayMs;
     this.#progress.notifyWaiter();
   }
 }

@@ -99,6 +99,13 @@ test("accepts a valid answer from a former forger, beside a silent endpoint", as
   assert.equal((await client.getLatest()).height, 121n);
 });
 
+test("describes an endpoint's repeated forgery like its first", async (context) => {
+  const { client } = await startClient(context, [createChainHandler(forgedChain, 9)]);
+  const expected = { message: /: signature at height 9 is invalid/ };
+  await assert.rejects(client.getLatest(), expected);
+  await assert.rejects(client.getLatest(), expected);
+});
+
 test("returns to the streams after a backlog", async (context) => {
   const handleGrowing: Handler = (url, response) =>
     createChainHandler(chain, url.pathname.endsWith("stream") ? 42 : 40)(url, response);

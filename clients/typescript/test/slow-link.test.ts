@@ -50,6 +50,7 @@ test("applies timeoutMs to the progress of a page, not to its duration", async (
 
 for (const from of [undefined, 1]) {
   test(`backs off from a full server, watching from ${from ?? "the latest"}`, async (context) => {
+    context.mock.method(Math, "random", () => 0);
     const timesMs: number[] = [];
     const refuseOnce: Handler = (url, response) =>
       timesMs.push(performance.now()) === 1
