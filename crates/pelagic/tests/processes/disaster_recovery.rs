@@ -10,11 +10,11 @@ use rayon::prelude::*;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
-use crate::support::PortBlock;
 use crate::support::network::{CHAIN_ID, Network, derive_child, derive_main_block};
 use crate::support::node::fetch_chain;
 use crate::support::oracle::Oracle;
 use crate::support::process::Workspace;
+use crate::support::{PortBlock, TIMEOUT};
 
 const MEMBER_COUNT: usize = 4;
 const OLD_FINAL_HEIGHT: u64 = 5;
@@ -152,6 +152,9 @@ fn new_anchor_continues_after_a_lost_group_key() {
     network.start_nodes([2, 3]);
     let next_block = derive_main_block(OLD_FINAL_HEIGHT + 1);
     network.submit_block(&next_block);
+    network.nodes[0].wait_for_status("reports no_quorum", TIMEOUT, |status| {
+        status["problems"][0]["code"] == "no_quorum" && status["final_height"] == OLD_FINAL_HEIGHT
+    });
     deployment.replace_anchor(&next_block);
 }
 
