@@ -32,6 +32,15 @@ call. Endpoints that failed are asked again while a slow page lasts.
 Streams cannot share work, since each carries every height. A watcher with several endpoints therefore asks each for its
 latest height before it opens the stream, which costs a round trip per connection.
 
+Smaller pages make smaller verification batches. These alternating runs, in heights/s, are from a busy machine:
+
+| | 0.2 | now |
+| --- | --- | --- |
+| backfill of 30,000 heights: two pages of 1,000 in flight, now four of 250 | 27,600, 24,500, 24,500 | 31,500, 33,400, 30,500 |
+| the same, per core | 28,000, 24,400, 22,600 | 19,700, 22,900, 18,500 |
+| TypeScript `watch` catching up: batches of up to 256, now pages of 100 | 488, 336, 312 | 272, 337, 264 |
+| TypeScript `getRange` | 487, 385, 344 | 506, 457, 490 |
+
 We expected the server to drop slow readers too, but a test at 4 Mbit/s with timeouts of 1 and 2 s passed unchanged. Its
 timer on each write of 16 events was removed anyway: `TCP_USER_TIMEOUT` already measures progress.
 
