@@ -84,7 +84,7 @@ pub enum Behavior {
     EquivocatingCollector,
     /// Sends vote quorums with different bitmaps `delay_ms` after it can, and no other outcome, vote or partial.
     LateEquivocatingCollector { delay_ms: u64 },
-    /// Withholds its votes and partials, shows vote quorums to half of the members at most, and reports splits.
+    /// Withholds its votes and partials, shows vote quorums to half of the members at most, and signs timeouts.
     HiddenLocks,
     /// Proposes different values to different members as soon as a view starts.
     ForkingProposer,
@@ -92,7 +92,7 @@ pub enum Behavior {
     EquivocatingLeader,
     /// Answers each draft with its own, which has only `q` fresh keys or no complaints.
     CensoringLeader,
-    /// Reports a split and signs the timeouts of views 0 to `max_view` of each `target` instance.
+    /// Signs the timeouts of views 0 to `max_view` of each `target` instance.
     FalseDeadlocks { target: DeadlockTarget, max_view: u32 },
     /// Resends old messages of any sender.
     Replays,
@@ -221,8 +221,8 @@ impl Behavior {
                 box_all![withhold(Collector), equivocate(100, delay_ms), withhold(Votes), withhold(Partials)]
             }
             Self::HiddenLocks => {
-                let splits = FalseDeadlocks { target: DeadlockTarget::Current, max_view: 0 };
-                box_all![equivocate(50, 0), withhold(Votes), withhold(Partials), splits]
+                let timeouts = FalseDeadlocks { target: DeadlockTarget::Current, max_view: 0 };
+                box_all![equivocate(50, 0), withhold(Votes), withhold(Partials), timeouts]
             }
             Self::ForkingProposer => box_all![ForkingProposer::default()],
             Self::EquivocatingLeader => {

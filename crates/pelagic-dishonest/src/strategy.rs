@@ -74,7 +74,9 @@ pub(crate) fn list_outcomes(message: &Message) -> Vec<Outcome> {
             outcomes.iter().cloned().chain(subject.to_outcome()).collect()
         }
         Some(AgreementMessage::Outcome { outcome, .. }) => vec![outcome.clone()],
-        Some(AgreementMessage::Proposal { outcomes, .. }) => outcomes.clone(),
+        Some(AgreementMessage::Proposal { outcomes, .. } | AgreementMessage::ViewEntry { outcomes, .. }) => {
+            outcomes.clone()
+        }
         Some(AgreementMessage::Backup { .. }) | None => Vec::new(),
     }
 }

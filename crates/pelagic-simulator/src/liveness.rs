@@ -10,6 +10,8 @@ use crate::simulation::{Simulation, borrow_cluster};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(600);
 /// Longer than a genesis ceremony.
 const PROGRESS_WINDOW_COUNT: u32 = 16;
+/// One hour of rounds, within which the 99th percentile must hold.
+const PERCENTILE_HEIGHT_COUNT: u64 = 7200;
 const CONVERGENCE_TIMEOUT_SECONDS: u32 = 120;
 
 /// The result of a run that violated no invariant.
@@ -37,15 +39,18 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     simulation.advance_time(simulation.parameters.fault_duration.saturating_sub(simulation.now));
     trace!(simulation, "the liveness phase starts");
     if check_progress(&mut simulation) {
+        check_latency_percentile(&mut simulation);
         check_convergence(&mut simulation);
     } else {
         borrow_cluster!(simulation).increment_counter("excused_stalls");
     }
     simulation.checker.check_history(borrow_cluster!(simulation));
-    let height_count =
-        simulation.get_final_height().map_or(0, |height| height + 1 - simulation.parameters.first_height);
-    borrow_cluster!(simulation).add_to_counter("final_heights", height_count);
+    borrow_cluster!(simulation).add_to_counter("final_heights", count_heights(&simulation));
     Outcome { statistics: simulation.statistics.into_inner(), duration: simulation.now }
+}
+
+fn count_heights(simulation: &Simulation) -> u64 {
+    simulation.get_final_height().map_or(0, |height| height + 1 - simulation.parameters.first_height)
 }
 
 /// Requires final heights into the next epoch. Returns `false` for a stall that the assumptions allow.
@@ -66,6 +71,21 @@ fn check_progress(simulation: &mut Simulation) -> bool {
         }
     }
     true
+}
+
+/// Requires P6's 99th percentile. An election that dishonest proposers win delays a few heights, so a run with late
+/// heights continues until they are at most 1% of all.
+fn check_latency_percentile(simulation: &mut Simulation) {
+    loop {
+        let (late_count, height_count) = (simulation.get_counter("late_heights"), count_heights(simulation));
+        if late_count * 100 <= height_count {
+            return;
+        }
+        assert!(
+            late_count * 100 <= PERCENTILE_HEIGHT_COUNT && check_progress(simulation),
+            "P6: {late_count} of {height_count} heights exceed 2 s"
+        );
+    }
 }
 
 /// Returns whether the dishonest members and lost disks of a committee together exceed `f`.

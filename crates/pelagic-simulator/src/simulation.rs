@@ -232,6 +232,20 @@ impl Simulation {
         self.nodes[index].disk.lock_contents().corrupt_file(&PublicFile::HistoryRecord(height));
     }
 
+    /// Appends the encoded `record` to the journal of the stopped node `index`, as an earlier version would have.
+    pub fn append_journal_record(&mut self, index: usize, record: Vec<u8>) {
+        assert!(!self.nodes[index].is_running(), "node {index} is running");
+        self.nodes[index].disk.lock_contents().journal.push(record.clone());
+        let write = JournalWrite {
+            sequence: 0,
+            records: vec![record],
+            sync_history: false,
+            replace: false,
+            is_concurrent: false,
+        };
+        self.checker.check_journal_write(borrow_cluster!(self), index, &write);
+    }
+
     /// Makes reads of the blob `name` of node `index` fail with `InvalidData`, until it is rewritten.
     pub fn corrupt_blob(&mut self, index: usize, name: &str) {
         self.nodes[index].disk.lock_contents().corrupt_file(&PublicFile::Blob(name.to_owned()));

@@ -33,4 +33,4 @@ pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll};
 pub(crate) use retirement::Retirement;
 pub(crate) use secrets::{Acknowledgement, DealerKey, StoredSecret};
 pub use secrets::{SecretName, sign_identity};
-pub(crate) use signer::{Delivery, Signer, SigningRequest};
+pub(crate) use signer::{Delivery, Signer, SigningRequest, SigningState};

@@ -218,6 +218,7 @@ impl Sender<'_> {
                 self.log.is_decided(position) || self.has_entry(entry)
             }
             Statement::Timeout { .. } => true,
+            Statement::LegacyTimeout { .. } => false,
         }
     }
 

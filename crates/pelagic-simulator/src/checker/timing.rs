@@ -14,6 +14,8 @@ const HANDOFF_ALLOWANCE: Duration = Duration::from_secs(10);
 pub(super) struct Timing {
     /// For each height and correct member, the time from the block's production to its publication.
     latencies: Vec<Duration>,
+    /// The heights that some correct member published after more than [`LATENCY_LIMIT`].
+    late_heights: BTreeSet<u64>,
     /// The epoch whose handoff is due, and since when.
     due_handoff: Option<(u64, Duration)>,
     /// The epochs for which the chain has supplied a roster.
@@ -56,6 +58,9 @@ impl Timing {
             cluster.increment_counter("timed_publications");
             if latency > LATENCY_LIMIT {
                 cluster.increment_counter("timed_publications_above_2_s");
+                if self.late_heights.insert(height) {
+                    cluster.increment_counter("late_heights");
+                }
             }
             assert!(
                 cluster.parameters.latency_limit.is_none_or(|limit| latency <= limit),

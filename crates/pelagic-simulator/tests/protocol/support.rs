@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use pelagic_crypto::bls::{UncheckedSignature, sign_message};
+use pelagic_crypto::threshold::aggregate_signatures;
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::message::{AgreementMessage, Message, Subject};
-use pelagic_protocol::types::statement::{Statement, Vote};
+use pelagic_protocol::types::statement::{QuorumCertificate, Statement, Vote, build_bitmap};
 use pelagic_protocol::{Block, Bytes, Hash, State};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
@@ -72,6 +74,19 @@ pub fn mark_dishonest(simulation: &mut Simulation, index: usize) {
 
 pub fn create_block(height: u64, round: u64, hash_byte: u8, parent_hash: Hash) -> Block {
     Block { height, round, block_hash: Bytes([hash_byte; 32]), parent_hash }
+}
+
+/// Returns the quorum of all genesis members on `statement`.
+pub fn create_quorum(simulation: &Simulation, statement: Statement) -> QuorumCertificate {
+    let (message, size) =
+        (statement.hash_to_curve(&simulation.genesis.hash), simulation.genesis.committee.get_size());
+    let signatures =
+        simulation.nodes.iter().take(size.into()).map(|node| sign_message(&node.keys.vote_key, &message));
+    let points: Vec<UncheckedSignature> = signatures
+        .map(|signature| UncheckedSignature::from_uncompressed(&signature.to_uncompressed()).unwrap())
+        .collect();
+    let signature = Bytes(aggregate_signatures(&points).unwrap().to_bytes());
+    QuorumCertificate { statement, bitmap: build_bitmap(size, 0..size), signature }
 }
 
 /// Submits `block` to every running node.

@@ -15,16 +15,18 @@ use crate::finality::Epoch;
 use crate::io::Event;
 use crate::safety::{Delivery, Signer, SigningRequest};
 use crate::types::bytes::Hash;
-use crate::types::identifiers::{InstanceId, PeerId, Position};
-use crate::types::message::{AgreementMessage, Outcome};
-use crate::types::statement::Vote;
+use crate::types::identifiers::{InstanceId, PeerId, Position, View};
+use crate::types::message::AgreementMessage;
+use crate::types::statement::{Value, Vote};
 
 #[derive(Default)]
-pub(super) struct Signatory {
+pub(super) struct PositionState {
     pub consensus: Consensus,
     pub variants: Variants,
     /// The instance on the branch that this validator follows.
     instance: Option<InstanceId>,
+    /// The values whose timeout is due in the current view.
+    timeout_values: Vec<Value>,
     pacemaker: Pacemaker,
     /// The current signatures, and who has been sent each.
     sent: Vec<(SigningRequest, Vec<PeerId>)>,
@@ -40,7 +42,7 @@ fn list_signing_sharings(epoch: &Epoch, signer: &Signer, is_stalled: bool) -> Ve
     newest.filter(|_| epoch.is_refresh_settled || is_stalled).into_iter().chain(oldest).collect()
 }
 
-impl Signatory {
+impl PositionState {
     pub fn get_instance(&self) -> Option<InstanceId> {
         self.instance
     }
@@ -61,26 +63,22 @@ impl Signatory {
         })
     }
 
-    /// Acts at a position that has a value waiting. Returns whether its timer has expired.
-    pub fn advance_position(
+    /// Returns whether the retry timer has expired. It runs only if it is given its `earliest` expiry.
+    pub fn poll_retry(&mut self, context: &mut Context, earliest: Option<Duration>) -> bool {
+        self.pacemaker.poll_expiry(context, earliest)
+    }
+
+    /// Sends the signatures of the newest step to the targets that lack them (C2), or to all again in a retry (C7).
+    pub fn send_signatures(
         &mut self,
         context: &mut Context,
-        (replica, collector): (&mut Replica, &mut Collector),
+        replica: &mut Replica,
+        collector: &mut Collector,
         instance: &Instance<'_>,
-        joins_retry: bool,
-    ) -> bool {
+        is_retry: bool,
+    ) {
         let position = instance.id.get_position();
-        self.instance = Some(instance.id);
-        let certificate = match position {
-            Position::Height(height) => {
-                replica.ledger.find_certified(height).cloned().map(VerifiedOutcome::Certificate)
-            }
-            Position::Entry(_) => None,
-        };
-        let is_timeout_due =
-            certificate.is_none() && self.run_consensus(context, replica, collector, instance);
-        let has_expired = self.pacemaker.poll_expiry(context, instance.earliest_timeout);
-        let is_retry = has_expired || joins_retry;
+        let certificate = replica.find_certified(position).cloned().map(VerifiedOutcome::Certificate);
         if is_retry {
             self.start_retry(context, replica, collector, instance);
         }
@@ -110,36 +108,52 @@ impl Signatory {
                 .rules
                 .get_current_vote()
                 .map(|value| SigningRequest::Vote(Vote { instance, view, value }));
-            let timeout = is_timeout_due.then_some(SigningRequest::Timeout { instance, view });
+            // Versions 0.1 and 0.2 left view 0 without a proof, so other members may still be in it.
+            let first_view = if state.timeout_quorum.is_some() { view.0 } else { 0 };
+            let timeout = (first_view..=view.0).map(View).flat_map(|view| {
+                self.timeout_values.iter().map(move |&value| SigningRequest::Timeout {
+                    instance,
+                    view,
+                    value,
+                })
+            });
             requests.extend(vote.into_iter().chain(timeout).map(|request| (request, targets.clone())));
         }
-        self.send_requests(context, replica, requests, (position, is_retry));
-        has_expired
+        self.send_requests(context, replica, requests, position, is_retry);
     }
 
-    /// Returns whether a timeout is due.
-    fn run_consensus(
+    /// Applies the view rules to `instance`, unless its position is certified.
+    pub fn run_consensus(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        collector: &Collector,
+        collector: &mut Collector,
         instance: &Instance<'_>,
-    ) -> bool {
-        let (output, position) = (
-            self.consensus.advance_instance(context, &mut replica.signer, instance),
-            instance.id.get_position(),
-        );
-        if output.has_split {
-            collector.broadcast_outcome(context, Outcome::Split(position), None, false);
+        incumbent: &mut Option<PeerId>,
+    ) {
+        let (id, committee, position) = (instance.id, instance.committee, instance.id.get_position());
+        self.instance = Some(id);
+        if replica.find_certified(position).is_some() {
+            return;
         }
-        if let Some((vote, ticket)) = output.proposal {
+        let output = self.consensus.advance_instance(context, &mut replica.signer, instance, incumbent);
+        let view = replica.signer.get_state(&id).rules.get_view();
+        self.timeout_values = output.timeout_values;
+        if let Some(index) = output.proposer {
+            collector.set_proposer(context, position, index);
+        }
+        if let Some((ticket, value)) = output.proposal {
             let outcomes = replica.list_newest_outcomes(position, self.instance);
-            context.send_message(
-                instance.committee.iterate_peers(),
-                AgreementMessage::Proposal { vote, ticket, outcomes },
-            );
+            let message = AgreementMessage::Proposal { instance: id, view, ticket, value, outcomes };
+            context.send_message(committee.iterate_peers(), message);
         }
-        output.is_timeout_due
+        let recipients =
+            self.consensus.take_uninformed(&collector.list_targets(context, position, committee));
+        if !recipients.is_empty() {
+            let outcomes = replica.list_newest_outcomes(position, self.instance);
+            let message = AgreementMessage::ViewEntry { instance: id, view, outcomes };
+            context.send_message(recipients.into_iter().map(|index| committee.get_peer(index)), message);
+        }
     }
 
     /// Starts over with the targets, which answer with their variants, and may make this validator a backup.
@@ -184,7 +198,6 @@ impl Signatory {
             (VerifiedOutcome::Certificate(certificate), _) => sharings
                 .map(|sharing| SigningRequest::Receipt { certificate: certificate.clone(), sharing })
                 .collect(),
-            (VerifiedOutcome::Split(_), _) => Vec::new(),
         }
     }
 
@@ -194,7 +207,8 @@ impl Signatory {
         context: &mut Context,
         replica: &mut Replica,
         mut requests: Vec<(SigningRequest, Vec<PeerId>)>,
-        (position, is_retry): (Position, bool),
+        position: Position,
+        is_retry: bool,
     ) {
         let mut previous = std::mem::take(&mut self.sent);
         while !requests.is_empty() {
