@@ -10,7 +10,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::{
     Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, IdentityKeys, Input, Lane,
-    SecretName, Startup, StateMachine, Store, Validator, Validity, sign_identity,
+    SecretName, Startup, StateMachine, SecretStore, Validator, Validity, sign_identity,
 };
 
 use crate::store::MemoryStore;
@@ -197,7 +197,7 @@ pub fn run_network(mut forge_messages: impl FnMut(&[u8]) -> Vec<Vec<u8>>) -> Tra
                         assert!(height >= published_heights[usize::from(index)]);
                         published_heights[usize::from(index)] = height;
                     }
-                    Effect::Halt(blob_name) => panic!("member {index} halted with blob {blob_name}"),
+                    Effect::Halt(error) => panic!("member {index} halted: {error}"),
                     _ => {}
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
 
-use pelagic_protocol::Store;
+use pelagic_protocol::{SecretStore, Store};
 use zeroize::Zeroizing;
 
 #[derive(Default)]
@@ -42,6 +42,16 @@ impl Store for MemoryStore {
         Ok(self.lock_contents().blobs.keys().filter(|name| name.starts_with(prefix)).cloned().collect())
     }
 
+
+
+
+    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
+        let history = &self.lock_contents().history;
+        Ok((from_height..=u64::MAX).take(limit).map_while(|height| history.get(&height).cloned()).collect())
+    }
+}
+
+impl SecretStore for MemoryStore {
     fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
         Ok(self.lock_contents().secrets.clone().into_iter().collect())
     }
@@ -54,10 +64,5 @@ impl Store for MemoryStore {
     fn erase_secret(&self, name: &str) -> io::Result<()> {
         self.lock_contents().secrets.remove(name);
         Ok(())
-    }
-
-    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
-        let history = &self.lock_contents().history;
-        Ok((from_height..=u64::MAX).take(limit).map_while(|height| history.get(&height).cloned()).collect())
     }
 }

@@ -16,7 +16,7 @@ use pelagic_protocol::types::message::{AgreementMessage, MemberSignature, Messag
 use pelagic_protocol::types::object::{ObjectKind, Origin};
 use pelagic_protocol::types::statement::Value;
 use pelagic_protocol::{
-    Block, Bytes, Committee, Effect, Genesis, Hash, IdentityKeys, PeerId, SecretName, Startup, Store,
+    Block, Bytes, Committee, Effect, Genesis, Hash, IdentityKeys, PeerId, SecretName, SecretStore, Startup,
     load_ceremony,
 };
 
@@ -46,7 +46,7 @@ pub(crate) struct Context {
     pub forged_responses: BTreeMap<Request, Vec<u8>>,
     /// What the running strategy has sent.
     pub staged: Vec<Outgoing>,
-    store: Arc<dyn Store>,
+    store: Arc<dyn SecretStore>,
     /// By release time, then in order of insertion.
     scheduled: BTreeMap<(Duration, u64), Effect>,
     scheduled_count: u64,
@@ -69,7 +69,7 @@ pub(crate) fn trim_map<K: Ord, V>(map: &mut BTreeMap<K, V>) {
 }
 
 impl Context {
-    pub fn new(startup: &Startup, store: Arc<dyn Store>, now: Duration) -> Self {
+    pub fn new(startup: &Startup, store: Arc<dyn SecretStore>, now: Duration) -> Self {
         let own_peer = startup.keys.derive_peer_id();
         Self {
             genesis: startup.genesis.clone(),

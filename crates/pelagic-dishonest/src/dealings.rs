@@ -223,7 +223,7 @@ fn corrupt_completion(
         let hash = Completion::compute_hash(&encoded);
         let exempt = (0..).zip(parameters.dealers.get_members()).filter(|(index, member)| {
             !context.coalition.keys.contains_key(&member.transport_key)
-                && parameters.is_exempt(*index, &variant, &hash)
+                && pelagic_protocol::is_endorser_exempt(parameters, *index, &variant, &hash)
         });
         Some((exempt.count(), encoded))
     });

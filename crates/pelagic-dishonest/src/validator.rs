@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pelagic_protocol::types::message::Message;
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, MemberList, RosterError, StartError, Startup, StateMachine,
-    StatusReport, Store, Submission, Validator,
+    Block, BlockError, Committee, Effect, Input, MemberList, RosterError, SecretStore, StartError, Startup,
+    StateMachine, StatusReport, Submission, Validator,
 };
 
 use crate::behavior::Behavior;
@@ -28,7 +28,7 @@ impl DishonestValidator {
     pub fn new(
         behavior: Behavior,
         startup: Startup,
-        store: Arc<dyn Store>,
+        store: Arc<dyn SecretStore>,
         now: Duration,
     ) -> Result<Self, StartError> {
         let context = Context::new(&startup, store.clone(), now);

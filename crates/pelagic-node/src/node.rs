@@ -8,7 +8,7 @@ use std::time::Duration;
 use pelagic_certificate::TrustAnchor;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{Server, ServerConfig, bind_listener};
-use pelagic_protocol::{Genesis, StartError, Startup, Store, Validator, check_anchor};
+use pelagic_protocol::{Genesis, SecretStore, StartError, Startup, Validator, check_anchor};
 use rustix::io::Errno;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -51,7 +51,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
 /// Like [`run_node`], with the state machine that `create_machine` returns instead of a [`Validator`].
 pub fn run_node_with<M: StateMachine>(
     config: NodeConfig,
-    create_machine: impl FnOnce(Startup, Arc<dyn Store>, Duration) -> Result<M, StartError>,
+    create_machine: impl FnOnce(Startup, Arc<dyn SecretStore>, Duration) -> Result<M, StartError>,
 ) -> Result<(), NodeError> {
     config.validate().map_err(NodeError::Config)?;
     let start_error = NodeError::attribute_to_operation("start the node's threads");

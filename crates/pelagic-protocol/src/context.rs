@@ -11,7 +11,7 @@ use crate::config::Config;
 use crate::congestion::CongestionSignal;
 use crate::io::{Effect, Event};
 use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
-use crate::safety::{SecretName, Signer};
+use crate::safety::{SecretAccess, SecretName, Signer};
 use crate::timer::{Timer, TimerTable};
 use crate::types::completion::CeremonyParameters;
 use crate::types::genesis::Genesis;
@@ -225,7 +225,19 @@ impl Context {
         queue: JobQueue,
         task: impl FnOnce(&dyn Store) -> io::Result<T> + Send + 'static,
     ) {
-        self.push_effect(Effect::RunJob(Job { queue, task: Box::new(|store| task(store).map(T::into)) }));
+        self.push_effect(Effect::RunJob(Job { queue, task: Box::new(|store, _| task(store).map(T::into)) }));
+    }
+
+    /// Like [`Self::spawn_job`], for a `task` that has `safety` write or erase secrets.
+    pub fn spawn_secret_job<T: Into<JobResult>>(
+        &mut self,
+        queue: JobQueue,
+        task: impl FnOnce(SecretAccess<'_>) -> io::Result<T> + Send + 'static,
+    ) {
+        self.push_effect(Effect::RunJob(Job {
+            queue,
+            task: Box::new(|_, secrets| task(secrets).map(T::into)),
+        }));
     }
 
     /// Runs `task`, the arithmetic of a ceremony with these `parameters`, in the background.
@@ -243,7 +255,9 @@ impl Context {
     /// Has `signer` generate the secret `name`, and stores it in the background.
     pub fn generate_secret(&mut self, signer: &mut Signer, name: SecretName) {
         if let Some(secret) = signer.get_keys_mut().generate_secret(name, &mut self.rng) {
-            self.spawn_job(JobQueue::Storage, |store| secret.write_to(store).map(JobResult::SecretStored));
+            self.spawn_secret_job(JobQueue::Storage, |store| {
+                secret.write_to(store).map(JobResult::SecretStored)
+            });
         }
     }
 
@@ -258,7 +272,7 @@ impl Context {
 
     /// Reports `peer`, which also bans it for a while.
     pub fn report_misbehavior(&mut self, peer: PeerId, reason: Misbehavior) {
-        assert_ne!(peer, self.own_peer, "this validator rejected its own message: {reason}");
+        debug_assert_ne!(peer, self.own_peer, "this validator rejected its own message: {reason}");
         self.report_event(Event::InvalidMessage { peer: Some(peer), reason });
     }
 

@@ -7,11 +7,12 @@ use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, CeremonyError, Complaint, ComplaintError, Dealing, DealingError, PublicSharing};
 
-use crate::dkg::{DerivedSharing, read_archive, read_complaints};
+use crate::dkg::{read_archive, read_complaints};
 use crate::reconfiguration::Reports;
 use crate::types::bytes::{Bytes, Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::completion::{CeremonyParameters, Completion};
+use crate::types::derived_sharing::DerivedSharing;
 use crate::types::entry::{
     Activation, CompleteDealing, Entry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
 };

@@ -105,8 +105,8 @@ pub enum Effect {
     SetPeers(Vec<(PeerId, String)>),
     /// Stores the trust anchor durably beside the identity keys. Emitted when `Startup::anchor` was `None`.
     SaveAnchor(TrustAnchor),
-    /// Stops the node: two valid certificates conflict, and the blob with this name holds them.
-    Halt(String),
+    /// Stops the node: it would not start again either.
+    Halt(StartError),
     /// Logs and counts an event.
     Report(Event),
 }

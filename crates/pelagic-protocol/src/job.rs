@@ -7,17 +7,18 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, CertificateError, FinalCertificate};
 use pelagic_dkg::{Complaint, Dealing, DealingError};
 
-use crate::safety::{Acknowledgement, SecretName, StoredSecret};
-use crate::types::bytes::{Hash, encode_value};
-use crate::types::completion::{CeremonyParameters, Completion};
-use crate::types::entry::{Entry, KeyRegistration};
+use crate::safety::{
+    Acknowledgement, CheckedCompletion, CheckedEntry, SecretAccess, SecretName, StoredSecret,
+    VerifiedRegistration,
+};
+use crate::types::bytes::Hash;
+use crate::types::completion::CeremonyParameters;
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{CeremonyId, LogPosition, PeerId};
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 use crate::types::object::{Object, ObjectId};
-use crate::types::store::Store;
-use crate::types::verified::Verified;
+use crate::types::store::{SecretStore, Store};
 
 /// Jobs of one queue run one at a time, in order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,7 +31,7 @@ pub enum JobQueue {
     Serving,
 }
 
-type Task = Box<dyn FnOnce(&dyn Store) -> io::Result<JobResult> + Send>;
+type Task = Box<dyn FnOnce(&dyn Store, SecretAccess<'_>) -> io::Result<JobResult> + Send>;
 
 /// A unit of background work.
 pub struct Job {
@@ -74,7 +75,7 @@ pub(crate) enum JobResult {
 
 pub(crate) enum CeremonyResult {
     /// Each owner with its registration for this position, if that is valid.
-    RegistrationsVerified(LogPosition, Vec<(PeerId, Option<KeyRegistration>)>),
+    RegistrationsVerified(LogPosition, Vec<(PeerId, Option<VerifiedRegistration>)>),
     Prepared(Arc<CeremonyParameters>),
     Session(CeremonyId, SessionResult),
     /// `checked` is `None` if the draft is invalid.
@@ -95,33 +96,15 @@ pub(crate) enum CeremonyResult {
 pub(crate) enum SessionResult {
     Dealt(Arc<Dealing>),
     /// The completion, or the receivers whose acknowledgements are invalid.
-    Completed(Result<Completion, Vec<u16>>),
+    Completed(Result<CheckedCompletion, Vec<u16>>),
     SubSharesChecked(Vec<Acknowledgement>, Vec<Complaint>),
     DealingsVerified(Vec<(Hash, Result<Dealing, DealingError>)>),
     /// Each hash with the completion, if that is valid.
-    CompletionsVerified(Vec<(Hash, Option<Completion>)>),
+    CompletionsVerified(Vec<(Hash, Option<CheckedCompletion>)>),
     ComplaintsJudged {
         valid: Vec<Complaint>,
         false_accusers: BTreeMap<PeerId, Misbehavior>,
     },
-}
-
-/// A valid entry that is durable, with all that its endorsers must keep.
-pub(crate) struct CheckedEntry {
-    pub hash: Verified<Hash>,
-    /// The entry and its sharing, which are deleted if the log continues without them.
-    pub objects: Vec<ObjectId>,
-}
-
-impl CheckedEntry {
-    /// Stores `entry`. The caller has validated it, and has stored its sharing and bundles.
-    pub fn store_entry(store: &dyn Store, entry: &Entry) -> io::Result<Self> {
-        let hash = entry.compute_hash();
-        store.write_blob(&ObjectId::Entry(hash).get_blob_name(), &encode_value(entry))?;
-        let sharing = entry.get_activation().map(|activation| ObjectId::Sharing(activation.transcript_root));
-        let objects = sharing.into_iter().chain([ObjectId::Entry(hash)]).collect();
-        Ok(Self { hash: Verified::new_unchecked(hash), objects })
-    }
 }
 
 impl Job {
@@ -131,8 +114,8 @@ impl Job {
     }
 
     /// Does the work. An error is a storage failure, and stops the node.
-    pub fn run(self, store: &dyn Store) -> io::Result<JobOutput> {
-        (self.task)(store).map(|result| JobOutput(Box::new(result)))
+    pub fn run(self, store: &dyn SecretStore) -> io::Result<JobOutput> {
+        (self.task)(store, SecretAccess::new(store)).map(|result| JobOutput(Box::new(result)))
     }
 }
 

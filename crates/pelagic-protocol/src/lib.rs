@@ -9,7 +9,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | [`types`], `config`, `timer`, `congestion` | formats, tuning parameters, deadlines and the queueing delay |
-//! | `finality` | submitted blocks, certificates and final heights |
+//! | `finality` | submitted blocks, certificates, final heights and their committees |
 //! | `safety` | the keys, shares and journal: all signing and erasure |
 //! | `job`, `io`, `context` | background work, inputs and effects |
 //! | `sync` | polls, and requests for public data |
@@ -19,6 +19,7 @@
 //! | `dkg` | ceremonies |
 //! | `certification` | runs agreement at each open position |
 //! | `monitoring` | participation, and evidence of misbehavior |
+//! | `migration` | converts the data of version 0.1 |
 //! | `validator` | routes inputs and effects |
 
 mod certification;
@@ -32,6 +33,7 @@ mod finality;
 mod inspection;
 mod io;
 mod job;
+mod migration;
 mod monitoring;
 mod reconfiguration;
 mod safety;
@@ -55,7 +57,7 @@ pub use job::{Job, JobOutput, JobQueue};
 pub use monitoring::{
     EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence,
 };
-pub use safety::{SecretName, rules, sign_identity};
+pub use safety::{SecretName, is_endorser_exempt, rules, sign_identity};
 pub use state_machine::StateMachine;
 pub use sync::PROBE_TIMEOUT;
 pub use types::address::is_valid_address;
@@ -75,6 +77,6 @@ pub use types::report::{
     CeremonyKind, CeremonyReport, DealingStatus, Disqualification, EpochReport, MemberList, MemberReport,
     Phase, RosterMismatch, State, StatusReport, Symptoms,
 };
-pub use types::store::Store;
+pub use types::store::{SecretStore, Store};
 pub use upgrade::{OverdueUpgrade, UpgradeSchedule};
 pub use validator::{Validator, check_anchor};

@@ -32,7 +32,7 @@ use crate::types::statement::{QuorumCertificate, Statement, Value, Vote, build_b
 use crate::types::verified::Verified;
 use crate::{
     Block, Bytes, CeremonyKind, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, IdentityKeys,
-    IdentityTable, PeerId, SecretName, Store,
+    IdentityTable, PeerId, SecretName, SecretStore, Store,
 };
 
 /// The root of the sharing of epoch 0.
@@ -139,7 +139,7 @@ pub fn take_messages(context: &mut Context) -> Vec<(Vec<PeerId>, Message)> {
 }
 
 /// Drains the effects, and runs the jobs among them.
-pub fn run_jobs(context: &mut Context, store: &dyn Store) -> Vec<JobResult> {
+pub fn run_jobs(context: &mut Context, store: &dyn SecretStore) -> Vec<JobResult> {
     let run_job =
         |effect| if let Effect::RunJob(job) = effect { Some(*job.run(store).unwrap().0) } else { None };
     std::iter::from_fn(|| context.poll_effect()).filter_map(run_job).collect()
@@ -220,7 +220,8 @@ impl Fixture {
             self.genesis.clone(),
             self.keys[index].clone(),
             &store,
-            (records, 0),
+            records,
+            0,
             Config::default().limits.max_withheld_messages,
         )
         .unwrap();
@@ -270,7 +271,7 @@ impl Fixture {
             UncheckedSignature::from_uncompressed(&self.sign_statement(index, &statement).point.0).unwrap()
         };
         let signature = aggregate_signatures(&(0..self.keys.len()).map(sign_as).collect::<Vec<_>>()).unwrap();
-        Verified::new_unchecked(QuorumCertificate {
+        Verified::from_fixture(QuorumCertificate {
             statement,
             bitmap: build_bitmap(size, 0..size),
             signature: Bytes(signature.to_bytes()),
@@ -283,7 +284,7 @@ impl Fixture {
             quorum.build_certificate_body(&self.genesis, self.genesis.committee.get_root(), SHARING).unwrap();
         let signature =
             sign_message(&self.group_secret, &Hasher::new(self.genesis.clone()).hash_certificate(&body));
-        Verified::new_unchecked(Certificate { body, signature: signature.to_bytes(), receipt: None })
+        Verified::from_fixture(Certificate { body, signature: signature.to_bytes(), receipt: None })
     }
 
     /// Returns the final certificate of `height` on branch 0.
@@ -293,7 +294,7 @@ impl Fixture {
             &self.group_secret,
             &Hasher::new(self.genesis.clone()).hash_receipt(&certificate.body),
         );
-        Verified::new_unchecked(Certificate { receipt: Some(receipt.to_bytes()), ..certificate })
+        Verified::from_fixture(Certificate { receipt: Some(receipt.to_bytes()), ..certificate })
     }
 }
 
@@ -316,6 +317,12 @@ impl Store for MemoryStore {
         Ok(self.blobs.lock().unwrap().keys().filter(|name| name.starts_with(prefix)).cloned().collect())
     }
 
+    fn read_history(&self, _: u64, _: usize) -> io::Result<Vec<Vec<u8>>> {
+        Ok(Vec::new())
+    }
+}
+
+impl SecretStore for MemoryStore {
     fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
         Ok(self.secrets.lock().unwrap().clone().into_iter().collect())
     }
@@ -328,9 +335,5 @@ impl Store for MemoryStore {
     fn erase_secret(&self, name: &str) -> io::Result<()> {
         self.secrets.lock().unwrap().remove(name);
         Ok(())
-    }
-
-    fn read_history(&self, _: u64, _: usize) -> io::Result<Vec<Vec<u8>>> {
-        Ok(Vec::new())
     }
 }

@@ -395,7 +395,7 @@ impl Simulation {
                 node.get_process().published_height = Some(height);
             }
             Effect::CaughtUp => {}
-            Effect::Halt(name) => panic!("P1: node {index} halted with the evidence {name}"),
+            Effect::Halt(error) => panic!("P1: node {index} halted: {error}"),
             Effect::SetPeers(peers) => {
                 node.get_process().addresses = peers.into_iter().map(|(peer, _)| peer).collect();
             }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use pelagic_history::History;
 use pelagic_http::Server;
-use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite, StartError, Submission};
+use pelagic_protocol::{BlockError, Effect, Event, Input, JournalWrite, Submission};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -199,7 +199,7 @@ impl<M: StateMachine> Driver<M> {
                 resources.final_height.send_replace(Some(height));
             }
             Effect::CaughtUp => resources.server.set_ready(true),
-            Effect::Halt(blob_name) => return Err(StartError::Conflict { blob_name }.into()),
+            Effect::Halt(error) => return Err(error.into()),
             Effect::SetPeers(peers) => resources.transport.set_peers(peers),
             Effect::SaveAnchor(anchor) => {
                 resources.server.attach_history(resources.directory.bind_anchor(&anchor)?.clone());

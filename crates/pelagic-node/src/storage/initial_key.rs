@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::log_file::LogFile;
-use pelagic_protocol::{Bytes, IdentityKeys, PublicIdentity, SecretName, Store, Validity, sign_identity};
+use pelagic_protocol::{
+    Bytes, IdentityKeys, PublicIdentity, SecretName, SecretStore, Validity, sign_identity,
+};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
@@ -74,7 +76,7 @@ pub fn find_sealed_epoch(data_directory: &Path) -> Result<Option<u64>, FileError
 }
 
 /// Moves the initial keys beside `identity_path` into `store`.
-pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn Store) -> Result<(), NodeError> {
+pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), NodeError> {
     for path in list_key_files(identity_path)? {
         if let Some((key, validity)) = read_key(&path)? {
             let name = SecretName::from_initial_key(&key, validity).to_string();

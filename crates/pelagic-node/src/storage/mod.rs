@@ -26,7 +26,7 @@ use std::sync::{Arc, OnceLock};
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
-use pelagic_protocol::{Hash, PeerId, Store};
+use pelagic_protocol::{Hash, PeerId, SecretStore, Store};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -224,6 +224,13 @@ impl Store for DataDirectory {
         Ok(self.blobs.list_blobs(prefix)?)
     }
 
+    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
+        let Some(history) = self.get_history() else { return Ok(Vec::new()) };
+        history.read_range(from_height, limit).map_err(io::Error::other)
+    }
+}
+
+impl SecretStore for DataDirectory {
     fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
         let mut secrets = Vec::new();
         for name in self.secrets.list_blobs("")? {
@@ -247,11 +254,6 @@ impl Store for DataDirectory {
 
     fn erase_secret(&self, name: &str) -> io::Result<()> {
         Ok(self.secrets.erase_secret(name)?)
-    }
-
-    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
-        let Some(history) = self.get_history() else { return Ok(Vec::new()) };
-        history.read_range(from_height, limit).map_err(io::Error::other)
     }
 }
 
@@ -298,7 +300,7 @@ impl StoppedNode {
     }
 
     /// Returns the node's blobs and secrets.
-    pub fn get_store(&self) -> &dyn Store {
+    pub fn get_store(&self) -> &dyn SecretStore {
         &self.directory
     }
 }

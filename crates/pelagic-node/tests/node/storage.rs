@@ -149,7 +149,7 @@ fn overwrites_secrets_and_completes_interrupted_erasures() {
     fs::write(secrets.join("overwritten"), [0; 36]).unwrap();
     drop(node);
 
-    let check_secrets = |store: &dyn pelagic_protocol::Store| {
+    let check_secrets = |store: &dyn pelagic_protocol::SecretStore| {
         assert_eq!(store.read_secrets()?, [("replaced".into(), vec![6; 32].into())]);
         Ok(())
     };

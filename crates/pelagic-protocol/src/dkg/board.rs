@@ -10,9 +10,10 @@ use super::pacer::Pacer;
 use super::window::Window;
 use crate::context::{Context, sample_items};
 use crate::job::SessionResult;
+use crate::safety::{CheckedCompletion, Exemption};
 use crate::sync::{FetchState, Fetcher};
 use crate::types::bytes::{Bytes, Hash, encode_value};
-use crate::types::completion::{CeremonyParameters, Completion};
+use crate::types::completion::{CeremonyParameters, HashedCompletion};
 use crate::types::entry::CompleteDealing;
 use crate::types::identifiers::PeerId;
 use crate::types::message::Request;
@@ -52,13 +53,11 @@ pub(super) struct Board {
     /// By dealer.
     announcements: Vec<Announcement>,
     dealings: BTreeMap<Hash, Item<Vec<u8>, Dealing>>,
-    completions: BTreeMap<Hash, Item<Completion, Completion>>,
-    /// This validator's index, as long as it verifies only the encryptions that an endorser must (R3).
-    endorser: Option<u16>,
+    completions: BTreeMap<Hash, Item<HashedCompletion, CheckedCompletion>>,
+    /// `None` once this validator verifies every encryption.
+    exemption: Option<Exemption>,
     /// The items that drafts have asked for since the last [`Self::evict_unused`].
     requested: BTreeSet<Hash>,
-    /// The completions whose encryptions are left to other endorsers.
-    unproven: BTreeSet<Hash>,
     /// Opens when `q` dealers have announced a completion.
     window: Window,
     selection: Selection,
@@ -96,10 +95,9 @@ fn take_batch<Unverified, T, Extra>(
 }
 
 impl Board {
-    pub fn new(parameters: Arc<CeremonyParameters>, endorser: Option<u16>) -> Self {
+    pub fn new(parameters: Arc<CeremonyParameters>, exemption: Exemption) -> Self {
         Self {
-            endorser,
-            unproven: BTreeSet::new(),
+            exemption: Some(exemption),
             announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
             pacer: Pacer::new(parameters.compact_dealing_size),
             parameters,
@@ -126,8 +124,8 @@ impl Board {
         self.dealings.insert(Bytes(dealing.get_hash()), Item::Valid(dealing));
     }
 
-    pub fn insert_completion(&mut self, hash: Hash, completion: Completion) {
-        self.completions.insert(hash, Item::Valid(Arc::new(completion)));
+    pub fn insert_completion(&mut self, completion: CheckedCompletion) {
+        self.completions.insert(completion.get_name().completion_hash, Item::Valid(Arc::new(completion)));
     }
 
     pub fn handle_response(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
@@ -139,10 +137,12 @@ impl Board {
                 Misbehavior::check_count("dealing", payload.len(), 2 * compact_size)?;
                 self.dealings.entry(hash).or_insert(Item::Downloaded(payload));
             }
-            Request::Completion(hash) if Completion::compute_hash(&payload) == hash => {
+            Request::Completion(hash) => {
                 Misbehavior::check_count("completion", payload.len(), completion_limit)?;
-                let completion = borsh::from_slice(&payload)?;
-                self.completions.entry(hash).or_insert(Item::Downloaded(completion));
+                let completion = HashedCompletion::decode(&payload)?;
+                if completion.get_hash() == hash {
+                    self.completions.entry(hash).or_insert(Item::Downloaded(completion));
+                }
             }
             // A correct peer's late response may belong to the preceding ceremony.
             _ => {}
@@ -153,7 +153,9 @@ impl Board {
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
         match request {
             Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode_expanded()),
-            Request::Completion(hash) => Some(encode_value(&**self.completions.get(hash)?.get_valid()?)),
+            Request::Completion(hash) => {
+                Some(encode_value(&**self.completions.get(hash)?.get_valid()?.get_completion()))
+            }
             _ => None,
         }
     }
@@ -164,7 +166,7 @@ impl Board {
             .extend(verdicts.into_iter().map(|(hash, verdict)| (hash, Item::from_verdict(verdict.ok()))));
     }
 
-    pub fn handle_verified_completions(&mut self, verdicts: Vec<(Hash, Option<Completion>)>) {
+    pub fn handle_verified_completions(&mut self, verdicts: Vec<(Hash, Option<CheckedCompletion>)>) {
         self.is_verifying = false;
         self.completions
             .extend(verdicts.into_iter().map(|(hash, verdict)| (hash, Item::from_verdict(verdict))));
@@ -181,11 +183,9 @@ impl Board {
     }
 
     /// Returns the items that `named` names, if they are valid and belong together.
-    pub fn find_complete(&self, named: &CompleteDealing) -> Option<(Arc<Dealing>, Arc<Completion>)> {
-        let dealing = self.find_dealing(&named.dealing_hash)?;
-        let completion = self.completions.get(&named.completion_hash)?.get_valid()?;
-        (dealing.get_dealer() == named.dealer && completion.dealing_hash == named.dealing_hash)
-            .then(|| (dealing.clone(), completion.clone()))
+    pub fn find_complete(&self, named: &CompleteDealing) -> Option<&CheckedCompletion> {
+        let checked = self.completions.get(&named.completion_hash)?.get_valid()?;
+        (checked.get_name() == *named).then_some(checked)
     }
 
     /// Returns the dealings that their dealers have announced as complete, ascending by dealer.
@@ -296,10 +296,8 @@ impl Board {
 
     /// From now on, verifies every encryption, as a proposer must. Returns whether those of `names` are done.
     pub fn require_all_proofs(&mut self, names: &[CompleteDealing]) -> bool {
-        self.endorser = None;
-        names.iter().all(|named| {
-            self.find_complete(named).is_some() && !self.unproven.contains(&named.completion_hash)
-        })
+        self.exemption = None;
+        names.iter().all(|named| self.find_complete(named).is_some_and(CheckedCompletion::is_proof_verified))
     }
 
     /// Starts the job that verifies the next batch of downloads. Unless it `needs_completions`, it skips
@@ -330,13 +328,16 @@ impl Board {
                 SessionResult::DealingsVerified(verdicts.collect())
             });
         }
-        for hash in self.unproven.extract_if(.., |_| self.endorser.is_none()) {
-            if let Some(Item::Valid(completion)) = self.completions.get(&hash) {
-                self.completions.insert(hash, Item::Downloaded(Completion::clone(completion)));
+        for item in self.completions.values_mut() {
+            if let Item::Valid(checked) = item
+                && self.exemption.is_none()
+                && !checked.is_proof_verified()
+            {
+                *item = Item::Downloaded(checked.get_completion().clone());
                 needs_completions = true;
             }
         }
-        let find_dealing = |hash: &Hash, completion: &Completion| {
+        let find_dealing = |hash: &Hash, completion: &HashedCompletion| {
             let dealing = self.dealings.get(&completion.dealing_hash)?.get_valid()?;
             (needs_completions || self.requested.contains(hash))
                 .then(|| (dealing.get_dealer(), dealing.clone()))
@@ -345,18 +346,19 @@ impl Board {
             take_batch(&mut self.completions, context.config.limits.verification_batch_size, find_dealing);
         if !completions.is_empty() {
             self.is_verifying = true;
-            let skipped = completions.iter().filter(|(hash, completion, _)| {
-                self.endorser.is_some_and(|index| self.parameters.is_exempt(index, completion, hash))
-            });
-            let skipped: BTreeSet<Hash> = skipped.map(|(hash, ..)| *hash).collect();
-            self.unproven.extend(&skipped);
+            let exemption = self.exemption.clone();
             context.spawn_session_job(&self.parameters, move |parameters, rng| {
                 let verdicts = completions.into_iter().map(|(hash, completion, dealing)| {
-                    let is_valid = match skipped.contains(&hash) {
-                        true => parameters.verify_coverage(&completion, &dealing),
-                        false => parameters.verify_completion(&completion, &dealing, rng),
-                    };
-                    (hash, is_valid.then_some(completion))
+                    (
+                        hash,
+                        CheckedCompletion::check_completion(
+                            parameters,
+                            dealing,
+                            completion,
+                            exemption.as_ref(),
+                            rng,
+                        ),
+                    )
                 });
                 SessionResult::CompletionsVerified(verdicts.collect())
             });

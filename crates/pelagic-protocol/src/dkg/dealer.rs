@@ -7,12 +7,12 @@ use pelagic_dkg::Dealing;
 
 use super::board::Board;
 use super::window::Window;
-use crate::collector::{Combiner, Keys};
 use crate::context::Context;
 use crate::job::SessionResult;
-use crate::safety::{DealerKey, SecretName, Signer};
-use crate::types::bytes::{Bytes, Hash, encode_value};
-use crate::types::completion::{CeremonyParameters, Completion};
+use crate::safety::{CheckedCompletion, DealerKey, SecretName, Signer};
+use crate::types::bytes::{Bytes, Hash};
+use crate::types::combiner::{Combiner, Keys};
+use crate::types::completion::CeremonyParameters;
 use crate::types::message::{Contribution, MemberSignature};
 use crate::types::report::CeremonyKind;
 use crate::types::statement::Claim;
@@ -96,14 +96,14 @@ impl Dealer {
         &mut self,
         context: &mut Context,
         board: &mut Board,
-        result: Result<Completion, Vec<u16>>,
+        result: Result<CheckedCompletion, Vec<u16>>,
     ) {
         let Phase::Completing(dealing) = &self.phase else { return };
         match result {
             Ok(completion) => {
-                let hash = Completion::compute_hash(&encode_value(&completion));
-                self.phase = Phase::Complete { dealing: completion.dealing_hash, completion: hash };
-                board.insert_completion(hash, completion);
+                let name = completion.get_name();
+                self.phase = Phase::Complete { dealing: name.dealing_hash, completion: name.completion_hash };
+                board.insert_completion(completion);
                 self.announce_progress(context, board);
             }
             Err(invalid_senders) => {
@@ -134,7 +134,7 @@ impl Dealer {
             let (combination, invalid_senders) =
                 Combiner { keys, message, creates_hint: false, rng }.combine_signatures(&signatures);
             let completion = combination
-                .map(|sum| key.complete_dealing(parameters, &dealing, (sum.bitmap, sum.signature), rng));
+                .and_then(|sum| key.complete_dealing(parameters, dealing, sum.bitmap, sum.signature, rng));
             SessionResult::Completed(completion.ok_or(invalid_senders))
         });
     }

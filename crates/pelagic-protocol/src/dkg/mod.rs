@@ -28,16 +28,16 @@ use registry::Registry;
 use reminders::Reminders;
 pub(crate) use session::DealerObservations;
 use shares::Shares;
-pub(crate) use transcript::{DerivedSharing, read_archive};
+pub(crate) use transcript::read_archive;
 
 use crate::collector::rank_members;
 use crate::context::Context;
 use crate::io::Event;
-use crate::job::{CeremonyResult, CheckedEntry, JobQueue};
+use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::{
     CandidateProposer, ControlLog, DraftChecker, Endorser, OpenPlan, poll_open_plan,
 };
-use crate::safety::Signer;
+use crate::safety::{CheckedEntry, OpenInputs, Signer};
 use crate::sync::{Fetcher, Objects};
 use crate::timer::Timer;
 use crate::types::bytes::Hash;
@@ -169,7 +169,9 @@ impl Ceremonies {
             CeremonyResult::RegistrationsVerified(position, registrations) => {
                 self.registry.handle_verified(context, position, registrations);
             }
-            CeremonyResult::Prepared(parameters) => self.participation.handle_prepared(context, parameters),
+            CeremonyResult::Prepared(parameters) => {
+                self.participation.handle_prepared(context, signer, parameters)
+            }
             CeremonyResult::Session(ceremony, result) => {
                 if let Some(session) =
                     self.participation.get_session().filter(|session| session.get_id() == ceremony)
@@ -178,7 +180,7 @@ impl Ceremonies {
                 }
             }
             CeremonyResult::DraftChecked { position, draft, checked } => {
-                self.endorser.handle_verdict(signer, position, draft, checked);
+                self.endorser.handle_verdict(position, draft, checked);
             }
             CeremonyResult::BundlesSwept(corrupt) => self.shares.handle_swept(corrupt),
             CeremonyResult::ShareRecovered { root, secrets } => {
@@ -229,16 +231,22 @@ impl Ceremonies {
         else {
             return;
         };
-        let opening = plan.as_ref().and_then(|plan| match plan.header.source {
-            Hash::ZERO => Some((plan, None)),
-            root => Some((plan, Some(objects.request_sharing(context, root)?))),
+        let opening = plan.as_ref().and_then(|OpenPlan { header, receivers, identity_table }| {
+            let source = match header.kind {
+                CeremonyKind::Genesis => None,
+                _ => Some(objects.request_sharing(context, header.source)?),
+            };
+            let (receivers, identity_table) = (receivers.clone(), identity_table.clone());
+            Some((
+                *header,
+                OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table },
+            ))
         });
         let can_open =
             opening.is_some() && due_plan.is_some_and(|plan| self.registry.poll_readiness(context, plan));
         let session = self.participation.get_running_session();
         let can_activate = session.as_ref().is_some_and(|session| session.can_build_draft());
-        let mut drafts =
-            Drafts { dealers: &current.committee, opening, registry: &mut self.registry, session };
+        let mut drafts = Drafts { opening, registry: &mut self.registry, session };
         proposer.retain_draft(|draft| drafts.is_expected(draft));
         if proposer.poll_turn(context, can_open || can_activate, &self.endorser)
             && let Some(draft) = drafts
@@ -251,6 +259,7 @@ impl Ceremonies {
         }
         proposer.collect_endorsements(context, &current.committee);
         self.endorser.advance_candidates(context, fetcher, ranked_members, &mut drafts);
+        self.endorser.answer_candidates(context, signer, log.get_epochs());
     }
 
     /// Resets the state that belongs to one log position, and deletes the candidates that lost the previous one.
@@ -272,7 +281,7 @@ impl Ceremonies {
             log.find_recent_decision(previous).and_then(|decision| decision.get_decision())
         {
             let winners = [ObjectId::Entry(winner), ObjectId::Sharing(current.get_newest_sharing())];
-            let objects = endorsed.into_iter().flat_map(|checked: CheckedEntry| checked.objects);
+            let objects = endorsed.iter().flat_map(CheckedEntry::iterate_objects);
             for id in objects.filter(|id| !winners.contains(id)) {
                 context.spawn_job(JobQueue::Storage, move |store| store.delete_blob(&id.get_blob_name()));
             }

@@ -75,9 +75,18 @@ impl Participation {
         self.mailbox.insert(sender, contribution);
     }
 
-    pub fn handle_prepared(&mut self, context: &Context, parameters: Arc<CeremonyParameters>) {
+    pub fn handle_prepared(
+        &mut self,
+        context: &Context,
+        signer: &Signer,
+        parameters: Arc<CeremonyParameters>,
+    ) {
         if matches!(self.stage, Stage::Preparing(ceremony) if ceremony == parameters.get_id()) {
-            self.stage = Stage::Running(Box::new(Session::new(parameters, &context.own_keys)));
+            self.stage = Stage::Running(Box::new(Session::new(
+                parameters,
+                &context.own_keys,
+                signer.create_exemption(),
+            )));
             for (sender, contribution) in std::mem::take(&mut self.mailbox) {
                 if context.admitted_peers.binary_search(&sender).is_ok() {
                     self.handle_contribution(context, sender, contribution);

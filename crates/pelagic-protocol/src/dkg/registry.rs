@@ -3,16 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::Registration;
-
 use super::window::Window;
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::OpenPlan;
-use crate::safety::{SecretName, Signer};
+use crate::safety::{SecretName, Signer, VerifiedRegistration};
 use crate::timer::Timer;
-use crate::types::bytes::Hash;
 use crate::types::committee::Committee;
 use crate::types::entry::{KeyRegistration, Open, OpenHeader, ReceiverKey};
 use crate::types::identifiers::{LogPosition, PeerId};
@@ -26,7 +22,7 @@ pub(super) struct Registry {
     /// Each peer's newest unverified registration, which may be for a later position.
     inbox: BTreeMap<PeerId, (LogPosition, KeyRegistration)>,
     /// With the time at which the owner's first one was verified.
-    verified: BTreeMap<PeerId, (KeyRegistration, Duration)>,
+    verified: BTreeMap<PeerId, (VerifiedRegistration, Duration)>,
     is_verifying: bool,
     own: Option<KeyRegistration>,
     /// Whether a member has asked for a key, as when this joiner's chain node has not supplied the roster.
@@ -35,26 +31,6 @@ pub(super) struct Registry {
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
     first_draft_at: Option<Duration>,
-}
-
-/// Checks the signature and proof of possession of each registration, whose owner is that member of `receivers`.
-pub(super) fn verify_registrations(
-    genesis_hash: &Hash,
-    position: LogPosition,
-    receivers: &Committee,
-    registrations: &[(u16, KeyRegistration)],
-    rng: &mut RandomGenerator,
-) -> Vec<bool> {
-    let items = registrations.iter().map(|(index, KeyRegistration { needs_share, proof })| {
-        let context = KeyRegistration::compute_context(
-            genesis_hash,
-            &receivers.get_peer(*index),
-            position,
-            *needs_share,
-        );
-        (context, proof, &receivers.get_authentication_keys()[usize::from(*index)])
-    });
-    Registration::verify_registrations(&items.collect::<Vec<_>>(), rng)
 }
 
 fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
@@ -93,6 +69,10 @@ impl Registry {
     }
 
     pub fn find_registration(&self, owner: &PeerId) -> Option<&KeyRegistration> {
+        self.find_verified(owner).map(VerifiedRegistration::get_registration)
+    }
+
+    pub fn find_verified(&self, owner: &PeerId) -> Option<&VerifiedRegistration> {
         self.verified.get(owner).map(|(registration, _)| registration)
     }
 
@@ -100,7 +80,7 @@ impl Registry {
         &mut self,
         context: &mut Context,
         position: LogPosition,
-        registrations: Vec<(PeerId, Option<KeyRegistration>)>,
+        registrations: Vec<(PeerId, Option<VerifiedRegistration>)>,
     ) {
         if position != self.position {
             return;
@@ -114,7 +94,8 @@ impl Registry {
             let verified_at = self.verified.get(&owner).map_or(context.now, |(_, time)| *time);
             self.verified.insert(owner, (registration, verified_at));
         }
-        let is_requested = self.verified.values().any(|(registration, _)| registration.needs_share);
+        let is_requested =
+            self.verified.values().any(|(registration, _)| registration.get_registration().needs_share);
         self.refresh_requested_at = is_requested.then(|| self.refresh_requested_at.unwrap_or(context.now));
     }
 
@@ -136,11 +117,15 @@ impl Registry {
             self.is_verifying = true;
             let (genesis_hash, mut rng) = (context.genesis.hash, context.rng.fork());
             context.spawn_job(JobQueue::Storage, move |_| {
-                let verdicts = verify_registrations(&genesis_hash, position, &receivers, &batch, &mut rng);
-                let results = batch.into_iter().zip(verdicts).map(|((index, registration), is_valid)| {
-                    (receivers.get_peer(index), is_valid.then_some(registration))
-                });
-                Ok(CeremonyResult::RegistrationsVerified(position, results.collect()))
+                let owners: Vec<PeerId> = batch.iter().map(|(index, _)| receivers.get_peer(*index)).collect();
+                let results = VerifiedRegistration::verify_registrations(
+                    &genesis_hash,
+                    position,
+                    &receivers,
+                    batch,
+                    &mut rng,
+                );
+                Ok(CeremonyResult::RegistrationsVerified(position, owners.into_iter().zip(results).collect()))
             });
         }
         let delay = context.config.refresh_delay_per_member * context.get_committee_size().into();
@@ -206,6 +191,8 @@ impl Registry {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_dkg::Registration;
+
     use super::*;
     use crate::reconfiguration::poll_open_plan;
     use crate::test_support::{Fixture, MemoryStore};
@@ -220,7 +207,16 @@ mod tests {
             (poll_open_plan(&mut context, &log, Height(70)).unwrap(), context.get_phase_window());
         let proof = Registration { encryption_key: [0; 48], possession_proof: [0; 80], signature: [0; 80] };
         let registration = KeyRegistration { needs_share: false, proof };
-        let registrations = (0..3).map(|index| (fixture.get_peer(index), Some(registration.clone())));
+        let registrations = (0..3).map(|index| {
+            (
+                fixture.get_peer(index),
+                Some(VerifiedRegistration::new_unchecked(
+                    fixture.keys[usize::from(index)].derive_public_keys(),
+                    LogPosition::default(),
+                    registration.clone(),
+                )),
+            )
+        });
         registry.handle_verified(&mut context, LogPosition::default(), registrations.collect());
         let create_open = |omitted: usize| {
             let mut keys =

@@ -8,16 +8,16 @@ use super::board::Board;
 use super::complaints::Complaints;
 use super::dealer::Dealer;
 use super::receiver::Receiver;
-use super::transcript::{DerivedSharing, write_archive};
+use super::transcript::write_archive;
 use crate::context::Context;
-use crate::job::{CheckedEntry, JobQueue, SessionResult};
+use crate::job::{JobQueue, SessionResult};
 use crate::reconfiguration::Preparation;
-use crate::safety::Signer;
+use crate::safety::{CheckedCompletion, CheckedEntry, Exemption, Signer};
 use crate::sync::Fetcher;
 use crate::types::bytes::Bytes;
 use crate::types::committee::Committee;
-use crate::types::completion::{CeremonyParameters, Completion};
-use crate::types::entry::{CompleteDealing, Draft, Entry};
+use crate::types::completion::CeremonyParameters;
+use crate::types::entry::{CompleteDealing, Draft};
 use crate::types::evidence::Offense;
 use crate::types::identifiers::{CeremonyId, PeerId};
 use crate::types::identity::PublicKeys;
@@ -26,7 +26,7 @@ use crate::types::misbehavior::Misbehavior;
 use crate::types::report::{DealingStatus, Phase};
 
 /// The complete dealings and the accused dealings that a draft names.
-type Evidence = (Vec<(Arc<Dealing>, Arc<Completion>)>, Vec<(Arc<Dealing>, Complaint)>);
+type Evidence = (Vec<CheckedCompletion>, Vec<(Arc<Dealing>, Complaint)>);
 
 /// What a session has seen of its dealers.
 pub(crate) struct DealerObservations {
@@ -55,9 +55,9 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys) -> Self {
+    pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys, exemption: Exemption) -> Self {
         Self {
-            board: Board::new(parameters.clone(), parameters.dealers.find_member(own_keys)),
+            board: Board::new(parameters.clone(), exemption),
             complaints: Complaints::new(parameters.clone()),
             dealer: parameters
                 .dealers
@@ -255,19 +255,17 @@ impl Session {
                 |holder| self.fetch_evidence(context, fetcher, (names, complaints), Some(holder));
             return Preparation::Waiting(holder.map_or(0, fetch_from));
         };
-        let (parameters, names, complaints) = (self.parameters.clone(), names.to_vec(), complaints.to_vec());
+        let (parameters, complaints) = (self.parameters.clone(), complaints.to_vec());
         let verified_complaints = self.list_valid_complaints();
         Preparation::Ready(Box::new(move |store| {
             let are_complaints_valid = accused.iter().all(|(dealing, complaint)| {
                 verified_complaints.contains(complaint)
                     || parameters.ceremony.verify_complaint(complaint, dealing).is_ok()
             });
-            let sharing =
-                are_complaints_valid.then(|| DerivedSharing::new(&parameters, names, &complete).ok());
-            let Some(sharing) = sharing.flatten() else { return Ok(None) };
-            sharing.write_to(store)?;
-            let entry = Entry::Activate { activation: sharing.activation, dealers, complaints };
-            CheckedEntry::store_entry(store, &entry).map(Some)
+            if !are_complaints_valid {
+                return Ok(None);
+            }
+            CheckedEntry::check_activation(store, &parameters, &complete, complaints)
         }))
     }
 
@@ -293,7 +291,8 @@ impl Session {
         let attach_dealing = |complaint: &Complaint| {
             Some((self.board.find_dealing(&Bytes(complaint.dealing_hash))?.clone(), complaint.clone()))
         };
-        let complete = names.iter().map(|named| self.board.find_complete(named)).collect::<Option<_>>()?;
+        let complete =
+            names.iter().map(|named| self.board.find_complete(named).cloned()).collect::<Option<_>>()?;
         Some((complete, complaints.iter().map(attach_dealing).collect::<Option<_>>()?))
     }
 

@@ -82,8 +82,9 @@ impl Shares {
             self.sweep_bundles(context, log, &sharings);
         }
         if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
-            context
-                .spawn_job(JobQueue::Storage, |store| erasure.apply_to(store).map(JobResult::SecretsErased));
+            context.spawn_secret_job(JobQueue::Storage, |store| {
+                erasure.apply_to(store).map(JobResult::SecretsErased)
+            });
         }
     }
 
@@ -142,7 +143,7 @@ fn derive_share(
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
     let (ceremony_hash, acknowledged) =
         (compute_ceremony_hash(&transcript.open_hash), signer.list_acknowledged(sharing.ceremony));
-    context.spawn_job(JobQueue::Arithmetic, move |store| {
+    context.spawn_secret_job(JobQueue::Arithmetic, move |store| {
         let (bundle, bundle_digest) = match &bundle {
             Some((ObjectId::Bundle { digest, .. }, Object::Bundle(bundle))) => {
                 (&bundle.0[..], Some(digest.0))

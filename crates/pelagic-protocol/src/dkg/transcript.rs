@@ -1,18 +1,14 @@
-//! Derives a sharing from complete dealings, and archives them for `verify-transcript`.
+//! Archives the dealings of a sharing for `verify-transcript`.
 
-use std::borrow::Borrow;
 use std::io;
 use std::sync::Arc;
 
-use pelagic_dkg::{CeremonyError, Complaint, Dealing, build_bundle, compute_bundle_digest};
+use pelagic_dkg::{Complaint, Dealing};
 
-use crate::types::bundle_file::write_bundles;
-use crate::types::bytes::{Bytes, encode_value};
-use crate::types::completion::{CeremonyParameters, Completion};
-use crate::types::entry::{Activation, CompleteDealing};
+use crate::safety::CheckedCompletion;
+use crate::types::bytes::encode_value;
+use crate::types::completion::Completion;
 use crate::types::identifiers::CeremonyId;
-use crate::types::object::ObjectId;
-use crate::types::sharing::{SharingRecord, Transcript};
 use crate::types::store::Store;
 
 const ARCHIVE_PREFIX: &str = "transcript-";
@@ -20,66 +16,6 @@ const RETAINED_ARCHIVE_COUNT: usize = 4;
 
 /// The compact dealings of a sharing with their completions, and accused ones with their complaints.
 pub(crate) type Archive = (Vec<(Vec<u8>, Completion)>, Vec<(Vec<u8>, Complaint)>);
-
-/// A sharing, with what its endorsers store.
-pub(crate) struct DerivedSharing<'a> {
-    pub activation: Activation,
-    record: SharingRecord,
-    /// Each dealer with the receivers to which it encrypts, and its encryption.
-    encryptions: Vec<(u16, Vec<u16>, &'a [u8])>,
-}
-
-fn assemble_bundle(receiver: u16, encryptions: &[(u16, Vec<u16>, &[u8])]) -> Vec<u8> {
-    build_bundle(
-        receiver,
-        encryptions.iter().map(|(dealer, receivers, encoding)| (*dealer, &receivers[..], *encoding)),
-    )
-}
-
-impl<'a> DerivedSharing<'a> {
-    /// Combines the verified `items`, which `names` names and which ascend by dealer (K5).
-    pub fn new(
-        parameters: &CeremonyParameters,
-        names: Vec<CompleteDealing>,
-        items: &'a [(impl Borrow<Dealing>, impl Borrow<Completion>)],
-    ) -> Result<Self, CeremonyError> {
-        let dealings: Vec<&Dealing> = items.iter().map(|(dealing, _)| dealing.borrow()).collect();
-        let public = parameters.ceremony.derive_public_sharing(&dealings)?;
-        let encryptions = items.iter().map(|(dealing, completion)| {
-            let Completion { bitmap, encryption, .. } = completion.borrow();
-            (dealing.borrow().get_dealer(), parameters.list_unacknowledged(bitmap), encryption.as_slice())
-        });
-        let encryptions: Vec<_> = encryptions.filter(|(_, receivers, _)| !receivers.is_empty()).collect();
-        let bundle_digests = parameters.iterate_keyed_receivers().filter_map(|receiver| {
-            let bundle = Some(assemble_bundle(receiver, &encryptions)).filter(|bundle| !bundle.is_empty())?;
-            Some((receiver, Bytes(compute_bundle_digest(&parameters.ceremony.get_id(), receiver, &bundle))))
-        });
-        let record = SharingRecord {
-            previous_root: parameters.open.header.source,
-            ceremony: parameters.get_id(),
-            transcript: Transcript {
-                open_hash: parameters.open_hash,
-                dealings: names,
-                bundle_digests: bundle_digests.collect(),
-            },
-            public_sharing: public.encode(),
-        };
-        let activation = Activation {
-            transcript_root: record.encode().0,
-            group_key: Bytes(public.get_group_key().to_bytes()),
-        };
-        Ok(Self { activation, record, encryptions })
-    }
-
-    /// Makes the sharing and every bundle durable, with one bundle in memory at a time.
-    pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
-        let bundles = ObjectId::iterate_bundles(&self.record.transcript)
-            .map(|(receiver, id)| (id.get_blob_name(), assemble_bundle(receiver, &self.encryptions)));
-        write_bundles(store, bundles)?;
-        let (root, encoded) = self.record.encode();
-        store.write_blob(&ObjectId::Sharing(root).get_blob_name(), &encoded)
-    }
-}
 
 pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Result<Option<Archive>> {
     store
@@ -92,7 +28,7 @@ pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Resul
 pub(super) fn write_archive(
     store: &dyn Store,
     ceremony: CeremonyId,
-    complete: &[(Arc<Dealing>, Arc<Completion>)],
+    complete: &[CheckedCompletion],
     accused: &[(Arc<Dealing>, Complaint)],
 ) -> io::Result<()> {
     let encode_length = |length: usize| [encode_value(&(length as u32))];
@@ -101,7 +37,8 @@ pub(super) fn write_archive(
         .chain(
             complete
                 .iter()
-                .map(|(dealing, completion)| encode_value(&(dealing.encode_compact(), &**completion))),
+                .map(CheckedCompletion::get_items)
+                .map(|(dealing, completion)| encode_value(&(dealing.encode_compact(), completion))),
         )
         .chain(encode_length(accused.len()))
         .chain(

@@ -101,6 +101,12 @@ impl Epochs {
         newest.map(|(log, epoch)| LogPosition { log: *log, index: epoch.entry_count }).unwrap_or_default()
     }
 
+    /// Returns the position of the Open whose ceremony is running.
+    pub fn get_running_position(&self) -> Option<LogPosition> {
+        let (log, epoch) = self.0.last_key_value()?;
+        Some(LogPosition { log: *log, index: epoch.running_index? })
+    }
+
     /// Returns whether an applied decision rules out a sharing from an Open at `position`.
     pub fn is_abandoned(&self, position: LogPosition) -> bool {
         self.find_epoch(position.log).is_some_and(|epoch| epoch.abandoned_indices.contains(&position.index))

@@ -159,20 +159,8 @@ impl Ledger {
         hint: Option<&Hint>,
     ) -> Result<Verified<Certificate>, Misbehavior> {
         let anchor = self.anchor.as_ref().expect("the anchor is known");
-        let (Certificate { body, signature, receipt }, key) = (&certificate, anchor.get_group_key());
-        body.validate(anchor)?;
-        let height = Height(body.height);
-        let is_known = self
-            .find_certified(height)
-            .is_some_and(|known| known.body == *body && known.signature == *signature);
-        let signature_hint = hint.filter(|_| receipt.is_none());
-        if (is_known || key.verify_encoded(&hasher.hash_certificate(body), signature, signature_hint))
-            && receipt.is_none_or(|receipt| key.verify_encoded(&hasher.hash_receipt(body), &receipt, hint))
-        {
-            Ok(Verified::new_unchecked(certificate))
-        } else {
-            Err(Misbehavior::InvalidGroupSignature(height))
-        }
+        let known = self.find_certified(Height::from_certificate(&certificate));
+        hasher.verify_certificate(certificate, anchor, known, hint)
     }
 
     pub fn insert_certificate(&mut self, certificate: Verified<Certificate>) {

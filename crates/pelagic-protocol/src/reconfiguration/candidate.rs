@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::endorsement::Endorser;
-use crate::collector::{Combiner, Keys, Pool};
+use crate::collector::Pool;
 use crate::context::Context;
 use crate::timer::Timer;
 use crate::types::bytes::{Bytes, Hash};
+use crate::types::combiner::{Combiner, Keys};
 use crate::types::committee::Committee;
 use crate::types::entry::Draft;
 use crate::types::identifiers::LogPosition;

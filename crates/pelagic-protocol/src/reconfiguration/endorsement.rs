@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 use std::io;
 
 use crate::context::Context;
-use crate::job::{CeremonyResult, CheckedEntry, JobQueue};
-use crate::safety::Signer;
+use crate::finality::Epochs;
+use crate::job::{CeremonyResult, JobQueue};
+use crate::safety::{CheckedEntry, Signer};
 use crate::sync::Fetcher;
-use crate::types::bytes::{Bytes, Hash, encode_value};
+use crate::types::bytes::{Hash, encode_value};
 use crate::types::entry::{Draft, OpenHeader};
 use crate::types::identifiers::{LogPosition, PeerId};
-use crate::types::message::{CeremonyMessage, Request};
+use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 use crate::types::store::Store;
 
@@ -62,8 +63,8 @@ pub(crate) struct Endorser {
     candidates: BTreeMap<PeerId, Candidate>,
     proposers: BTreeMap<PeerId, ProposerState>,
     drafts: BTreeMap<Hash, Draft>,
-    /// By draft: its entry and the endorsement, or `None` if it is invalid.
-    verdicts: BTreeMap<Hash, Option<(CheckedEntry, Bytes<96>)>>,
+    /// By draft: its entry, or `None` if it is invalid.
+    verdicts: BTreeMap<Hash, Option<CheckedEntry>>,
     is_checking: bool,
 }
 
@@ -83,7 +84,7 @@ impl Endorser {
         let previous = std::mem::take(self);
         *self = Self { position, candidates: previous.candidates, ..Self::default() };
         self.candidates.retain(|_, candidate| candidate.position >= position);
-        (previous.position, previous.verdicts.into_values().flatten().map(|(checked, _)| checked).collect())
+        (previous.position, previous.verdicts.into_values().flatten().collect())
     }
 
     /// Returns whether a candidate is being checked or has been endorsed.
@@ -129,21 +130,27 @@ impl Endorser {
         self.drafts.get(hash).map(encode_value)
     }
 
-    pub fn handle_verdict(
-        &mut self,
-        signer: &Signer,
-        position: LogPosition,
-        draft: Hash,
-        checked: Option<CheckedEntry>,
-    ) {
+    pub fn handle_verdict(&mut self, position: LogPosition, draft: Hash, checked: Option<CheckedEntry>) {
         if position == self.position {
-            let signature = checked.as_ref().map(|checked| signer.sign_endorsement(position, &checked.hash));
-            self.verdicts.insert(draft, checked.zip(signature));
+            self.verdicts.insert(draft, checked);
             self.is_checking = false;
         }
     }
 
-    /// Answers, downloads and checks the candidates of `ranked_members`, in that order.
+    /// Endorses the checked drafts of the members whose newest announcement is unanswered.
+    pub fn answer_candidates(&mut self, context: &mut Context, signer: &mut Signer, epochs: &Epochs) {
+        for (proposer, candidate) in &mut self.candidates {
+            if candidate.position == self.position
+                && !candidate.is_answered
+                && let Some(Some(checked)) = self.verdicts.get(&candidate.draft)
+            {
+                candidate.is_answered =
+                    signer.request_endorsement(&mut context.hasher, epochs, checked, *proposer);
+            }
+        }
+    }
+
+    /// Downloads and checks the candidates of `ranked_members`, in that order.
     pub fn advance_candidates(
         &mut self,
         context: &mut Context,
@@ -159,20 +166,11 @@ impl Endorser {
         let mut unchecked = Vec::new();
         for &peer in ranked_members {
             let Some(candidate) =
-                self.candidates.get_mut(&peer).filter(|candidate| candidate.position == position)
+                self.candidates.get(&peer).filter(|candidate| candidate.position == position)
             else {
                 continue;
             };
             match (self.verdicts.get(&candidate.draft), self.drafts.get(&candidate.draft)) {
-                (Some(Some((checked, signature))), _) if !candidate.is_answered => {
-                    candidate.is_answered = true;
-                    let endorsement = CeremonyMessage::Endorsement {
-                        position,
-                        entry: *checked.hash,
-                        signature: *signature,
-                    };
-                    context.send_message([peer], endorsement);
-                }
                 (Some(_), _) => {}
                 (None, None) => {
                     fetcher.request_item(context, Request::Draft(candidate.draft), Some(peer));
@@ -214,9 +212,8 @@ impl Endorser {
 mod tests {
     use super::*;
     use crate::job::JobResult;
-    use crate::test_support::{Fixture, MemoryStore, run_jobs, take_messages};
+    use crate::test_support::{Fixture, MemoryStore, run_jobs};
     use crate::types::entry::CompleteDealing;
-    use crate::types::verified::Verified;
 
     /// Accepts every draft but that of dealer 0, whose downloads never finish.
     struct Checker;
@@ -236,8 +233,7 @@ mod tests {
             if *draft == create_draft(0) {
                 return Preparation::Waiting(0);
             }
-            let checked =
-                CheckedEntry { hash: Verified::new_unchecked(draft.compute_hash()), objects: Vec::new() };
+            let checked = CheckedEntry::new_unchecked(draft.compute_hash(), &Fixture::new(4).create_epochs());
             Preparation::Ready(Box::new(|_| Ok(Some(checked))))
         }
     }
@@ -251,14 +247,15 @@ mod tests {
     #[test]
     fn endorses_one_candidate_per_proposer_without_waiting_for_a_withheld_one() {
         let (fixture, store, mut endorser) = (Fixture::new(4), MemoryStore::default(), Endorser::default());
-        let (mut context, signer) = (fixture.create_context(0), fixture.create_signer(0, &[]));
+        let (mut context, mut signer) = (fixture.create_context(0), fixture.create_signer(0, &[]));
+        let epochs = fixture.create_epochs();
+        endorser.set_position(epochs.get_head());
+        signer.advance_checkpoint(&fixture.create_ledger(), &epochs, None);
+        let write = signer.poll_journal_write(usize::MAX, std::iter::empty()).unwrap();
+        signer.handle_persisted(write.sequence);
         let mut list_answered = |proposer, dealer| {
             let (draft, members) = (create_draft(dealer), [1, 2].map(|index| fixture.get_peer(index)));
-            endorser.handle_candidate(
-                fixture.get_peer(proposer),
-                LogPosition::default(),
-                draft.compute_hash(),
-            );
+            endorser.handle_candidate(fixture.get_peer(proposer), epochs.get_head(), draft.compute_hash());
             endorser.insert_draft(draft.compute_hash(), draft);
             endorser.advance_candidates(&mut context, &mut Fetcher::default(), &members, &mut Checker);
             for result in run_jobs(&mut context, &store) {
@@ -266,10 +263,13 @@ mod tests {
                 else {
                     panic!("unexpected job result")
                 };
-                endorser.handle_verdict(&signer, position, draft, checked);
+                endorser.handle_verdict(position, draft, checked);
             }
             endorser.advance_candidates(&mut context, &mut Fetcher::default(), &members, &mut Checker);
-            take_messages(&mut context).into_iter().flat_map(|(recipients, _)| recipients).collect::<Vec<_>>()
+            endorser.answer_candidates(&mut context, &mut signer, &epochs);
+            std::iter::from_fn(|| signer.poll_message())
+                .flat_map(|(recipients, _)| recipients)
+                .collect::<Vec<_>>()
         };
         assert_eq!(list_answered(1, 0), []);
         assert_eq!(list_answered(2, 1), [fixture.get_peer(2)]);

@@ -68,7 +68,7 @@ pub(crate) struct ControlLog {
     /// The first position beyond all that were on the disk at the start. Replay may have ended below it.
     stored_head: LogPosition,
     /// The stored decisions that replay did not reach.
-    unapplied: BTreeMap<InstanceId, QuorumCertificate>,
+    unapplied: BTreeMap<InstanceId, Verified<QuorumCertificate>>,
     epochs: Epochs,
     running: Option<RunningCeremony>,
     pub succession: Succession,
@@ -102,7 +102,7 @@ impl ControlLog {
         context: &Context,
         store: &dyn Store,
         certified_logs: RangeInclusive<ControlLogId>,
-        journaled_decision: Option<&QuorumCertificate>,
+        journaled_decision: Option<Verified<QuorumCertificate>>,
     ) -> io::Result<Self> {
         let mut log = Self {
             id: ControlLogId::GENESIS,
@@ -130,7 +130,7 @@ impl ControlLog {
         for &id in later {
             log.load_log(context, store, id, id == log.id || id <= *certified_logs.end())?;
         }
-        log.keep_unapplied(journaled_decision.cloned());
+        log.keep_unapplied(journaled_decision);
         log.resume_replay();
         // A log without entries would otherwise stay corrupt until its first decision.
         if stored.contains(&log.id) && LogFile::read_from(store, log.id)?.is_none() {
@@ -151,14 +151,14 @@ impl ControlLog {
         let index = file.as_ref().map_or(0, |file| file.decisions.len() as u32);
         self.stored_head = self.stored_head.max(LogPosition { log: id, index });
         let Some(file) = file else { return Ok(()) };
-        self.keep_unapplied(file.decisions.iter().cloned());
+        self.keep_unapplied(file.restore_decisions());
         if is_reachable {
             tolerate_error(self.replay_log(context, store, id, file), io::ErrorKind::NotFound)?;
         }
         Ok(())
     }
 
-    fn keep_unapplied(&mut self, decisions: impl IntoIterator<Item = QuorumCertificate>) {
+    fn keep_unapplied(&mut self, decisions: impl IntoIterator<Item = Verified<QuorumCertificate>>) {
         self.unapplied
             .extend(decisions.into_iter().map(|decision| (decision.statement.get_instance(), decision)));
     }
@@ -168,7 +168,7 @@ impl ControlLog {
         let head = InstanceId::Entry(self.get_head());
         self.unapplied = self.unapplied.split_off(&head);
         if let Some(decision) = self.unapplied.remove(&head) {
-            self.head = Head::Decided(Verified::new_unchecked(decision), None);
+            self.head = Head::Decided(decision, None);
         }
     }
 
@@ -203,8 +203,14 @@ impl ControlLog {
 
     /// Returns the checkpoint of all that was on the disk at the start, with the final `height`.
     pub fn build_stored_checkpoint(&self, height: Height) -> Checkpoint {
-        let decided_head = if let Head::Decided(decision, _) = &self.head { Some(&**decision) } else { None };
-        let last_decision = self.unapplied.values().next_back().or(decided_head).or(self.get_last_decision());
+        let decided_head = if let Head::Decided(decision, _) = &self.head { Some(decision) } else { None };
+        let last_decision = self
+            .unapplied
+            .values()
+            .next_back()
+            .or(decided_head)
+            .map(|decision| &**decision)
+            .or(self.get_last_decision());
         Checkpoint {
             height,
             head: self.stored_head,

@@ -8,7 +8,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 
 use super::retention::Retention;
-use super::secrets::{DealerKey, NewSecret, ReceiverKey, Secret, SecretName, StoredSecret};
+use super::secrets::{DealerKey, NewSecret, ReceiverSecret, Secret, SecretAccess, SecretName, StoredSecret};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::entry::OpenHeader;
 use crate::types::identifiers::{CeremonyId, LogPosition};
@@ -16,7 +16,7 @@ use crate::types::identity::{IdentityKeys, PublicKeys};
 use crate::types::identity_table::IdentityTable;
 use crate::types::message::MAX_CLAIMED_SHARINGS;
 use crate::types::report::CeremonyKind;
-use crate::types::store::Store;
+use crate::types::store::SecretStore;
 
 /// Secrets that are gone from the key store, and still on the disk.
 pub(crate) struct Erasure(Vec<SecretName>);
@@ -30,13 +30,13 @@ pub(crate) struct KeyStore {
 }
 
 impl Erasure {
-    pub fn apply_to(self, store: &dyn Store) -> io::Result<Vec<SecretName>> {
-        self.0.iter().try_for_each(|name| store.erase_secret(&name.to_string())).map(|()| self.0)
+    pub fn apply_to(self, store: SecretAccess<'_>) -> io::Result<Vec<SecretName>> {
+        self.0.iter().try_for_each(|name| store.0.erase_secret(&name.to_string())).map(|()| self.0)
     }
 }
 
 impl KeyStore {
-    pub(super) fn read_from(store: &dyn Store, identity: Arc<IdentityKeys>) -> io::Result<Self> {
+    pub(super) fn read_from(store: &dyn SecretStore, identity: Arc<IdentityKeys>) -> io::Result<Self> {
         let decode_secret = |name: &str, contents: &[u8]| {
             let name = SecretName::parse_name(name)?;
             Some((name, Secret::from_bytes(name, contents.try_into().ok()?)?))
@@ -103,11 +103,11 @@ impl KeyStore {
         Some(DealerKey { identity: self.identity.clone(), secret: secret.clone() })
     }
 
-    pub fn find_fresh_key(&self, position: LogPosition) -> Option<ReceiverKey> {
+    pub fn find_fresh_key(&self, position: LogPosition) -> Option<ReceiverSecret> {
         self.iterate_receiver_keys().find(|key| key.name == SecretName::FreshKey(position))
     }
 
-    pub fn find_receiver_key(&self, encryption_key: &Bytes<48>) -> Option<ReceiverKey> {
+    pub fn find_receiver_key(&self, encryption_key: &Bytes<48>) -> Option<ReceiverSecret> {
         self.iterate_receiver_keys().find(|key| key.key.get_encryption_key() == encryption_key.0)
     }
 
@@ -136,10 +136,10 @@ impl KeyStore {
         (!names.is_empty()).then_some(Erasure(names))
     }
 
-    fn iterate_receiver_keys(&self) -> impl Iterator<Item = ReceiverKey> {
+    fn iterate_receiver_keys(&self) -> impl Iterator<Item = ReceiverSecret> {
         self.secrets.iter().filter_map(|(name, secret)| match secret {
             Secret::Key(key) => {
-                Some(ReceiverKey { identity: self.identity.clone(), name: *name, key: key.clone() })
+                Some(ReceiverSecret { identity: self.identity.clone(), name: *name, key: key.clone() })
             }
             Secret::Scalar(..) => None,
         })
@@ -157,7 +157,7 @@ mod tests {
             (MemoryStore::default(), Fixture::new(4).keys[0].clone(), create_rng());
         let mut keys = KeyStore::read_from(&store, identity.clone()).unwrap();
         for name in names {
-            keys.generate_secret(*name, &mut rng).unwrap().write_to(&store).unwrap();
+            keys.generate_secret(*name, &mut rng).unwrap().write_to(SecretAccess::new(&store)).unwrap();
         }
         KeyStore::read_from(&store, identity).unwrap()
     }

@@ -17,6 +17,8 @@
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 //! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
 
+mod completions;
+mod endorsement;
 mod key_store;
 mod receipts;
 mod recovery;
@@ -27,10 +29,13 @@ mod secrets;
 mod signer;
 mod wal;
 
+pub use completions::is_endorser_exempt;
+pub(crate) use completions::{CheckedCompletion, Exemption};
+pub(crate) use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration};
 #[cfg(test)]
 pub(crate) use recovery::RecoveryProof;
 pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll};
 pub(crate) use retirement::Retirement;
-pub(crate) use secrets::{Acknowledgement, DealerKey, StoredSecret};
+pub(crate) use secrets::{Acknowledgement, DealerKey, SecretAccess, StoredSecret};
 pub use secrets::{SecretName, sign_identity};
 pub(crate) use signer::{Delivery, Signer, SigningRequest, SigningState};

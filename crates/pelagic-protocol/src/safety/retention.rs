@@ -49,7 +49,6 @@ impl<'a> Retention<'a> {
             SecretName::DealerSeed(ceremony) => {
                 self.epochs.is_abandoned(ceremony) || self.epochs.get_head().log > ControlLogId::GENESIS
             }
-            SecretName::KeyV1(_) => true,
         }
     }
 }

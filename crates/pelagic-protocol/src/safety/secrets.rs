@@ -8,15 +8,16 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::{Complaint, Dealing, DecryptionKey, EncryptedSubShare, Registration, ShareSources};
 
+use super::completions::{CheckedCompletion, Proof};
 use crate::types::bytes::{Bytes, Hash};
-use crate::types::completion::{CeremonyParameters, Completion};
+use crate::types::completion::{CeremonyParameters, Completion, HashedCompletion};
 use crate::types::entry::KeyRegistration;
 use crate::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
 use crate::types::identity::{IdentityKeys, InitialKey, PublicIdentity, Validity};
 use crate::types::statement::Claim;
-use crate::types::store::Store;
+use crate::types::store::SecretStore;
 
-/// The name of a secret in the [`Store`]. Each secret is a 32-byte scalar.
+/// The name of a secret in the [`SecretStore`]. Each secret is a 32-byte scalar.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "the variants' documentation names the fields")]
 pub enum SecretName {
@@ -31,8 +32,6 @@ pub enum SecretName {
     InheritedKey(CeremonyId),
     /// The secret from which the dealing of this genesis ceremony derives.
     DealerSeed(CeremonyId),
-    /// A decryption key of version 0.1, which made it one ceremony ahead. It is never registered as a fresh key.
-    KeyV1(CeremonyId),
 }
 
 /// A secret in memory. Its bytes are zeroized with its last reference.
@@ -42,6 +41,10 @@ pub(super) enum Secret {
     Scalar(Arc<SecretScalar>, Bytes<96>),
     Key(Arc<DecryptionKey>),
 }
+
+/// Lets a job pass the secrets' files to this module without being able to use them.
+#[derive(Clone, Copy)]
+pub(crate) struct SecretAccess<'a>(pub(super) &'a dyn SecretStore);
 
 /// A secret that is not on the disk yet.
 pub(crate) struct NewSecret(pub(super) SecretName, pub(super) Secret);
@@ -56,7 +59,7 @@ pub(crate) struct DealerKey {
 }
 
 /// Receives sub-shares with one durable decryption key.
-pub(crate) struct ReceiverKey {
+pub(crate) struct ReceiverSecret {
     pub(super) identity: Arc<IdentityKeys>,
     pub(super) name: SecretName,
     pub(super) key: Arc<DecryptionKey>,
@@ -112,7 +115,6 @@ impl SecretName {
             },
             ["inherited", log, index] => Self::InheritedKey(parse_position(log, index)?),
             ["seed", log, index] => Self::DealerSeed(parse_position(log, index)?),
-            ["key", log, index] => Self::KeyV1(parse_position(log, index)?),
             _ => return None,
         })
     }
@@ -129,7 +131,6 @@ impl fmt::Display for SecretName {
             }
             Self::InheritedKey(ceremony) => write!(formatter, "inherited-{ceremony}"),
             Self::DealerSeed(ceremony) => write!(formatter, "seed-{ceremony}"),
-            Self::KeyV1(ceremony) => write!(formatter, "key-{ceremony}"),
         }
     }
 }
@@ -157,13 +158,19 @@ impl Secret {
     }
 }
 
+impl<'a> SecretAccess<'a> {
+    pub fn new(store: &'a dyn SecretStore) -> Self {
+        Self(store)
+    }
+}
+
 impl NewSecret {
-    pub fn write_to(self, store: &dyn Store) -> io::Result<StoredSecret> {
+    pub fn write_to(self, store: SecretAccess<'_>) -> io::Result<StoredSecret> {
         let bytes = match &self.1 {
             Secret::Scalar(scalar, _) => scalar.to_bytes(),
             Secret::Key(key) => key.to_bytes(),
         };
-        store.write_secret(&self.0.to_string(), &*bytes).map(|()| StoredSecret(self.0, self.1))
+        store.0.write_secret(&self.0.to_string(), &*bytes).map(|()| StoredSecret(self.0, self.1))
     }
 }
 
@@ -174,24 +181,33 @@ impl DealerKey {
     }
 
     /// Encrypts, with fresh randomness, the sub-share of each receiver outside `bitmap` to its key in the Open.
+    /// Returns `None` unless `acknowledgements` is the signature of `bitmap`.
     pub fn complete_dealing(
         &self,
         parameters: &CeremonyParameters,
-        dealing: &Dealing,
-        (bitmap, acknowledgements): (Vec<u8>, Bytes<48>),
+        dealing: Arc<Dealing>,
+        bitmap: Vec<u8>,
+        acknowledgements: Bytes<48>,
         rng: &mut RandomGenerator,
-    ) -> Completion {
+    ) -> Option<CheckedCompletion> {
         let receivers = parameters.list_unacknowledged(&bitmap);
-        let encryption = parameters.ceremony.encrypt_verifiably(dealing, &self.secret, &receivers, rng);
+        let encryption = parameters.ceremony.encrypt_verifiably(&dealing, &self.secret, &receivers, rng);
         let dealing_hash = Bytes(dealing.get_hash());
         let unsigned =
             Completion { dealing_hash, bitmap, acknowledgements, encryption, signature: Bytes([0; 80]) };
         let signature = self.identity.authentication_key.sign_message(&unsigned.compute_signed_digest().0);
-        Completion { signature: Bytes(signature), ..unsigned }
+        let completion = HashedCompletion::new(Completion { signature: Bytes(signature), ..unsigned });
+        let is_valid = parameters.verify_coverage(&completion, &dealing);
+        is_valid.then_some(CheckedCompletion {
+            open_hash: parameters.open_hash,
+            dealing,
+            completion,
+            proof: Proof::Verified,
+        })
     }
 }
 
-impl ReceiverKey {
+impl ReceiverSecret {
     /// Registers this key for the position for which it was made.
     pub fn create_registration(
         &self,
@@ -236,7 +252,7 @@ impl ReceiverKey {
     /// Derives and stores the share of the sharing `root`. The result is empty if `sources` do not yield it.
     pub fn recover_share(
         &self,
-        store: &dyn Store,
+        store: SecretAccess<'_>,
         ceremony: CeremonyId,
         root: Hash,
         sources: &ShareSources<'_>,

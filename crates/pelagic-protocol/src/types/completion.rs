@@ -1,12 +1,14 @@
 //! The proof that every receiver can obtain its sub-share of a dealing.
 
+use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, CeremonyError, Dealing, PublicSharing, compute_encryption_size};
 
-use super::bytes::{Bytes, Hash};
+use super::bytes::{Bytes, Hash, encode_value};
 use super::committee::Committee;
 use super::entry::{Entry, Open, compute_ceremony_hash};
 use super::identifiers::CeremonyId;
@@ -25,6 +27,13 @@ pub struct Completion {
     pub encryption: Vec<u8>,
     /// The dealer's signature on [`Self::compute_signed_digest`].
     pub signature: Bytes<80>,
+}
+
+/// A completion with its hash.
+#[derive(Clone)]
+pub(crate) struct HashedCompletion {
+    hash: Hash,
+    completion: Arc<Completion>,
 }
 
 /// A ceremony's arithmetic context, with all that its completions are checked against.
@@ -55,6 +64,31 @@ impl Completion {
     pub fn compute_signed_digest(&self) -> Hash {
         let fields = (&self.dealing_hash, &self.bitmap, &self.acknowledgements, &self.encryption);
         Hash::compute_tagged("PELAGIC-COMPLETION-V1", &fields)
+    }
+}
+
+impl HashedCompletion {
+    pub fn new(completion: Completion) -> Self {
+        Self { hash: Completion::compute_hash(&encode_value(&completion)), completion: Arc::new(completion) }
+    }
+
+    pub fn decode(encoded: &[u8]) -> io::Result<Self> {
+        Ok(Self {
+            hash: Completion::compute_hash(encoded),
+            completion: Arc::new(borsh::from_slice(encoded)?),
+        })
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+}
+
+impl Deref for HashedCompletion {
+    type Target = Completion;
+
+    fn deref(&self) -> &Completion {
+        &self.completion
     }
 }
 
@@ -107,14 +141,6 @@ impl CeremonyParameters {
         }
     }
 
-    /// Returns whether `endorser` may skip the proof in `completion`, whose hash is `hash` (R3).
-    pub fn is_exempt(&self, endorser: u16, completion: &Completion, hash: &Hash) -> bool {
-        let receivers = self.list_unacknowledged(&completion.bitmap).into_iter();
-        let absent: Vec<u16> =
-            receivers.filter_map(|index| self.dealers.find_index(&self.receivers.get_peer(index))).collect();
-        !completion.encryption.is_empty() && is_selected(&self.dealers, &absent, endorser, hash)
-    }
-
     /// Like [`Self::verify_completion`], but checks only the size of the encryption.
     pub(crate) fn verify_coverage(&self, completion: &Completion, dealing: &Dealing) -> bool {
         let Completion { dealing_hash, bitmap, acknowledgements, encryption, signature } = completion;
@@ -124,34 +150,5 @@ impl CeremonyParameters {
             && dealer_key.verify_signature(&completion.compute_signed_digest().0, &signature.0)
             && self.receivers.verify_quorum_signature(&claim, bitmap, acknowledgements, None)
             && encryption.len() == compute_encryption_size(self.list_unacknowledged(bitmap).len())
-    }
-}
-
-/// Selects `q - f - 1` members that are not `absent`. Every quorum has `f + 1` others, and so a correct one.
-fn is_selected(committee: &Committee, absent: &[u16], index: u16, hash: &Hash) -> bool {
-    let rank = usize::from(index) - absent.iter().filter(|other| **other < index).count();
-    let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]]));
-    !absent.contains(&index)
-        && (rank + offset) % (committee.get_members().len() - absent.len())
-            < committee.get_quorum() - committee.get_weak_quorum()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::Fixture;
-
-    #[test]
-    fn every_quorum_contains_a_correct_verifier() {
-        for (size, absent, expected) in
-            [(4, &[][..], 1), (4, &[2], 1), (6, &[0], 3), (7, &[5, 1], 2), (10, &[0, 1, 9], 3)]
-        {
-            let committee = Fixture::new(size.into()).genesis.committee.clone();
-            for seed in 0..=255 {
-                let selected = (0..size)
-                    .filter(|index: &u16| is_selected(&committee, absent, *index, &Bytes([seed; 32])));
-                assert_eq!(selected.count(), expected);
-            }
-        }
     }
 }

@@ -1,13 +1,14 @@
-//! Hashes what is signed to the curve, and verifies quorum certificates.
+//! Hashes what is signed to the curve, and verifies quorums and certificates.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use pelagic_certificate::{CertificateBody, compute_receipt_digest};
+use pelagic_certificate::{Certificate, CertificateBody, TrustAnchor, compute_receipt_digest};
 use pelagic_crypto::bls::HashedMessage;
 
 use super::committee::Committee;
 use super::genesis::Genesis;
+use super::identifiers::Height;
 use super::message::Hint;
 use super::misbehavior::Misbehavior;
 use super::statement::{QuorumCertificate, Statement};
@@ -25,6 +26,10 @@ pub(crate) struct Hasher {
 impl Hasher {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         Self { genesis, cache: VecDeque::new() }
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
     }
 
     pub fn hash_statement(&mut self, statement: &Statement) -> HashedMessage {
@@ -52,6 +57,28 @@ impl Hasher {
             Ok(Verified::new_unchecked(quorum))
         } else {
             Err(Misbehavior::InvalidQuorum(Box::new(quorum.statement)))
+        }
+    }
+
+    /// Verifies `certificate`, except a signature that the `known` one has. `hint` is for its last signature.
+    pub fn verify_certificate(
+        &mut self,
+        certificate: Certificate,
+        anchor: &TrustAnchor,
+        known: Option<&Verified<Certificate>>,
+        hint: Option<&Hint>,
+    ) -> Result<Verified<Certificate>, Misbehavior> {
+        let (Certificate { body, signature, receipt }, key) = (&certificate, anchor.get_group_key());
+        body.validate(anchor)?;
+        let height = Height(body.height);
+        let is_known = known.is_some_and(|known| known.body == *body && known.signature == *signature);
+        let signature_hint = hint.filter(|_| receipt.is_none());
+        if (is_known || key.verify_encoded(&self.hash_certificate(body), signature, signature_hint))
+            && receipt.is_none_or(|receipt| key.verify_encoded(&self.hash_receipt(body), &receipt, hint))
+        {
+            Ok(Verified::new_unchecked(certificate))
+        } else {
+            Err(Misbehavior::InvalidGroupSignature(height))
         }
     }
 

@@ -8,6 +8,7 @@ use super::bytes::{Hash, encode_value};
 use super::identifiers::ControlLogId;
 use super::statement::QuorumCertificate;
 use super::store::{Store, read_intact_blob};
+use super::verified::Verified;
 
 const PREFIX: &str = "log-";
 
@@ -40,6 +41,11 @@ impl LogFile {
     pub fn read_from(store: &dyn Store, log: ControlLogId) -> io::Result<Option<Self>> {
         let encoded = read_intact_blob(store, &format!("{PREFIX}{log}"))?;
         encoded.map(|encoded| borsh::from_slice(&encoded)).transpose()
+    }
+
+    /// Returns the decisions of a stored file, which this validator verified before it wrote them.
+    pub(crate) fn restore_decisions(&self) -> impl Iterator<Item = Verified<QuorumCertificate>> {
+        self.decisions.iter().cloned().map(Verified::new_unchecked)
     }
 
     /// Stores this file as `log`, unless the stored one has at least its decisions.

@@ -11,9 +11,10 @@ use super::bytes::Bytes;
 use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, View};
 use super::message::WireCertificate;
 use super::statement::{QuorumCertificate, Value};
+use super::verified::Verified;
 
 /// State that survives a restart. A later record for the same subject supersedes an earlier one.
-/// Only version 0.1 writes the `V1` variants.
+/// Only version 0.1 writes the `Legacy` variants.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the field names are self-describing")]
 pub enum Record {
@@ -24,11 +25,11 @@ pub enum Record {
     /// A certificate that the history may lack after a power loss.
     Certificate(WireCertificate),
     /// Ignored.
-    TermV1 { term: u64, proof: Option<(Bytes<17>, Vec<u8>, Bytes<48>)> },
+    LegacyTerm { term: u64, proof: Option<(Bytes<17>, Vec<u8>, Bytes<48>)> },
     /// This validator has been a committee member.
     Membership,
     /// This validator may have sent an unrecorded vote in view 0 of this instance.
-    ReservationV1(InstanceId),
+    LegacyReservation(InstanceId),
     /// A sub-share that this validator has acknowledged.
     Acknowledgement { ceremony: CeremonyId, sub_share: EncryptedSubShare },
     /// Whether the journal covers all that was signed in open instances. A journal without this record does,
@@ -51,7 +52,34 @@ pub struct Checkpoint {
     pub last_decision: Option<QuorumCertificate>,
 }
 
+impl Record {
+    /// Returns the certificate in a replayed record, which this validator verified before it wrote that.
+    pub(crate) fn restore_certificate(self) -> Option<Verified<Certificate>> {
+        let certificate = match self {
+            Self::Certificate(certificate) => certificate,
+            Self::Checkpoint(checkpoint) => checkpoint.certificate?,
+            _ => return None,
+        };
+        Some(Verified::new_unchecked(certificate.0))
+    }
+}
+
+impl InstanceRecord {
+    pub(crate) fn restore_highest_quorum(&self) -> Option<Verified<QuorumCertificate>> {
+        self.highest_quorum.clone().map(Verified::new_unchecked)
+    }
+
+    pub(crate) fn restore_timeout_quorum(&self) -> Option<Verified<QuorumCertificate>> {
+        let ViewProof::Quorum(quorum) = self.view_proof.as_ref()? else { return None };
+        Some(Verified::new_unchecked(quorum.clone()))
+    }
+}
+
 impl Checkpoint {
+    pub(crate) fn restore_decision(&self) -> Option<Verified<QuorumCertificate>> {
+        self.last_decision.clone().map(Verified::new_unchecked)
+    }
+
     /// Returns whether `instance` is decided, so that nothing may be signed in it.
     pub fn excludes_instance(&self, instance: &InstanceId) -> bool {
         match *instance {
@@ -84,7 +112,7 @@ pub enum ViewProof {
     /// A quorum of timeouts.
     Quorum(QuorumCertificate),
     /// Aggregates of conflicting votes. Ignored.
-    SplitV1(Vec<QuorumCertificate>),
+    LegacySplit(Vec<QuorumCertificate>),
 }
 
 /// One group commit of the journal.

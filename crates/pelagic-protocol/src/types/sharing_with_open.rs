@@ -10,6 +10,7 @@ use super::object::{Object, ObjectId, ObjectKind};
 use super::report::CeremonyKind;
 use super::sharing::Sharing;
 
+#[derive(Clone)]
 pub(crate) struct SharingWithOpen {
     root: Hash,
     sharing: Arc<Sharing>,

@@ -4,7 +4,7 @@ use std::io;
 
 use zeroize::Zeroizing;
 
-/// Files and certificate history. Names match `[a-z0-9-]+`; each namespace is separate.
+/// Public files and certificate history. Names match `[a-z0-9-]+`; each namespace is separate.
 ///
 /// The validator calls it only in [`crate::Validator::new`] and in [`crate::Job::run`]. An error stops the node,
 /// unless it reports a corrupt blob, which is fetched again.
@@ -31,15 +31,18 @@ pub trait Store: Send + Sync {
     /// Returns the names of the blobs that start with `prefix`, in any order.
     fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>>;
 
+    /// Returns up to `limit` encoded final certificates, contiguous from `from_height`.
+    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>>;
+}
+
+/// The store with its secrets. Within the validator, only the `safety` module uses those.
+pub trait SecretStore: Store {
     /// Returns every secret with its name.
     fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>>;
     /// Stores a secret in its own file, which only the owner can read. It is durable on return.
     fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()>;
     /// Overwrites and deletes the secret `name` if it exists. The erasure is durable on return.
     fn erase_secret(&self, name: &str) -> io::Result<()>;
-
-    /// Returns up to `limit` encoded final certificates, contiguous from `from_height`.
-    fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>>;
 }
 
 /// Like [`Store::read_blob`], but treats a corrupt blob as missing.

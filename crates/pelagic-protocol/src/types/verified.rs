@@ -2,13 +2,19 @@
 
 use std::ops::Deref;
 
-/// A value whose signatures are valid. Decoders never produce it.
+/// A value whose signatures are valid. Only [`super::hasher`] and [`super::combiner`] create one, and the
+/// replay of what this validator stored.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Verified<T>(T);
 
 impl<T> Verified<T> {
     /// Wraps a `value` that the caller has verified, or that this validator verified before storing it.
-    pub fn new_unchecked(value: T) -> Self {
+    pub(super) fn new_unchecked(value: T) -> Self {
+        Self(value)
+    }
+
+    #[cfg(test)]
+    pub fn from_fixture(value: T) -> Self {
         Self(value)
     }
 

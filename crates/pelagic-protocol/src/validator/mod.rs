@@ -39,7 +39,7 @@ use crate::types::misbehavior::Misbehavior;
 use crate::types::object::ObjectId;
 use crate::types::record::{JournalWrite, Record};
 use crate::types::report::{MemberList, StatusReport};
-use crate::types::store::Store;
+use crate::types::store::SecretStore;
 
 /// By how much the journal may outgrow its compaction size while a height is in progress.
 const BUSY_COMPACTION_FACTOR: usize = 3;
@@ -66,7 +66,7 @@ pub struct Validator {
 
 impl Validator {
     /// Starts a validator from what `startup` and `store` hold, which may be nothing or may be out of date.
-    pub fn new(startup: Startup, store: &dyn Store, now: Duration) -> Result<Self, StartError> {
+    pub fn new(startup: Startup, store: &dyn SecretStore, now: Duration) -> Result<Self, StartError> {
         let (genesis, own_keys) = (startup.genesis.clone(), startup.keys.derive_public_keys());
         let mut context = Context::new(now, startup.config.clone(), genesis, own_keys, startup.seed);
         let ceremonies = Ceremonies::new(startup.retain_transcripts);
@@ -287,14 +287,22 @@ impl Validator {
                     context.report_misbehavior(peer, misbehavior);
                 }
             }
-            JobResult::ConflictStored(blob_name) => context.push_effect(Effect::Halt(blob_name)),
+            JobResult::ConflictStored(blob_name) => {
+                context.push_effect(Effect::Halt(StartError::Conflict { blob_name }))
+            }
             JobResult::EvidenceStored(id) => context.report_event(Event::EvidenceStored { id }),
             JobResult::CommitteeRootRead { epoch, committee_root } => {
                 self.membership_search = MembershipSearch::Fetching { epoch, committee_root }
             }
             JobResult::LogWritten => {
                 let has_jumped = replica.log.handle_written(context);
-                let has_new_key = adopt_group_key(context, replica).unwrap_or_else(|error| panic!("{error}"));
+                let has_new_key = match adopt_group_key(context, replica) {
+                    Ok(has_new_key) => has_new_key,
+                    Err(error) => {
+                        replica.signer.halt_signing();
+                        return context.push_effect(Effect::Halt(error));
+                    }
+                };
                 if has_jumped || (has_new_key && self.catch_up.is_recovering()) {
                     self.catch_up.restart_recovery(context, replica);
                 } else if replica.log.get_head().index == 0 {
@@ -498,8 +506,10 @@ impl StateMachine for Validator {
             } else if let Some((recipients, message)) = replica.signer.poll_message() {
                 context.send_message(recipients, message);
             } else if let Some(message) = context.poll_local_message() {
-                let result = self.handle_message(self.context.own_peer, Lane::Certification, message);
-                result.expect("this validator's own messages are valid");
+                let own_peer = self.context.own_peer;
+                if let Err(reason) = self.handle_message(own_peer, Lane::Certification, message) {
+                    self.context.report_misbehavior(own_peer, reason);
+                }
             } else {
                 match context.timers.poll_expired_timer(now) {
                     Some(Timer::Collection) => certifier.advance_collections(context, replica),

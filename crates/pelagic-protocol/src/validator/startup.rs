@@ -9,15 +9,15 @@ use crate::certification::Replica;
 use crate::context::Context;
 use crate::finality::{Blocks, Ledger};
 use crate::io::{Effect, StartError, Startup};
+use crate::migration::{convert_records, erase_legacy_keys};
 use crate::reconfiguration::ControlLog;
 use crate::safety::Signer;
 use crate::sync::Objects;
 use crate::types::evidence::CONFLICT_PREFIX;
 use crate::types::genesis::Genesis;
 use crate::types::identifiers::{ControlLogId, Height, Position};
-use crate::types::record::{Checkpoint, Record};
-use crate::types::store::Store;
-use crate::types::verified::Verified;
+use crate::types::record::Record;
+use crate::types::store::SecretStore;
 
 const KEY_MISMATCH: StartError = StartError::AnchorMismatch { field: "group_public_key" };
 
@@ -56,17 +56,19 @@ pub(super) fn adopt_group_key(context: &mut Context, replica: &mut Replica) -> R
 pub(super) fn restore_replica(
     context: &mut Context,
     startup: Startup,
-    store: &dyn Store,
+    store: &dyn SecretStore,
 ) -> Result<(Replica, bool), StartError> {
     let Startup { genesis, keys, anchor, journal_records, history_ranges, .. } = startup;
     if let Some(blob_name) = store.list_blobs(CONFLICT_PREFIX)?.pop() {
         return Err(StartError::Conflict { blob_name });
     }
     let (schedule, journal_size) = (genesis.schedule, journal_records.iter().map(Vec::len).sum());
-    let records = journal_records
+    let mut records = journal_records
         .iter()
         .map(|record| borsh::from_slice(record))
         .collect::<io::Result<Vec<Record>>>()?;
+    convert_records(&mut records);
+    erase_legacy_keys(store)?;
     let mut ledger = Ledger::new(schedule, context.config.limits, &history_ranges);
     let mut oldest_log = ControlLogId::GENESIS;
     if let Some(anchor) = anchor {
@@ -78,14 +80,15 @@ pub(super) fn restore_replica(
         genesis.clone(),
         keys,
         store,
-        (&records, journal_size),
+        &records,
+        journal_size,
         context.config.limits.max_withheld_messages,
     )?;
-    let Checkpoint { certificate: journaled_final, last_decision, .. } = signer.get_checkpoint().clone();
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
     let certified_height = stored_height.max(signer.get_checkpoint().height);
     let certified_logs = oldest_log..=schedule.compute_log(Position::Height(certified_height));
-    let log = ControlLog::read_from(context, store, certified_logs, last_decision.as_ref())?;
+    let log =
+        ControlLog::read_from(context, store, certified_logs, signer.get_checkpoint().restore_decision())?;
     signer.initialize_checkpoint(log.build_stored_checkpoint(stored_height));
     let mut replica = Replica {
         schedule,
@@ -111,16 +114,11 @@ pub(super) fn restore_replica(
     let has_been_member =
         records.contains(&Record::Membership) || genesis.committee.find_member(&context.own_keys).is_some();
     for record in records {
-        match record {
-            Record::Block(block) => replica.blocks.insert_block(block),
-            Record::Certificate(certificate) => {
-                replica.ledger.insert_certificate(Verified::new_unchecked(certificate.0))
-            }
-            _ => {}
+        if let Record::Block(block) = record {
+            replica.blocks.insert_block(block);
+        } else if let Some(certificate) = record.restore_certificate() {
+            replica.ledger.insert_certificate(certificate);
         }
-    }
-    if let Some(certificate) = journaled_final {
-        replica.ledger.insert_certificate(Verified::new_unchecked(certificate.0));
     }
     Ok((replica, has_been_member))
 }

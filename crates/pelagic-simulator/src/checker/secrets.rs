@@ -168,7 +168,7 @@ pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<Stri
                 validity.is_none_or(|validity| validity.last_epoch + 1 < committees.len() as u64);
             !is_named(secret) && (has_expired || is_used(secret))
         }
-        Some(SecretName::DealerSeed(_) | SecretName::KeyV1(_)) | None => true,
+        Some(SecretName::DealerSeed(_)) | None => true,
     });
     obsolete.map(|(name, _)| name.clone())
 }

@@ -99,7 +99,6 @@ fn get_ceremony(name: &SecretName) -> Option<CeremonyId> {
         SecretName::Share { ceremony, .. }
         | SecretName::FreshKey(ceremony)
         | SecretName::InheritedKey(ceremony)
-        | SecretName::KeyV1(ceremony)
         | SecretName::DealerSeed(ceremony) => Some(ceremony),
     }
 }

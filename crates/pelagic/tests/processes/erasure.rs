@@ -19,7 +19,7 @@ fn classify_secret(path: &Path) -> Option<&'static str> {
         SecretName::FreshKey(_) => "fresh key",
         SecretName::InitialKey { .. } => "initial key",
         SecretName::DealerSeed(_) => "dealer seed",
-        SecretName::KeyV1(_) | SecretName::InheritedKey(_) => {
+        SecretName::InheritedKey(_) => {
             panic!("only an older version writes {}", path.display())
         }
     })

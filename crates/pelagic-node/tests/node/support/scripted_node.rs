@@ -10,8 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use pelagic_certificate::TrustAnchor;
 use pelagic_node::{NodeConfig, NodeError, StateMachine, run_node_with};
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, JournalWrite, Lane, MemberList, PeerId, RosterError, State,
-    StatusReport, Store,
+    Block, BlockError, Committee, Effect, Input, JournalWrite, Lane, MemberList, PeerId, RosterError,
+    SecretStore, State, StatusReport,
 };
 use pelagic_test_support::wait_until;
 
@@ -115,7 +115,7 @@ impl StateMachine for ScriptedMachine {
 pub fn run_scripted_node(
     config: NodeConfig,
     script: Arc<Mutex<Script>>,
-    use_store: impl FnOnce(&dyn Store) -> std::io::Result<()>,
+    use_store: impl FnOnce(&dyn SecretStore) -> std::io::Result<()>,
 ) -> Result<(), NodeError> {
     run_node_with(config, |startup, store, _| {
         use_store(&*store)?;
@@ -149,7 +149,7 @@ impl ScriptedNode {
 
     pub fn try_start(
         config: &NodeConfig,
-        use_store: impl FnOnce(&dyn Store) -> std::io::Result<()> + Send + 'static,
+        use_store: impl FnOnce(&dyn SecretStore) -> std::io::Result<()> + Send + 'static,
     ) -> Result<Self, NodeError> {
         Self::launch(config, Script::default(), use_store)
     }
@@ -165,7 +165,7 @@ impl ScriptedNode {
     fn launch(
         config: &NodeConfig,
         script: Script,
-        use_store: impl FnOnce(&dyn Store) -> std::io::Result<()> + Send + 'static,
+        use_store: impl FnOnce(&dyn SecretStore) -> std::io::Result<()> + Send + 'static,
     ) -> Result<Self, NodeError> {
         let (script, config) = (Arc::new(Mutex::new(script)), config.clone());
         let (thread_config, thread_script) = (config.clone(), script.clone());

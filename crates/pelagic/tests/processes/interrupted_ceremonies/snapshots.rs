@@ -115,8 +115,8 @@ impl DiskState {
                         state.locked.extend(read_entry(value.hash).map(|entry| (position, entry)));
                     }
                 }
-                Record::ReservationV1(_) => state.has_reservation = true,
-                Record::TermV1 { proof, .. } => state.has_term = proof.is_some(),
+                Record::LegacyReservation(_) => state.has_reservation = true,
+                Record::LegacyTerm { proof, .. } => state.has_term = proof.is_some(),
                 _ => {}
             }
         }

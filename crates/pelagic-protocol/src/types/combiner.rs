@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pelagic_certificate::Certificate;
 use pelagic_crypto::bls::{HashedMessage, PreparedPublicKey, PublicKey, Signature, UncheckedSignature};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::threshold::{
@@ -9,10 +10,12 @@ use pelagic_crypto::threshold::{
 };
 use pelagic_dkg::PublicSharing;
 
-use crate::types::bytes::Bytes;
-use crate::types::committee::Committee;
-use crate::types::message::{Hint, MemberSignature};
-use crate::types::statement::{build_bitmap, contains_index};
+use super::bytes::{Bytes, Hash};
+use super::committee::Committee;
+use super::hasher::Hasher;
+use super::message::{Hint, MemberSignature, Subject};
+use super::statement::{QuorumCertificate, build_bitmap, contains_index};
+use super::verified::Verified;
 
 /// The keys under which members sign.
 pub(crate) enum Keys<'a> {
@@ -39,6 +42,54 @@ pub(crate) struct Combiner<'a> {
     pub message: HashedMessage,
     pub creates_hint: bool,
     pub rng: &'a mut RandomGenerator,
+}
+
+/// What the signatures on a [`Subject`] combine to.
+pub(crate) enum CombinedSubject {
+    Quorum(Verified<QuorumCertificate>),
+    Certificate(Verified<Certificate>),
+}
+
+/// The result with its hint, if enough signatures are valid, and the senders of invalid ones.
+pub(crate) type Combined<T> = (Option<(T, Option<Box<Hint>>)>, Vec<u16>);
+
+/// Combines the `signatures` on `subject`. A correct member is among any `q` signers, and has verified what that contains.
+pub(crate) fn combine_subject(
+    hasher: &mut Hasher,
+    rng: &mut RandomGenerator,
+    subject: Subject,
+    signatures: &[(u16, MemberSignature)],
+    committee_root: Hash,
+    keys: Keys<'_>,
+    creates_hint: bool,
+) -> Combined<CombinedSubject> {
+    let (message, certificate) = match &subject {
+        Subject::Statement(statement) => (hasher.hash_statement(statement), None),
+        Subject::Certificate { quorum, sharing } => {
+            let Some(body) = quorum.build_certificate_body(hasher.get_genesis(), committee_root, *sharing)
+            else {
+                return (None, Vec::new());
+            };
+            (hasher.hash_certificate(&body), Some(Certificate { body, signature: [0; 48], receipt: None }))
+        }
+        Subject::Receipt { certificate, .. } => {
+            (hasher.hash_receipt(&certificate.0.body), Some(certificate.0.clone()))
+        }
+    };
+    let (combination, invalid_senders) =
+        Combiner { keys, message, creates_hint, rng }.combine_signatures(signatures);
+    let build_result = |Combination { signature, bitmap, hint }| {
+        let certificate = match subject {
+            Subject::Statement(statement) => {
+                let quorum = QuorumCertificate { statement, bitmap, signature };
+                return Some((CombinedSubject::Quorum(Verified::new_unchecked(quorum)), hint));
+            }
+            Subject::Certificate { .. } => Certificate { signature: signature.0, ..certificate? },
+            Subject::Receipt { .. } => Certificate { receipt: Some(signature.0), ..certificate? },
+        };
+        Some((CombinedSubject::Certificate(Verified::new_unchecked(certificate)), hint))
+    };
+    (combination.and_then(build_result), invalid_senders)
 }
 
 impl Combiner<'_> {

@@ -1,0 +1,118 @@
+//! Checks completions, and selects the endorsers that may skip a proof of encryption (R3).
+
+use std::sync::Arc;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_dkg::Dealing;
+
+use crate::types::bytes::Hash;
+use crate::types::committee::Committee;
+use crate::types::completion::{CeremonyParameters, Completion, HashedCompletion};
+use crate::types::entry::CompleteDealing;
+use crate::types::identity::PublicKeys;
+
+/// Lets this validator skip the proofs that R3 leaves to others. Only the signer creates it.
+#[derive(Clone)]
+pub(crate) struct Exemption(pub(super) PublicKeys);
+
+/// What this validator knows about the proof in a completion.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proof {
+    /// It verified or created the proof.
+    Verified,
+    /// Every endorsement quorum has `f + 1` other members that verify it.
+    Skipped,
+}
+
+/// A dealing with a completion that covers every receiver.
+#[derive(Clone)]
+pub(crate) struct CheckedCompletion {
+    pub(super) open_hash: Hash,
+    pub(super) dealing: Arc<Dealing>,
+    pub(super) completion: HashedCompletion,
+    pub(super) proof: Proof,
+}
+
+impl CheckedCompletion {
+    /// Returns `None` unless `completion` completes `dealing`. Without an `exemption`, it verifies every proof.
+    pub fn check_completion(
+        parameters: &CeremonyParameters,
+        dealing: Arc<Dealing>,
+        completion: HashedCompletion,
+        exemption: Option<&Exemption>,
+        rng: &mut RandomGenerator,
+    ) -> Option<Self> {
+        let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));
+        let is_exempt = endorser
+            .is_some_and(|index| is_endorser_exempt(parameters, index, &completion, &completion.get_hash()));
+        let (is_valid, proof) = match is_exempt {
+            true => (parameters.verify_coverage(&completion, &dealing), Proof::Skipped),
+            false => (parameters.verify_completion(&completion, &dealing, rng), Proof::Verified),
+        };
+        is_valid.then_some(Self { open_hash: parameters.open_hash, dealing, completion, proof })
+    }
+
+    pub fn is_proof_verified(&self) -> bool {
+        self.proof == Proof::Verified
+    }
+
+    pub fn get_completion(&self) -> &HashedCompletion {
+        &self.completion
+    }
+
+    pub fn get_items(&self) -> (&Dealing, &Completion) {
+        (&self.dealing, &self.completion)
+    }
+
+    pub fn get_name(&self) -> CompleteDealing {
+        CompleteDealing {
+            dealer: self.dealing.get_dealer(),
+            dealing_hash: self.completion.dealing_hash,
+            completion_hash: self.completion.get_hash(),
+        }
+    }
+}
+
+/// Returns whether `endorser` may skip the proof in `completion`, whose hash is `hash` (R3).
+pub fn is_endorser_exempt(
+    parameters: &CeremonyParameters,
+    endorser: u16,
+    completion: &Completion,
+    hash: &Hash,
+) -> bool {
+    let CeremonyParameters { dealers, receivers, .. } = parameters;
+    let unacknowledged = parameters.list_unacknowledged(&completion.bitmap).into_iter();
+    let absent: Vec<u16> =
+        unacknowledged.filter_map(|index| dealers.find_index(&receivers.get_peer(index))).collect();
+    !completion.encryption.is_empty() && is_selected(dealers, &absent, endorser, hash)
+}
+
+/// Selects `q - f - 1` members that are not `absent`. Every quorum has `f + 1` others, and so a correct one.
+fn is_selected(committee: &Committee, absent: &[u16], index: u16, hash: &Hash) -> bool {
+    let rank = usize::from(index) - absent.iter().filter(|other| **other < index).count();
+    let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]]));
+    !absent.contains(&index)
+        && (rank + offset) % (committee.get_members().len() - absent.len())
+            < committee.get_quorum() - committee.get_weak_quorum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+    use crate::types::bytes::Bytes;
+
+    #[test]
+    fn every_quorum_contains_a_correct_verifier() {
+        for (size, absent, expected) in
+            [(4, &[][..], 1), (4, &[2], 1), (6, &[0], 3), (7, &[5, 1], 2), (10, &[0, 1, 9], 3)]
+        {
+            let committee = Fixture::new(size.into()).genesis.committee.clone();
+            for seed in 0..=255 {
+                let selected = (0..size)
+                    .filter(|index: &u16| is_selected(&committee, absent, *index, &Bytes([seed; 32])));
+                assert_eq!(selected.count(), expected);
+            }
+        }
+    }
+}

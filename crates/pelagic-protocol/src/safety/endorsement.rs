@@ -1,0 +1,237 @@
+//! What an endorser checks and stores before it signs a log entry (R3). P7 rests on this.
+
+use std::io;
+use std::sync::Arc;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_dkg::{Ceremony, Complaint, Registration};
+
+use super::completions::CheckedCompletion;
+use crate::finality::Epochs;
+use crate::types::bytes::{Hash, encode_value};
+use crate::types::committee::Committee;
+use crate::types::completion::CeremonyParameters;
+use crate::types::derived_sharing::DerivedSharing;
+use crate::types::entry::{Entry, KeyRegistration, Open, OpenHeader, ReceiverKey};
+use crate::types::identifiers::LogPosition;
+use crate::types::identity::{PublicIdentity, PublicKeys};
+use crate::types::identity_table::IdentityTable;
+use crate::types::object::{EncodedObject, ObjectId};
+use crate::types::report::CeremonyKind;
+use crate::types::sharing_with_open::SharingWithOpen;
+use crate::types::store::Store;
+
+/// A registration whose signature and proof of possession are valid.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct VerifiedRegistration {
+    owner: PublicKeys,
+    position: LogPosition,
+    registration: KeyRegistration,
+}
+
+/// The objects that the header of an Open names.
+#[derive(Clone)]
+pub(crate) struct OpenInputs {
+    pub dealers: Arc<Committee>,
+    pub receivers: Arc<Committee>,
+    /// `None` at genesis.
+    pub source: Option<SharingWithOpen>,
+    pub identity_table: Arc<IdentityTable>,
+}
+
+/// A valid entry that is durable, with all that its endorsers must keep.
+pub(crate) struct CheckedEntry {
+    hash: Hash,
+    /// The header of this Open, or of the one whose ceremony this Activate ends.
+    header: OpenHeader,
+    /// The root of the sharing that this entry activates.
+    sharing: Option<Hash>,
+}
+
+impl VerifiedRegistration {
+    /// Checks each registration for `position`, whose owner is that member of `receivers`.
+    pub fn verify_registrations(
+        genesis_hash: &Hash,
+        position: LogPosition,
+        receivers: &Committee,
+        registrations: Vec<(u16, KeyRegistration)>,
+        rng: &mut RandomGenerator,
+    ) -> Vec<Option<Self>> {
+        let items = registrations.iter().map(|(index, KeyRegistration { needs_share, proof })| {
+            let context = KeyRegistration::compute_context(
+                genesis_hash,
+                &receivers.get_peer(*index),
+                position,
+                *needs_share,
+            );
+            (context, proof, &receivers.get_authentication_keys()[usize::from(*index)])
+        });
+        let verdicts = Registration::verify_registrations(&items.collect::<Vec<_>>(), rng);
+        let results = registrations.into_iter().zip(verdicts).map(|((index, registration), is_valid)| {
+            let owner = receivers.get_members()[usize::from(index)].get_keys();
+            is_valid.then_some(Self { owner, position, registration })
+        });
+        results.collect()
+    }
+
+    pub fn get_registration(&self) -> &KeyRegistration {
+        &self.registration
+    }
+}
+
+impl OpenInputs {
+    /// Returns the key of a receiver that has not registered: its own in the source sharing, or a joiner's initial one.
+    pub fn find_inherited_key(&self, member: &PublicIdentity) -> ReceiverKey {
+        ReceiverKey::Inherited(match self.source.as_ref().zip(self.dealers.find_member(&member.get_keys())) {
+            Some((source, index)) => source.find_encryption_key(index),
+            None => member.initial_key.map(|key| key.get_encryption_key()),
+        })
+    }
+
+    /// Returns whether `header` names these objects, and its receivers may succeed the dealers.
+    fn matches_header(&self, header: &OpenHeader) -> bool {
+        let is_successor = match (header.kind, &self.source) {
+            (CeremonyKind::Handoff, Some(source)) => source.find_sealed_table().is_some_and(|table| {
+                header.receivers == header.dealers
+                    || table.check_roster(&self.dealers, &self.receivers, header.ceremony.log.0).is_ok()
+            }),
+            (CeremonyKind::Refresh, Some(_)) | (CeremonyKind::Genesis, None) => {
+                header.receivers == header.dealers
+            }
+            _ => false,
+        };
+        is_successor
+            && header.dealers == self.dealers.get_root()
+            && header.receivers == self.receivers.get_root()
+            && header.source == self.source.as_ref().map_or(Hash::ZERO, SharingWithOpen::get_root)
+            && header.identity_table == Some(self.identity_table.compute_hash())
+    }
+}
+
+impl CheckedEntry {
+    /// Checks that `open` names for each receiver a key which that receiver keeps, and `q` fresh ones. `known` has,
+    /// by receiver, the registration that is already verified.
+    pub fn check_open(
+        store: &dyn Store,
+        genesis_hash: &Hash,
+        open: Open,
+        inputs: &OpenInputs,
+        known: &[Option<VerifiedRegistration>],
+        rng: &mut RandomGenerator,
+    ) -> io::Result<Option<Self>> {
+        let (header, receivers) = (open.header, &inputs.receivers);
+        if !inputs.matches_header(&header) || open.keys.len() != receivers.get_members().len() {
+            return Ok(None);
+        }
+        let (mut fresh_count, mut unverified) = (0, Vec::new());
+        for ((index, member), key) in (0..).zip(receivers.get_members()).zip(&open.keys) {
+            if let ReceiverKey::Fresh(registration) = key {
+                fresh_count += 1;
+                let expected = VerifiedRegistration {
+                    owner: member.get_keys(),
+                    position: header.ceremony,
+                    registration: registration.clone(),
+                };
+                if known.get(usize::from(index)).and_then(Option::as_ref) != Some(&expected) {
+                    unverified.push((index, expected.registration));
+                }
+            } else if *key != inputs.find_inherited_key(member) {
+                return Ok(None);
+            }
+        }
+        let dealer_keys = inputs.dealers.get_authentication_keys().to_vec();
+        let is_valid = fresh_count >= receivers.get_quorum()
+            && !VerifiedRegistration::verify_registrations(
+                genesis_hash,
+                header.ceremony,
+                receivers,
+                unverified,
+                rng,
+            )
+            .contains(&None)
+            && Ceremony::new([0; 32], dealer_keys, &open.list_encryption_keys(), None).is_ok();
+        if !is_valid {
+            return Ok(None);
+        }
+        EncodedObject::from_committee(receivers).write_to(store)?;
+        EncodedObject::from_identity_table(&inputs.identity_table).write_to(store)?;
+        Self::store_entry(store, header, &Entry::Open(open)).map(Some)
+    }
+
+    /// Derives the sharing from the `complete` dealings, and stores it with every bundle. `complaints` affect only reports.
+    pub fn check_activation(
+        store: &dyn Store,
+        parameters: &CeremonyParameters,
+        complete: &[CheckedCompletion],
+        complaints: Vec<Complaint>,
+    ) -> io::Result<Option<Self>> {
+        let names: Vec<_> = complete.iter().map(CheckedCompletion::get_name).collect();
+        let dealers: Vec<u16> = names.iter().map(|named| named.dealer).collect();
+        let is_valid = dealers.len() == parameters.dealers.get_quorum()
+            && dealers.is_sorted_by(|left, right| left < right)
+            && complete.iter().all(|checked| checked.open_hash == parameters.open_hash);
+        if !is_valid {
+            return Ok(None);
+        }
+        let items: Vec<_> = complete.iter().map(CheckedCompletion::get_items).collect();
+        let Ok(sharing) = DerivedSharing::new(parameters, names, &items) else { return Ok(None) };
+        sharing.write_to(store)?;
+        let entry = Entry::Activate { activation: sharing.activation, dealers, complaints };
+        Self::store_entry(store, parameters.open.header, &entry).map(Some)
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Returns the entry and its sharing, which are deleted if the log continues without them.
+    pub fn iterate_objects(&self) -> impl Iterator<Item = ObjectId> {
+        self.sharing.map(ObjectId::Sharing).into_iter().chain([ObjectId::Entry(self.hash)])
+    }
+
+    /// Returns whether the entry was checked against the state at the head of `epochs`.
+    pub(super) fn extends_head(&self, epochs: &Epochs) -> bool {
+        let head = epochs.get_head();
+        let ceremony = if self.sharing.is_some() { epochs.get_running_position() } else { Some(head) };
+        ceremony == Some(self.header.ceremony)
+            && epochs.find_epoch(head.log).is_some_and(|epoch| {
+                self.header.dealers == epoch.committee.get_root()
+                    && self.header.source == epoch.get_newest_sharing()
+            })
+    }
+
+    fn store_entry(store: &dyn Store, header: OpenHeader, entry: &Entry) -> io::Result<Self> {
+        let hash = entry.compute_hash();
+        store.write_blob(&ObjectId::Entry(hash).get_blob_name(), &encode_value(entry))?;
+        Ok(Self {
+            hash,
+            header,
+            sharing: entry.get_activation().map(|activation| activation.transcript_root),
+        })
+    }
+}
+
+#[cfg(test)]
+impl VerifiedRegistration {
+    pub fn new_unchecked(owner: PublicKeys, position: LogPosition, registration: KeyRegistration) -> Self {
+        Self { owner, position, registration }
+    }
+}
+
+#[cfg(test)]
+impl CheckedEntry {
+    /// Returns an Open with this `hash` at the head of `epochs`.
+    pub fn new_unchecked(hash: Hash, epochs: &Epochs) -> Self {
+        let (ceremony, epoch) = (epochs.get_head(), epochs.find_epoch(epochs.get_head().log).unwrap());
+        let (dealers, source) = (epoch.committee.get_root(), epoch.get_newest_sharing());
+        let header = OpenHeader {
+            kind: CeremonyKind::Refresh,
+            ceremony,
+            dealers,
+            receivers: dealers,
+            source,
+            identity_table: None,
+        };
+        Self { hash, header, sharing: None }
+    }
+}
