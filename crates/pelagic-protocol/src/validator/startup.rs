@@ -1,6 +1,7 @@
 //! Rebuilds the agreed state from a data directory, which may be empty or out of date.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
@@ -17,7 +18,7 @@ use crate::types::evidence::CONFLICT_PREFIX;
 use crate::types::genesis::Genesis;
 use crate::types::identifiers::{ControlLogId, Height, Position};
 use crate::types::record::Record;
-use crate::types::store::SecretStore;
+use crate::types::store::{SecretStore, Store};
 
 const KEY_MISMATCH: StartError = StartError::AnchorMismatch { field: "group_public_key" };
 
@@ -52,6 +53,23 @@ pub(super) fn adopt_group_key(context: &mut Context, replica: &mut Replica) -> R
     Ok(true)
 }
 
+/// Ends each of `ranges` at its last intact record, because the ledger needs the certificate of its final height.
+fn trim_corrupt_ends(
+    ranges: &[RangeInclusive<u64>],
+    store: &dyn Store,
+) -> io::Result<Vec<RangeInclusive<u64>>> {
+    let mut intact_ranges = Vec::new();
+    for range in ranges {
+        for height in range.clone().rev() {
+            if !store.read_history(height, 1)?.is_empty() {
+                intact_ranges.push(*range.start()..=height);
+                break;
+            }
+        }
+    }
+    Ok(intact_ranges)
+}
+
 /// Returns the replica, and whether this validator has been a member.
 pub(super) fn restore_replica(
     context: &mut Context,
@@ -69,7 +87,8 @@ pub(super) fn restore_replica(
         .collect::<io::Result<Vec<Record>>>()?;
     convert_records(&mut records);
     erase_legacy_keys(store)?;
-    let mut ledger = Ledger::new(schedule, context.config.limits, &history_ranges);
+    let intact_ranges = trim_corrupt_ends(&history_ranges, store)?;
+    let mut ledger = Ledger::new(schedule, context.config.limits, &intact_ranges);
     let mut oldest_log = ControlLogId::GENESIS;
     if let Some(anchor) = anchor {
         check_anchor(&genesis, &anchor)?;
@@ -102,7 +121,7 @@ pub(super) fn restore_replica(
     if oldest_log <= ControlLogId::from_epoch(0) {
         replica.objects.store_committee(context, genesis.committee.clone());
     }
-    if let Some((anchor, highest_range)) = replica.ledger.get_anchor().cloned().zip(history_ranges.last()) {
+    if let Some((anchor, highest_range)) = replica.ledger.get_anchor().cloned().zip(intact_ranges.last()) {
         for height in [replica.ledger.get_final_height().0, *highest_range.end()] {
             for encoded in store.read_history(height, 1)? {
                 let certificate =
@@ -121,4 +140,30 @@ pub(super) fn restore_replica(
         }
     }
     Ok((replica, has_been_member))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{Fixture, MemoryStore};
+
+    #[test]
+    fn corrupt_highest_records_bound_the_signer_but_are_not_final() {
+        let fixture = Fixture::new(4);
+        let mut context = fixture.create_context(0);
+        let startup = Startup {
+            genesis: fixture.genesis.clone(),
+            keys: fixture.keys[0].clone(),
+            anchor: fixture.create_ledger().get_anchor().map(|anchor| (**anchor).clone()),
+            journal_records: Vec::new(),
+            history_ranges: vec![1..=3],
+            retain_transcripts: false,
+            config: Default::default(),
+            seed: [0; 32],
+        };
+        // The store returns no certificate, as for records that fail their checksums.
+        let (replica, _) = restore_replica(&mut context, startup, &MemoryStore::default()).unwrap();
+        assert_eq!(replica.ledger.get_final_height(), Height(0));
+        assert_eq!(replica.signer.get_checkpoint().height, Height(3));
+    }
 }
