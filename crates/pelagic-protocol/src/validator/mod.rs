@@ -498,6 +498,7 @@ impl StateMachine for Validator {
         loop {
             self.flush_ledger();
             let Self { context, replica, certifier, .. } = self;
+            let was_queue_full = replica.signer.is_queue_full();
             if let Some(effect) = context.poll_effect() {
                 if let Effect::Report(Event::InvalidMessage { peer: Some(peer), .. }) = effect {
                     self.peers.ban_peer(context, peer);
@@ -505,6 +506,9 @@ impl StateMachine for Validator {
                 return Some(effect);
             } else if let Some((recipients, message)) = replica.signer.poll_message() {
                 context.send_message(recipients, message);
+                if was_queue_full {
+                    context.trigger_timer(Timer::Agreement);
+                }
             } else if let Some(message) = context.poll_local_message() {
                 let own_peer = self.context.own_peer;
                 if let Err(reason) = self.handle_message(own_peer, Lane::Certification, message) {
