@@ -15,7 +15,7 @@ use crate::registrations::{ConflictingRegistrations, RefreshRequests};
 use crate::replies::{FalseStatus, UselessReplies};
 use crate::signatures::{BadSignatures, DoubleVotes, FalseAcknowledgements, OldShares};
 use crate::strategy::Strategy;
-use crate::views::{DeadlockTarget, FalseDeadlocks, ForkingProposer};
+use crate::views::{DeadlockTarget, FalseDeadlocks, ForkingProposer, LateLocks, ObstructingProposer};
 
 /// How a [`crate::DishonestValidator`] deviates from the protocol. A `percent` above 100 counts as 100.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +88,10 @@ pub enum Behavior {
     HiddenLocks,
     /// Proposes different values to different members as soon as a view starts.
     ForkingProposer,
+    /// Withholds its signatures from correct members, and shows one of them each vote quorum as its view ends.
+    LateLocks,
+    /// Sends its proposals after `delay_ms`, to all but `omitted_count` members.
+    ObstructingProposer { omitted_count: usize, delay_ms: u64 },
     /// Like [`Self::EquivocatingCollector`], and also proposes conflicting log entries.
     EquivocatingLeader,
     /// Answers each draft with its own, which has only `q` fresh keys or no complaints.
@@ -141,6 +145,8 @@ pub fn list_behaviors() -> Vec<Behavior> {
         Behavior::LateEquivocatingCollector { delay_ms: 110 },
         Behavior::HiddenLocks,
         Behavior::ForkingProposer,
+        Behavior::LateLocks,
+        Behavior::ObstructingProposer { omitted_count: 1, delay_ms: 0 },
         Behavior::FalseDeadlocks { target: DeadlockTarget::Current, max_view: 2 },
         Behavior::EquivocatingLeader,
         Behavior::CensoringLeader,
@@ -225,6 +231,10 @@ impl Behavior {
                 box_all![equivocate(50, 0), withhold(Votes), withhold(Partials), timeouts]
             }
             Self::ForkingProposer => box_all![ForkingProposer::default()],
+            Self::LateLocks => box_all![LateLocks::default()],
+            Self::ObstructingProposer { omitted_count, delay_ms } => {
+                box_all![ObstructingProposer { omitted_count, delay: Duration::from_millis(delay_ms) }]
+            }
             Self::EquivocatingLeader => {
                 let mut strategies = Self::EquivocatingCollector.create_strategies(peer);
                 strategies.push(Box::new(RivalProposer::new(true)));

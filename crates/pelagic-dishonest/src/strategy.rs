@@ -24,6 +24,11 @@ pub(crate) trait Strategy: Send {
     /// Sees a message from `peer` before the wrapped validator does.
     fn inspect_input(&mut self, _context: &mut Context, _peer: PeerId, _message: &Message) {}
 
+    /// Returns whether to keep the inspected `message` of `peer` from the wrapped validator.
+    fn hides_input(&self, _peer: &PeerId, _message: &Message) -> bool {
+        false
+    }
+
     /// Sees a block that the wrapped validator has accepted.
     fn inspect_block(&mut self, _context: &mut Context, _block: &Block) {}
 

@@ -77,6 +77,9 @@ impl StateMachine for DishonestValidator {
                 return self.flush_staged(0);
             }
             self.run_hook(|strategy, context| strategy.inspect_input(context, *peer, &message));
+            if self.strategies.iter().any(|strategy| strategy.hides_input(peer, &message)) {
+                return;
+            }
         }
         self.validator.handle_input(now, input);
     }

@@ -235,7 +235,6 @@ impl Simulation {
     /// Appends the encoded `record` to the journal of the stopped node `index`, as an earlier version would have.
     pub fn append_journal_record(&mut self, index: usize, record: Vec<u8>) {
         assert!(!self.nodes[index].is_running(), "node {index} is running");
-        self.nodes[index].disk.lock_contents().journal.push(record.clone());
         let write = JournalWrite {
             sequence: 0,
             records: vec![record],
@@ -243,7 +242,7 @@ impl Simulation {
             replace: false,
             is_concurrent: false,
         };
-        self.checker.check_journal_write(borrow_cluster!(self), index, &write);
+        self.apply_journal_write(index, &write);
     }
 
     /// Makes reads of the blob `name` of node `index` fail with `InvalidData`, until it is rewritten.

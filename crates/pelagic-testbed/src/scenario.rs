@@ -86,6 +86,10 @@ pub struct FeedSettings {
     pub skip_percent: u64,
     /// The share of heights with two blocks, each of which reaches half of the committee first.
     pub fork_percent: u64,
+    /// The period of further forks; 0 disables them.
+    pub fork_every_rounds: u64,
+    /// The group that replaces the second half. It also receives the first half's blocks without delay.
+    pub fork_group: Option<String>,
     /// How much later a validator receives the other half's blocks.
     pub fork_delay_ms: u64,
     /// The period of bursts; 0 disables them.
@@ -105,6 +109,8 @@ impl Default for FeedSettings {
             jitter_ms: 0,
             skip_percent: 0,
             fork_percent: 0,
+            fork_every_rounds: 0,
+            fork_group: None,
             fork_delay_ms: 100,
             burst_every_rounds: 0,
             burst_rounds: 0,
@@ -338,6 +344,8 @@ pub struct Expectations {
     pub disqualified: Option<String>,
     /// The limit on the p99 latency of every 30-second window.
     pub latency_ms: u64,
+    /// The limit on the p99 of the whole run.
+    pub overall_latency_ms: Option<u64>,
     /// The time after a stall within which the backlog must be final.
     pub recovery_ms: u64,
     /// The time after the last round in which every healthy server must become current.
@@ -350,6 +358,7 @@ impl Default for Expectations {
             handoffs: None,
             disqualified: None,
             latency_ms: 2_000,
+            overall_latency_ms: None,
             recovery_ms: 15_000,
             convergence_ms: 60_000,
         }
@@ -407,6 +416,7 @@ impl Scenario {
             .chain(dishonest_groups)
             .chain(self.links.iter().flat_map(|link| &link.between))
             .chain(&self.feed.late_group)
+            .chain(&self.feed.fork_group)
             .chain(&self.expect.disqualified)
         {
             ensure!(name == TARGET_ALL || self.groups.contains_key(name), "group {name:?} is not defined");

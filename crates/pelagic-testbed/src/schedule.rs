@@ -34,7 +34,9 @@ impl Schedule {
                 round.checked_next_multiple_of(feed.burst_every_rounds).map_or(0, |end| end - round);
             let withheld_rounds = if rounds_to_burst < feed.burst_rounds { rounds_to_burst } else { 0 };
             let release_ms = (round + withheld_rounds) * feed.round_interval_ms;
-            Slot { round, release_ms, forks: occurs("fork", round, feed.fork_percent) }
+            let forks =
+                round.is_multiple_of(feed.fork_every_rounds) || occurs("fork", round, feed.fork_percent);
+            Slot { round, release_ms, forks }
         };
         let rounds = (1..=scenario.rounds).filter(|round| !occurs("skip", *round, feed.skip_percent));
         Self { slots: rounds.map(build_slot).collect() }

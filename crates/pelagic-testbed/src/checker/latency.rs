@@ -167,6 +167,9 @@ impl LatencyReport {
         for (start_ms, window) in self.windows.iter().filter(|(_, window)| window.p99 > expect.latency_ms) {
             violations.push(format!("the window at {} s has p99 {} ms", start_ms / 1000, window.p99));
         }
+        if expect.overall_latency_ms.is_some_and(|limit_ms| self.total.p99 > limit_ms) {
+            violations.push(format!("the whole run has p99 {} ms", self.total.p99));
+        }
         if self.missing_height_count > 0 {
             violations.push(format!("{} heights never arrived", self.missing_height_count));
         }

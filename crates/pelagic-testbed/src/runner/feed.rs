@@ -21,6 +21,8 @@ const MAX_PENDING_HEIGHTS: u64 = 1024;
 struct ChainNode {
     /// The half of the committee that the validator belongs to at a fork.
     side: u32,
+    /// The further delay of the other side's blocks.
+    fork_delay_ms: u64,
     /// The delay of every block.
     delay_ms: u64,
     /// The heights of the submitted blocks that are not known to be final, by hash.
@@ -74,6 +76,8 @@ fn start_epoch(
     let scenario = &context.scenario;
     let late_indices: Vec<usize> =
         scenario.feed.late_group.iter().flat_map(|name| scenario.get_indices(name)).collect();
+    let fork_indices: Option<Vec<usize>> =
+        scenario.feed.fork_group.as_ref().map(|name| Vec::from_iter(scenario.get_indices(name)));
     let validators = context.get_active_validators();
     nodes.retain(|validator, _| validators.contains(validator));
     links.retain_links(|validator| validators.contains(&validator));
@@ -81,8 +85,10 @@ fn start_epoch(
         if deployment.is_local(validator) && !nodes.contains_key(&validator) {
             links.add_link(validator, &deployment.get_node_entry(validator)?);
             let index = deployment.get_plan().get_member_index(validator);
+            let is_in_fork_group = fork_indices.as_ref().map(|indices| indices.contains(&index.into()));
             let node = ChainNode {
-                side: u32::from(index % 2),
+                side: is_in_fork_group.map_or(u32::from(index % 2), u32::from),
+                fork_delay_ms: if is_in_fork_group == Some(true) { 0 } else { scenario.feed.fork_delay_ms },
                 delay_ms: if late_indices.contains(&index.into()) { scenario.feed.late_ms } else { 0 },
                 submitted_blocks: HashMap::new(),
             };
@@ -129,7 +135,7 @@ impl ChainNode {
     ) -> u64 {
         let (seed, feed) = (context.scenario.seed, &context.scenario.feed);
         let mut next_ms = u64::MAX;
-        for (side, side_delay_ms) in [(self.side, 0), (1 - self.side, feed.fork_delay_ms)] {
+        for (side, side_delay_ms) in [(self.side, 0), (1 - self.side, self.fork_delay_ms)] {
             for (block, release_ms) in &branches[side as usize] {
                 if self.submitted_blocks.contains_key(&block.block_hash) {
                     continue;
