@@ -72,7 +72,7 @@ impl MessageClass {
             Message::Ceremony(CeremonyMessage::Registration { .. }) => self == Self::Registrations,
             Message::Ceremony(CeremonyMessage::Candidate { .. }) => self == Self::Candidates,
             Message::Ceremony(CeremonyMessage::Endorsement { .. }) => self == Self::Endorsements,
-            Message::Response { .. } | Message::Status(_) => self == Self::Responses,
+            Message::Response { .. } | Message::Refusal(_) | Message::Status(_) => self == Self::Responses,
             _ => false,
         }
     }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use parking_lot::Mutex;
+use pelagic_rate_limit::{Rate, RateLimiter};
 use tokio::time::Instant;
 
 use crate::metrics::Metrics;
-use crate::{ApiError, Rate, RateLimiter, ServerConfig};
+use crate::{ApiError, ServerConfig};
 
 /// How far an address's requests may run ahead of its sustained rate.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -22,7 +23,7 @@ pub(crate) struct Limiter {
     metrics: Arc<Metrics>,
 }
 
-type RequestBudget = Mutex<RateLimiter>;
+type RequestBudget = Mutex<RateLimiter<Instant>>;
 
 /// Counts one connection against the limits until it is dropped.
 pub(crate) struct ConnectionPermit {

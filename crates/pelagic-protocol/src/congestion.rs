@@ -91,6 +91,11 @@ impl CongestionSignal {
         delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
+    /// Returns about when `peer` was last sampled.
+    pub fn find_sample_time(&self, peer: &PeerId) -> Option<Duration> {
+        Some(self.paths.get(peer)?.recent.started_at)
+    }
+
     /// Returns the round trip to `peer` without queueing, if it was ever sampled.
     pub fn find_base_round_trip(&self, peer: &PeerId) -> Option<Duration> {
         Some(self.paths.get(peer)?.base.get_minimum())

@@ -1,6 +1,6 @@
 //! What every component is called with: the time, the parameters, randomness, and the queue of effects.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::congestion::CongestionSignal;
 use crate::io::{Effect, Event};
 use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
+use crate::pacing::{Broadcasts, Pace};
 use crate::safety::{SecretAccess, SecretName, Signer};
 use crate::timer::{Timer, TimerTable};
 use crate::types::completion::CeremonyParameters;
@@ -33,10 +34,10 @@ pub(crate) struct Context {
     pub rng: RandomGenerator,
     pub hasher: Hasher,
     pub timers: TimerTable,
+    pub pace: Pace,
     congestion: CongestionSignal,
     effects: VecDeque<Effect>,
-    /// The unsent parts of spread messages, by when they are due.
-    deferred_sends: BTreeMap<Duration, Vec<Effect>>,
+    broadcasts: Broadcasts,
     /// Messages that this validator sent to itself. They are checked like any other.
     local_messages: VecDeque<Message>,
 }
@@ -51,6 +52,7 @@ impl Context {
     ) -> Self {
         Self {
             now,
+            pace: Pace::new(genesis.committee.get_size(), &config),
             config,
             hasher: Hasher::new(genesis.clone()),
             genesis,
@@ -61,7 +63,7 @@ impl Context {
             timers: TimerTable::default(),
             congestion: CongestionSignal::default(),
             effects: VecDeque::new(),
-            deferred_sends: BTreeMap::new(),
+            broadcasts: Broadcasts::default(),
             local_messages: VecDeque::new(),
         }
     }
@@ -98,6 +100,24 @@ impl Context {
                 self.congestion.record_round_trip(self.now, *peer, *round_trip);
             }
         }
+        self.update_brake();
+    }
+
+    /// Adapts the pace to the current queueing delay.
+    pub fn update_brake(&mut self) {
+        self.pace.record_delay(self.now, self.get_queueing_delay(), self.config.target_queueing_delay);
+    }
+
+    /// Returns the round trip to `peer` without queueing, if it was ever sampled.
+    pub fn find_base_round_trip(&self, peer: &PeerId) -> Option<Duration> {
+        self.congestion.find_base_round_trip(peer)
+    }
+
+    /// Returns whether `peer` has answered a probe of the driver within `presence_timeout`.
+    pub fn is_responsive(&self, peer: &PeerId) -> bool {
+        self.congestion
+            .find_sample_time(peer)
+            .is_some_and(|time| self.now < time + self.config.presence_timeout)
     }
 
     /// Returns the delay that the queues of this validator's own link and host add to a round trip.
@@ -179,36 +199,33 @@ impl Context {
         }
     }
 
-    /// Sends `message` to a few `recipients` at a time. All validators send theirs at the same moment,
-    /// and that many packets in one burst would delay a height.
-    pub fn spread_message(
-        &mut self,
-        recipients: impl IntoIterator<Item = PeerId>,
-        message: impl Into<Message>,
-    ) {
+    /// Sends `message` to a few `recipients` at a time, in random order. They may include this validator.
+    pub fn send_paced(&mut self, recipients: impl IntoIterator<Item = PeerId>, message: impl Into<Message>) {
         let message: Message = message.into();
         let (own, others): (Vec<PeerId>, Vec<PeerId>) =
             recipients.into_iter().partition(|peer| *peer == self.own_peer);
-        let payload: Arc<[u8]> = message.encode().into();
+        let others = sample_items(&mut self.rng, others, usize::MAX);
         let lane = message.get_lane().unwrap_or(Lane::Background);
-        for (index, batch) in (0..).zip(others.chunks(self.config.spread_batch_size)) {
-            let effect = Effect::Send { recipients: batch.to_vec(), lane, payload: payload.clone() };
-            self.deferred_sends
-                .entry(self.now + self.config.spread_interval * index)
-                .or_default()
-                .push(effect);
+        self.broadcasts.push_message(self.now, others, lane, message.encode().into());
+        if !own.is_empty() {
+            self.local_messages.push_back(message);
         }
-        self.local_messages.extend(own.first().map(|_| message));
-        self.release_deferred_sends();
+        self.advance_broadcasts();
     }
 
-    /// Sends the parts of spread messages that are due.
-    pub fn release_deferred_sends(&mut self) {
-        while let Some(&due_at) = self.deferred_sends.keys().next()
-            && self.poll_deadline(Timer::Spread, due_at)
-        {
-            self.effects.extend(self.deferred_sends.remove(&due_at).into_iter().flatten());
+    /// Sends the batches of paced messages that are due.
+    pub fn advance_broadcasts(&mut self) {
+        while let Some((recipients, lane, payload)) = self.broadcasts.poll_batch(self.now, &self.pace) {
+            self.send_payload(recipients, lane, payload);
         }
+        if let Some(deadline) = self.broadcasts.get_deadline() {
+            self.timers.set_timer(Timer::Upload, deadline);
+        }
+    }
+
+    /// Returns how long [`Self::send_paced`] now takes to reach every admitted peer.
+    pub fn get_broadcast_duration(&self) -> Duration {
+        self.pace.compute_broadcast_duration(self.admitted_peers.len())
     }
 
     /// Sends an encoded message to the `recipients` other than this validator.
@@ -263,7 +280,7 @@ impl Context {
 
     /// Tells the admitted peers what `signer` stores.
     pub fn announce_inventory(&mut self, signer: &Signer) {
-        self.spread_message(self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
+        self.send_paced(self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
     }
 
     pub fn report_event(&mut self, event: Event) {

@@ -9,10 +9,11 @@
 //! | module | job |
 //! | --- | --- |
 //! | [`types`], `config`, `timer`, `congestion` | formats, tuning parameters, deadlines and the queueing delay |
+//! | `pacing` | the rate of background traffic |
 //! | `finality` | submitted blocks, certificates, final heights and their committees |
 //! | `safety` | the keys, shares and journal: all signing and erasure |
 //! | `job`, `io`, `context` | background work, inputs and effects |
-//! | `sync` | polls, and requests for public data |
+//! | `sync` | polls, downloads and uploads |
 //! | `collector` | combines signatures |
 //! | `consensus` | chooses votes and changes views |
 //! | `reconfiguration` | the control log and its endorsed entries |
@@ -35,6 +36,7 @@ mod io;
 mod job;
 mod migration;
 mod monitoring;
+mod pacing;
 mod reconfiguration;
 mod safety;
 mod state_machine;

@@ -14,11 +14,11 @@ pub(crate) enum Timer {
     Agreement,
     /// Everything off the certification path.
     Control,
-    /// The next recipients of spread messages.
-    Spread,
+    /// Queued requests, and the next recipients of paced messages.
+    Upload,
 }
 
-const TIMERS: [Timer; 4] = [Timer::Collection, Timer::Agreement, Timer::Control, Timer::Spread];
+const TIMERS: [Timer; 4] = [Timer::Collection, Timer::Agreement, Timer::Control, Timer::Upload];
 
 #[derive(Default)]
 pub(crate) struct TimerTable {

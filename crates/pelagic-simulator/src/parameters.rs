@@ -109,6 +109,9 @@ fn draw_config(rng: &mut Rng) -> Config {
             max_downloading_drafts: draw_limit(rng, 1, 2, limits.max_downloading_drafts),
             max_asked_peers: draw_limit(rng, 1, 6, limits.max_asked_peers),
             max_contacts: draw_limit(rng, 1, 3, limits.max_contacts),
+            max_fetch_fan_out: draw_limit(rng, 1, 2, limits.max_fetch_fan_out),
+            broadcast_batch_size: draw_limit(rng, 1, 3, limits.broadcast_batch_size),
+            max_queued_requests: draw_limit(rng, 1, 3, limits.max_queued_requests),
             max_serving_jobs: draw_limit(rng, 1, 2, limits.max_serving_jobs),
             max_cached_responses: draw_limit(rng, 1, 2, limits.max_cached_responses),
         },
@@ -118,9 +121,6 @@ fn draw_config(rng: &mut Rng) -> Config {
         pipeline_depth: draw_limit(rng, 1, 3, config.pipeline_depth),
         retry_fan_out: draw_limit(rng, 1, 2, config.retry_fan_out),
         reminder_count: draw_limit(rng, 1, 2, config.reminder_count),
-        spread_batch_size: draw_limit(rng, 1, 3, config.spread_batch_size),
-        max_fetch_fan_out: draw_limit(rng, 1, 2, config.max_fetch_fan_out),
-        fetch_window: draw_limit(rng, 1, 4, config.fetch_window),
         ..config
     }
 }

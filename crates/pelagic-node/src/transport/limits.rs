@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-pub(super) use pelagic_http::{Rate, RateLimiter};
 use pelagic_protocol::Lane;
+pub(super) use pelagic_rate_limit::Rate;
+
+pub(super) type RateLimiter = pelagic_rate_limit::RateLimiter<tokio::time::Instant>;
 
 /// The message size limit on a connection that a guest opened. It fits a dealing for 1,000 members.
 pub(super) const GUEST_MESSAGE_LIMIT: usize = 128 << 10;

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_dkg::{Dealing, DealingError};
 
-use super::pacer::Pacer;
 use super::window::Window;
-use crate::context::{Context, sample_items};
+use crate::context::Context;
 use crate::job::SessionResult;
 use crate::safety::{CheckedCompletion, Exemption};
-use crate::sync::{FetchState, Fetcher};
+use crate::sync::{Download, Downloader, Priority, Progress};
 use crate::types::bytes::{Bytes, Hash, encode_value};
 use crate::types::completion::{CeremonyParameters, HashedCompletion};
 use crate::types::entry::CompleteDealing;
@@ -61,7 +60,8 @@ pub(super) struct Board {
     /// Opens when `q` dealers have announced a completion.
     window: Window,
     selection: Selection,
-    pacer: Pacer,
+    /// The size of the own completion. Other dealers lack about as many acknowledgements.
+    completion_size: Option<usize>,
     is_verifying: bool,
 }
 
@@ -99,13 +99,13 @@ impl Board {
         Self {
             exemption: Some(exemption),
             announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
-            pacer: Pacer::new(parameters.compact_dealing_size),
             parameters,
             dealings: BTreeMap::new(),
             completions: BTreeMap::new(),
             requested: BTreeSet::new(),
             window: Window::default(),
             selection: Selection::Open,
+            completion_size: None,
             is_verifying: false,
         }
     }
@@ -125,11 +125,11 @@ impl Board {
     }
 
     pub fn insert_completion(&mut self, completion: CheckedCompletion) {
+        self.completion_size = Some(encode_value(&**completion.get_completion()).len());
         self.completions.insert(completion.get_name().completion_hash, Item::Valid(Arc::new(completion)));
     }
 
     pub fn handle_response(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
-        self.pacer.record_download(payload.len());
         let compact_size = self.parameters.compact_dealing_size;
         let completion_limit = MAX_COMPLETION_SIZE.0 + MAX_COMPLETION_SIZE.1 * self.announcements.len();
         match request {
@@ -207,11 +207,16 @@ impl Board {
     }
 
     /// Downloads every announced dealing.
-    pub fn fetch_dealings(&mut self, context: &mut Context, fetcher: &mut Fetcher) {
+    pub fn fetch_dealings(&mut self, context: &mut Context, downloader: &mut Downloader) {
+        for item in self.dealings.values() {
+            if let Item::Downloaded(encoded) = item {
+                downloader.add_backlog(encoded.len());
+            }
+        }
         let hashes =
             (0..).zip(&self.announcements).filter_map(|(dealer, known)| Some((dealer, known.dealing?)));
         let requests = hashes.map(|(dealer, hash)| (dealer, Request::Dealing(hash))).collect();
-        self.fetch_in_window(context, fetcher, requests);
+        self.require_announced(context, downloader, requests);
     }
 
     /// Downloads the completions of the first `q` qualified dealers, and returns `q` complete dealings once it has them.
@@ -221,7 +226,7 @@ impl Board {
     pub fn poll_complete_dealings(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         is_qualified: impl Fn(u16) -> bool,
     ) -> Option<Vec<CompleteDealing>> {
         let announced: Vec<_> = self.iterate_announced().filter(|named| is_qualified(named.dealer)).collect();
@@ -240,7 +245,7 @@ impl Board {
             self.selection = Selection::Fixed(first.to_vec());
         }
         if let Selection::Fixed(names) = &self.selection
-            && names.iter().any(|named| is_withdrawn(named) || self.has_failed(fetcher, named))
+            && names.iter().any(|named| is_withdrawn(named) || self.has_failed(downloader, named))
         {
             self.selection = Selection::All;
         }
@@ -251,7 +256,7 @@ impl Board {
         };
         let requests =
             selected.iter().map(|named| (named.dealer, Request::Completion(named.completion_hash))).collect();
-        self.fetch_in_window(context, fetcher, requests);
+        self.require_announced(context, downloader, requests);
         let complete = announced.iter().filter(|named| self.find_complete(named).is_some());
         let complete: Vec<CompleteDealing> = complete.take(context.get_quorum()).copied().collect();
         (complete.len() == context.get_quorum() && !matches!(self.selection, Selection::Open))
@@ -263,7 +268,7 @@ impl Board {
     pub fn fetch_items(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         items: impl Iterator<Item = (u16, Request)>,
         proposer: Option<PeerId>,
     ) -> u32 {
@@ -285,10 +290,17 @@ impl Board {
             let is_announced = self.announcements.get(usize::from(dealer)).is_some_and(|known| {
                 [known.dealing, known.completion].contains(&Some(hash)) && !known.is_replaced
             });
-            let awaits_dealer = is_announced
-                && fetcher.request_item(context, request, Some(self.parameters.dealers.get_peer(dealer)))
-                    == 0;
-            let count = if awaits_dealer { 0 } else { fetcher.request_item(context, request, proposer) };
+            let download = Download::new(context, request, Priority::Ceremony, proposer);
+            let awaits_dealer = is_announced && {
+                let dealer = Some(self.parameters.dealers.get_peer(dealer));
+                downloader.require_item(Download { holder: dealer, sponsor: dealer, ..download })
+                    == Progress::Pending
+            };
+            let from_proposer = Download { sponsor: proposer, ..download };
+            let count = match (!awaits_dealer).then(|| downloader.require_item(from_proposer)) {
+                Some(Progress::Failed { attempt_count }) => attempt_count,
+                _ => 0,
+            };
             timeout_count = timeout_count.max(Some(count));
         }
         timeout_count.unwrap_or(u32::MAX)
@@ -383,9 +395,9 @@ impl Board {
     }
 
     /// Returns whether what `named` names is invalid, or its dealer has not served it in time.
-    fn has_failed(&self, fetcher: &Fetcher, named: &CompleteDealing) -> bool {
+    fn has_failed(&self, downloader: &Downloader, named: &CompleteDealing) -> bool {
         let dealer = self.parameters.dealers.get_peer(named.dealer);
-        let has_timed_out = |request| fetcher.get_state(request, dealer) == FetchState::TimedOut;
+        let has_timed_out = |request| downloader.get_progress(request, dealer) != Progress::Pending;
         let is_sound = match self.completions.get(&named.completion_hash) {
             Some(Item::Downloaded(completion)) => completion.dealing_hash == named.dealing_hash,
             Some(Item::Valid(_) | Item::Invalid) => self.find_complete(named).is_some(),
@@ -399,29 +411,15 @@ impl Board {
             )
     }
 
-    /// Continues the downloads of `items` from their dealers, and starts as many as the pacer and the window allow.
-    /// Only a dealer's first announcement counts toward those, so it cannot exhaust them.
-    fn fetch_in_window(&mut self, context: &mut Context, fetcher: &mut Fetcher, items: Vec<(u16, Request)>) {
-        let (mut requests, mut waiting) = (Vec::new(), Vec::new());
-        let mut used_count =
-            self.dealings.values().filter(|item| matches!(item, Item::Downloaded(_))).count();
+    /// Requires those of `items` that are missing from their dealers.
+    fn require_announced(&self, context: &Context, downloader: &mut Downloader, items: Vec<(u16, Request)>) {
         for (dealer, request) in items.into_iter().filter(|(_, request)| !self.contains_item(request)) {
-            let holder = self.parameters.dealers.get_peer(dealer);
-            let state = (!self.announcements[usize::from(dealer)].is_replaced)
-                .then(|| fetcher.get_state(request, holder));
-            used_count += usize::from(state == Some(FetchState::InFlight));
-            if state == Some(FetchState::Unrequested) { &mut waiting } else { &mut requests }
-                .push((request, holder));
-        }
-        if !waiting.is_empty() {
-            let count = self.pacer.poll_batch(
-                context,
-                context.config.fetch_window.saturating_sub(used_count).min(waiting.len()),
-            );
-            requests.extend(sample_items(&mut context.rng, waiting, count));
-        }
-        for (request, holder) in requests {
-            fetcher.request_item(context, request, Some(holder));
+            let dealer = self.parameters.dealers.get_peer(dealer);
+            let mut download = Download::from_announcement(context, request, dealer);
+            if let (Request::Completion(_), Some(size)) = (request, self.completion_size) {
+                download.size = size;
+            }
+            downloader.require_item(download);
         }
     }
 }

@@ -142,6 +142,6 @@ impl Dealer {
     fn announce_progress(&self, context: &mut Context, board: &mut Board) {
         let announcement = self.build_announcement();
         board.handle_announcement(self.index, announcement.dealing, announcement.completion);
-        context.spread_message(context.admitted_peers.to_vec(), announcement);
+        context.send_paced(context.admitted_peers.to_vec(), announcement);
     }
 }

@@ -5,7 +5,7 @@ use super::session::Session;
 use crate::context::Context;
 use crate::reconfiguration::{DraftChecker, Preparation};
 use crate::safety::{CheckedEntry, OpenInputs};
-use crate::sync::Fetcher;
+use crate::sync::Downloader;
 use crate::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
 use crate::types::identifiers::PeerId;
 use crate::types::identity::PublicIdentity;
@@ -65,14 +65,14 @@ impl DraftChecker for Drafts<'_> {
     fn prepare_check(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         draft: &Draft,
         holder: Option<PeerId>,
     ) -> Preparation {
         match (draft, self.opening.as_ref().map(|(_, inputs)| inputs.clone()), &mut self.session) {
             (Draft::Open(open), Some(inputs), _) => self.prepare_open_check(context, inputs, open),
             (Draft::Activate { dealings, complaints }, _, Some(session)) => {
-                session.prepare_check(context, fetcher, (dealings, complaints), holder)
+                session.prepare_check(context, downloader, (dealings, complaints), holder)
             }
             _ => unreachable!("`draft` is expected"),
         }

@@ -11,7 +11,6 @@ mod board;
 mod complaints;
 mod dealer;
 mod drafts;
-mod pacer;
 mod participation;
 mod receiver;
 mod registry;
@@ -38,7 +37,7 @@ use crate::reconfiguration::{
     CandidateProposer, ControlLog, DraftChecker, Endorser, OpenPlan, poll_open_plan,
 };
 use crate::safety::{CheckedEntry, OpenInputs, Signer};
-use crate::sync::{Fetcher, Objects};
+use crate::sync::{Downloader, Objects};
 use crate::timer::Timer;
 use crate::types::bytes::Hash;
 use crate::types::committee::Committee;
@@ -202,7 +201,7 @@ impl Ceremonies {
         context: &mut Context,
         signer: &mut Signer,
         (log, next_height): (&mut ControlLog, Height),
-        (objects, fetcher): (&mut Objects, &mut Fetcher),
+        (objects, downloader): (&mut Objects, &mut Downloader),
     ) {
         self.follow_head(context, log);
         log.succession.load_table(context, objects);
@@ -210,7 +209,7 @@ impl Ceremonies {
         if !signer.can_sign() {
             return;
         }
-        self.participation.advance_stage(context, signer, log, (objects, fetcher));
+        self.participation.advance_stage(context, signer, log, (objects, downloader));
 
         let (current, plan) = (log.get_current_epoch(), poll_open_plan(context, log, next_height));
         if let Some(session) = self.participation.get_running_session() {
@@ -258,7 +257,7 @@ impl Ceremonies {
             proposer.propose_draft(context, draft, &mut self.endorser);
         }
         proposer.collect_endorsements(context, &current.committee);
-        self.endorser.advance_candidates(context, fetcher, ranked_members, &mut drafts);
+        self.endorser.advance_candidates(context, downloader, ranked_members, &mut drafts);
         self.endorser.answer_candidates(context, signer, log.get_epochs());
     }
 

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::{ControlLog, RunningCeremony};
 use crate::safety::Signer;
-use crate::sync::{Fetcher, Objects};
+use crate::sync::{Downloader, Objects};
 use crate::types::bytes::Hash;
 use crate::types::completion::CeremonyParameters;
 use crate::types::identifiers::{CeremonyId, PeerId};
@@ -100,7 +100,7 @@ impl Participation {
         context: &mut Context,
         signer: &mut Signer,
         log: &mut ControlLog,
-        (objects, fetcher): (&mut Objects, &mut Fetcher),
+        (objects, downloader): (&mut Objects, &mut Downloader),
     ) {
         let running = log.get_running().filter(|running| running.get_open().is_some());
         let is_running = |ceremony| running.is_some_and(|running| running.header.ceremony == ceremony);
@@ -124,7 +124,7 @@ impl Participation {
         };
         let is_running = running.is_some();
         if let Some(session) = self.get_session() {
-            session.advance_session(context, signer, fetcher, is_running);
+            session.advance_session(context, signer, downloader, is_running);
             log.record_progress(
                 context,
                 session.get_id(),
@@ -138,7 +138,7 @@ impl Participation {
             && let Some(sharing) = objects.request_object::<Sharing>(context, root, None)
             && let Some(transcript) = sharing.get_transcript()
         {
-            *needs_archive = !session.archive_dealings(context, fetcher, &transcript.dealings);
+            *needs_archive = !session.archive_dealings(context, downloader, &transcript.dealings);
         }
     }
 }

@@ -61,7 +61,7 @@ impl Registry {
 
     pub fn repeat_registration(&self, context: &mut Context, recipients: impl IntoIterator<Item = PeerId>) {
         if let Some(registration) = self.own.clone() {
-            context.spread_message(
+            context.send_paced(
                 recipients,
                 CeremonyMessage::Registration { position: self.position, registration },
             );

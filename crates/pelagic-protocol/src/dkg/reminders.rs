@@ -24,7 +24,7 @@ pub(super) struct Reminders {
 impl Reminders {
     pub fn new(context: &Context) -> Self {
         Self {
-            remind_at: context.now + context.get_reminder_interval(),
+            remind_at: context.now + context.get_broadcast_duration() + context.get_reminder_interval(),
             previous_missing_count: 0,
             skipped_count: 0,
             backoffs: BTreeMap::new(),

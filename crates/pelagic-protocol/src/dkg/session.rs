@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::job::{JobQueue, SessionResult};
 use crate::reconfiguration::Preparation;
 use crate::safety::{CheckedCompletion, CheckedEntry, Exemption, Signer};
-use crate::sync::Fetcher;
+use crate::sync::Downloader;
 use crate::types::bytes::Bytes;
 use crate::types::committee::Committee;
 use crate::types::completion::CeremonyParameters;
@@ -160,7 +160,7 @@ impl Session {
                     self.own_complaints.extend_from_slice(&complaints);
                     let contribution =
                         Contribution { ceremony: self.get_id(), complaints, ..Contribution::default() };
-                    context.spread_message(
+                    context.send_paced(
                         [&context.admitted_peers[..], &[context.own_peer]].concat(),
                         contribution,
                     );
@@ -189,14 +189,14 @@ impl Session {
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         is_running: bool,
     ) {
-        self.board.fetch_dealings(context, fetcher);
+        self.board.fetch_dealings(context, downloader);
         if let Some(dealer) = self.dealer.as_mut().filter(|_| is_running && !self.is_superseded) {
             dealer.advance_phase(context, signer);
             let is_qualified = |dealer| !self.complaints.get_valid().contains_key(&dealer);
-            self.complete = self.board.poll_complete_dealings(context, fetcher, is_qualified);
+            self.complete = self.board.poll_complete_dealings(context, downloader, is_qualified);
         }
         if let Some(receiver) = self.receiver.as_mut().filter(|_| is_running) {
             receiver.check_dealings(context, signer, &self.board);
@@ -238,7 +238,7 @@ impl Session {
     pub fn prepare_check(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         (names, complaints): (&[CompleteDealing], &[Complaint]),
         holder: Option<PeerId>,
     ) -> Preparation {
@@ -252,7 +252,7 @@ impl Session {
         }
         let Some((complete, accused)) = self.find_evidence(names, complaints) else {
             let fetch_from =
-                |holder| self.fetch_evidence(context, fetcher, (names, complaints), Some(holder));
+                |holder| self.fetch_evidence(context, downloader, (names, complaints), Some(holder));
             return Preparation::Waiting(holder.map_or(0, fetch_from));
         };
         let (parameters, complaints) = (self.parameters.clone(), complaints.to_vec());
@@ -273,12 +273,12 @@ impl Session {
     pub fn archive_dealings(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         names: &[CompleteDealing],
     ) -> bool {
         let (ceremony, complaints) = (self.get_id(), self.list_valid_complaints());
         let Some((complete, accused)) = self.find_evidence(names, &complaints) else {
-            self.fetch_evidence(context, fetcher, (names, &complaints), None);
+            self.fetch_evidence(context, downloader, (names, &complaints), None);
             return false;
         };
         context.spawn_job(JobQueue::Arithmetic, move |store| {
@@ -299,7 +299,7 @@ impl Session {
     fn fetch_evidence(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         (names, complaints): (&[CompleteDealing], &[Complaint]),
         holder: Option<PeerId>,
     ) -> u32 {
@@ -314,6 +314,6 @@ impl Session {
                     .iter()
                     .map(|complaint| (complaint.dealer, Request::Dealing(Bytes(complaint.dealing_hash)))),
             );
-        self.board.fetch_items(context, fetcher, requests, holder)
+        self.board.fetch_items(context, downloader, requests, holder)
     }
 }

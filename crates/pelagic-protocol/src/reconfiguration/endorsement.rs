@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::finality::Epochs;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::safety::{CheckedEntry, Signer};
-use crate::sync::Fetcher;
+use crate::sync::{Download, Downloader};
 use crate::types::bytes::{Hash, encode_value};
 use crate::types::entry::{Draft, OpenHeader};
 use crate::types::identifiers::{LogPosition, PeerId};
@@ -37,7 +37,7 @@ pub(crate) trait DraftChecker {
     fn prepare_check(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         draft: &Draft,
         holder: Option<PeerId>,
     ) -> Preparation;
@@ -154,7 +154,7 @@ impl Endorser {
     pub fn advance_candidates(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         ranked_members: &[PeerId],
         checker: &mut impl DraftChecker,
     ) {
@@ -173,7 +173,11 @@ impl Endorser {
             match (self.verdicts.get(&candidate.draft), self.drafts.get(&candidate.draft)) {
                 (Some(_), _) => {}
                 (None, None) => {
-                    fetcher.request_item(context, Request::Draft(candidate.draft), Some(peer));
+                    downloader.require_item(Download::from_announcement(
+                        context,
+                        Request::Draft(candidate.draft),
+                        peer,
+                    ));
                 }
                 (None, Some(draft)) => {
                     let proposer = self.proposers.entry(peer).or_default();
@@ -190,7 +194,7 @@ impl Endorser {
             }
             match checker.prepare_check(
                 context,
-                fetcher,
+                downloader,
                 draft,
                 (order < context.config.limits.max_downloading_drafts).then_some(peer),
             ) {
@@ -226,7 +230,7 @@ mod tests {
         fn prepare_check(
             &mut self,
             _: &mut Context,
-            _: &mut Fetcher,
+            _: &mut Downloader,
             draft: &Draft,
             _: Option<PeerId>,
         ) -> Preparation {
@@ -257,7 +261,7 @@ mod tests {
             let (draft, members) = (create_draft(dealer), [1, 2].map(|index| fixture.get_peer(index)));
             endorser.handle_candidate(fixture.get_peer(proposer), epochs.get_head(), draft.compute_hash());
             endorser.insert_draft(draft.compute_hash(), draft);
-            endorser.advance_candidates(&mut context, &mut Fetcher::default(), &members, &mut Checker);
+            endorser.advance_candidates(&mut context, &mut Downloader::default(), &members, &mut Checker);
             for result in run_jobs(&mut context, &store) {
                 let JobResult::Ceremony(CeremonyResult::DraftChecked { position, draft, checked }) = result
                 else {
@@ -265,7 +269,7 @@ mod tests {
                 };
                 endorser.handle_verdict(position, draft, checked);
             }
-            endorser.advance_candidates(&mut context, &mut Fetcher::default(), &members, &mut Checker);
+            endorser.advance_candidates(&mut context, &mut Downloader::default(), &members, &mut Checker);
             endorser.answer_candidates(&mut context, &mut signer, &epochs);
             std::iter::from_fn(|| signer.poll_message())
                 .flat_map(|(recipients, _)| recipients)

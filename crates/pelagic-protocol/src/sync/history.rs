@@ -1,10 +1,13 @@
 //! Fetches final certificates from peers: forward to catch up, and backward to backfill.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use pelagic_certificate::{Certificate, CertificateError, FinalCertificate, verify_final_certificates};
+use pelagic_certificate::{
+    Certificate, CertificateError, FinalCertificate, compute_final_size, verify_final_certificates,
+};
 
-use super::fetcher::Fetcher;
+use super::downloader::{Download, Downloader, Priority, Progress};
 use crate::context::Context;
 use crate::finality::Ledger;
 use crate::job::{JobQueue, JobResult};
@@ -13,13 +16,48 @@ use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 
 /// After this many unanswered attempts, the next final certificate may exist on no peer.
-const MAX_CATCH_UP_ATTEMPTS: u32 = 3;
+const MAX_CATCH_UP_ATTEMPTS: u32 = 4;
+const INITIAL_PAGE_SIZE: u16 = 64;
+const MIN_PAGE_SIZE: u16 = 16;
+
+/// Sizes the pages of one direction so that each takes at most about two `max_round_trip`, and keeps a source that
+/// achieves that, whose connection is open and whose congestion window has grown.
+struct Pager {
+    page_size: u16,
+    source: Option<PeerId>,
+}
+
+impl Default for Pager {
+    fn default() -> Self {
+        Self { page_size: INITIAL_PAGE_SIZE, source: None }
+    }
+}
+
+impl Pager {
+    fn get_page_size(&self, context: &Context) -> u16 {
+        self.page_size.min(context.config.limits.history_batch_size)
+    }
+
+    /// Records that `peer` served `count` certificates in `duration`.
+    fn record_page(&mut self, context: &Context, peer: PeerId, count: u64, duration: Duration) {
+        let (page_size, config) = (self.get_page_size(context), &context.config);
+        let is_slow = duration > config.max_round_trip * 2;
+        self.source = (!is_slow && count >= page_size.into()).then_some(peer);
+        if is_slow || context.is_congested() {
+            self.page_size = MIN_PAGE_SIZE.max(page_size / 2);
+        } else if self.source.is_some() && duration <= config.max_round_trip {
+            self.page_size = page_size.saturating_mul(2);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct HistorySync {
     /// The peer that sent the newest final certificate.
     source: Option<PeerId>,
-    verifying: BTreeSet<Request>,
+    forward: Pager,
+    backward: Pager,
+    verifying: BTreeSet<Height>,
     is_catch_up_failing: bool,
 }
 
@@ -38,30 +76,42 @@ impl HistorySync {
         self.is_catch_up_failing || ledger.get_final_height() == ledger.get_highest_final_height()
     }
 
-    pub fn fetch_missing(&mut self, context: &mut Context, fetcher: &mut Fetcher, ledger: &Ledger) {
-        let limits = context.config.limits;
-        let mut request_range = |from_height, limit, holder| {
+    pub fn fetch_missing(&mut self, context: &Context, downloader: &mut Downloader, ledger: &Ledger) {
+        let mut require_page = |from_height, limit, count: u64, priority, holder| {
             let request = Request::History { from_height, limit };
-            if self.verifying.contains(&request) { 0 } else { fetcher.request_item(context, request, holder) }
+            let size = count as usize * compute_final_size(context.get_committee_size());
+            downloader.require_item(Download { request, size, priority, holder, sponsor: None })
         };
-        let (final_height, highest_height) = (ledger.get_final_height(), ledger.get_highest_final_height());
-        // A source that serves one height at a time must not pace a long catch-up.
-        let holder =
-            self.source.filter(|_| highest_height <= final_height + limits.inline_history_batch_size);
-        self.is_catch_up_failing = final_height < highest_height
-            && request_range(final_height + 1, limits.history_batch_size, holder) >= MAX_CATCH_UP_ATTEMPTS;
-        if let Some(range) = ledger.get_highest_missing() {
-            let count = (range.end() - range.start() + 1).min(limits.history_batch_size.into());
-            request_range(Height(range.end() + 1 - count), count as u16, None);
+        let from_height = ledger.get_final_height() + 1;
+        let missing_count = (ledger.get_highest_final_height() - ledger.get_final_height().0).0;
+        self.is_catch_up_failing = false;
+        if missing_count > 0 && !self.verifying.contains(&from_height) {
+            // A source that serves one height at a time must not pace a long catch-up.
+            let is_short = missing_count <= context.config.limits.inline_history_batch_size;
+            let holder = if is_short { self.source } else { self.forward.source };
+            let limit = self.forward.get_page_size(context);
+            let progress =
+                require_page(from_height, limit, missing_count.min(limit.into()), Priority::Finality, holder);
+            self.is_catch_up_failing = progress >= Progress::Failed { attempt_count: MAX_CATCH_UP_ATTEMPTS };
+        }
+        if let Some(range) = ledger.get_highest_missing()
+            && !self.verifying.iter().any(|height| range.contains(&height.0))
+        {
+            let count = (range.end() - range.start() + 1).min(self.backward.get_page_size(context).into());
+            let from_height = Height(range.end() + 1 - count);
+            require_page(from_height, count as u16, count, Priority::Backfill, self.backward.source);
         }
     }
 
+    /// Handles the `payload` that `peer` served in `duration`.
     pub fn handle_response(
         &mut self,
         context: &mut Context,
         ledger: &mut Ledger,
-        (peer, request): (PeerId, Request),
+        peer: PeerId,
+        request: Request,
         payload: &[u8],
+        duration: Duration,
     ) -> Result<(), Misbehavior> {
         let (Request::History { from_height, limit }, Some(anchor)) = (request, ledger.get_anchor().cloned())
         else {
@@ -73,12 +123,15 @@ impl HistorySync {
         if !certificates.iter().map(Height::from_certificate).eq(expected_heights) {
             return Err(Misbehavior::MismatchedResponse(request));
         }
+        let pager =
+            if from_height > ledger.get_final_height() { &mut self.forward } else { &mut self.backward };
+        pager.record_page(context, peer, count, duration);
         let mut rng = context.rng.fork();
         let verify = move || verify_final_certificates(certificates, &anchor, &mut rng);
         if count <= context.config.limits.inline_history_batch_size {
             return self.handle_verified(ledger, request, verify());
         }
-        self.verifying.insert(request);
+        self.verifying.insert(from_height);
         context.spawn_job(JobQueue::Storage, move |_| {
             Ok(JobResult::HistoryVerified { peer, request, result: verify() })
         });
@@ -91,7 +144,9 @@ impl HistorySync {
         request: Request,
         result: Result<Vec<FinalCertificate>, CertificateError>,
     ) -> Result<(), Misbehavior> {
-        self.verifying.remove(&request);
+        if let Request::History { from_height, .. } = request {
+            self.verifying.remove(&from_height);
+        }
         result?.into_iter().for_each(|certificate| ledger.insert_final(certificate));
         Ok(())
     }
@@ -112,8 +167,10 @@ mod tests {
             HistorySync::default().handle_response(
                 &mut context,
                 &mut ledger,
-                (fixture.get_peer(1), request),
+                fixture.get_peer(1),
+                request,
                 &payload,
+                Duration::ZERO,
             )
         };
         for heights in [&[][..], &[2], &[1, 3], &[1, 2, 3]] {

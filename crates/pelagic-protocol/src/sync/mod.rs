@@ -1,13 +1,15 @@
-//! Catching up: polls, and requests for public data in both directions.
+//! Background traffic: polls, and the downloads and uploads of public data.
 
-mod fetcher;
+mod downloader;
 mod history;
 mod objects;
 mod peers;
 mod recovery;
 mod server;
+mod sources;
+mod transfer;
 
-pub(crate) use fetcher::{FetchState, Fetcher};
+pub(crate) use downloader::{Download, Downloader, Priority, Progress};
 pub(crate) use history::HistorySync;
 pub(crate) use objects::Objects;
 pub use peers::PROBE_TIMEOUT;

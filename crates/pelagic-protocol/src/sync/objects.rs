@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::fetcher::Fetcher;
+use super::downloader::{Download, Downloader, Priority};
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
 use crate::types::bytes::{Hash, encode_value};
@@ -100,12 +100,12 @@ impl Objects {
     pub fn fetch_absent(
         &mut self,
         context: &mut Context,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         likely_holders: impl Iterator<Item = PeerId> + Clone,
     ) {
         for (id, holder) in std::mem::take(&mut self.needed) {
             let holder = holder.or_else(|| context.sample_peers(likely_holders.clone(), 1).pop());
-            fetcher.request_item(context, Request::Object(id), holder);
+            downloader.require_item(Download::new(context, Request::Object(id), Priority::Finality, holder));
         }
         self.cache.retain(|_, (content, used_at)| match content {
             Content::Pending => true,
@@ -174,7 +174,9 @@ mod tests {
             objects.request_object::<Entry>(context, hash, None)
         };
         assert_eq!(load_entry(&mut objects, &mut context), None);
-        objects.fetch_absent(&mut context, &mut Fetcher::default(), std::iter::empty());
+        let mut downloader = Downloader::default();
+        objects.fetch_absent(&mut context, &mut downloader, std::iter::empty());
+        downloader.start_transfers(&mut context);
         assert_eq!(take_messages(&mut context)[0].1, Message::Request(Request::Object(id)));
         let mismatch = Misbehavior::MismatchedResponse(Request::Object(id));
         assert_eq!(objects.handle_response(&mut context, id, vec![9]), Err(mismatch));

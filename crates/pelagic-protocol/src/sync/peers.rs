@@ -116,7 +116,7 @@ impl Peers {
         self.admitted.get(peer)?.round_trip
     }
 
-    /// Polls a random peer, and those that would soon count as absent.
+    /// Polls a random peer, and a few of those that would soon count as absent (B7).
     pub fn send_heartbeats(&mut self, context: &mut Context) {
         let (now, interval) = (context.now, context.config.heartbeat_interval);
         if !context.poll_interval(Timer::Control, &mut self.heartbeat_at, interval) {
@@ -129,9 +129,18 @@ impl Peers {
             let present_at = state.heard_at.unwrap_or_default().min(state.unanswered_since.unwrap_or(now));
             now >= (present_at + timeout * 2 / 3).max(state.polled_at + timeout / 4)
         };
+        let mut quiet: Vec<(Duration, PeerId)> = self
+            .admitted
+            .iter()
+            .filter(|(_, state)| is_quiet(state))
+            .map(|(peer, state)| (state.polled_at, *peer))
+            .collect();
+        // Each validator starts after itself, so that no peer gets all polls at once.
+        quiet.sort_by_key(|(polled_at, peer)| (*polled_at, *peer < context.own_peer));
+        quiet.truncate((self.admitted.len() as f64 * interval.div_duration_f64(timeout / 4)).ceil() as usize);
         let mut recipients = Vec::new();
         for (peer, state) in &mut self.admitted {
-            if Some(*peer) == random_peer || is_quiet(state) {
+            if Some(*peer) == random_peer || quiet.contains(&(state.polled_at, *peer)) {
                 (state.polled_at, state.nonce) = (now, Some(nonce));
                 state.unanswered_since.get_or_insert(now);
                 recipients.push(*peer);

@@ -1,16 +1,19 @@
-//! Answers requests, and gives each member a bounded share of the processor, the disk and the network.
+//! Answers requests at the paced upload rate, the least charged peer first (B6).
 //!
-//! Guests have one share together, since a guest's key costs nothing to make. A request beyond a share is dropped.
+//! Guests have one account together, since a guest's key costs nothing to make. Every request gets an answer: the item,
+//! or a refusal if it is absent, exceeds the peer's quota or has waited too long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, TrustAnchor};
+use pelagic_certificate::{Certificate, TrustAnchor, compute_final_size};
+use pelagic_rate_limit::{Rate, RateLimiter};
 
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
+use crate::timer::Timer;
 use crate::types::bytes::encode_value;
 use crate::types::identifiers::PeerId;
 use crate::types::log_file::LogFile;
@@ -18,26 +21,37 @@ use crate::types::message::{Lane, Message, Request};
 use crate::types::object::EncodedObject;
 use crate::types::store::Store;
 
-/// What any request costs, in bytes.
-const REQUEST_COST: usize = 16 << 10;
-/// For how long an unused share accumulates.
-const BURST_DURATION: Duration = Duration::from_secs(4);
-/// How many members' shares the guests have.
-const GUEST_WEIGHT: u32 = 2;
+/// The requests, polls and audits of one member.
+const MEMBER_QUOTA: Rate = Rate { cost_per_second: 256, burst: Duration::from_secs(4) };
+/// The same for all guests together.
+const GUEST_QUOTA: Rate = Rate { cost_per_second: 512, ..MEMBER_QUOTA };
+/// What a request is charged beside its response, in bytes.
+const REQUEST_COST: usize = 512;
+/// The interval at which all charges are halved.
+const CHARGE_HALF_LIFE: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-struct Account {
-    /// When the debt will have been paid off.
-    settled_at: Duration,
-    job_count: u32,
+/// A member, or `None` for the guests.
+type AccountId = Option<PeerId>;
+
+struct QueuedRequest {
+    peer: PeerId,
+    request: Request,
+    expires_at: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Server {
-    /// `None` is the guests' account.
-    accounts: BTreeMap<Option<PeerId>, Account>,
-    /// The account of each running job, in order.
-    job_accounts: VecDeque<Option<PeerId>>,
+    quotas: BTreeMap<AccountId, RateLimiter<Duration>>,
+    /// The bytes that each account was recently sent.
+    charges: BTreeMap<AccountId, usize>,
+    halve_at: Duration,
+    /// Each is oldest first, and none is empty between calls.
+    queues: BTreeMap<AccountId, VecDeque<QueuedRequest>>,
+    limiter: RateLimiter<Duration>,
+    /// How many jobs are reading a response.
+    read_count: u32,
+    /// The account of each running audit, in order.
+    audits: VecDeque<AccountId>,
     responses: VecDeque<(Request, Arc<[u8]>)>,
 }
 
@@ -45,8 +59,12 @@ fn encode_response(request: Request, payload: Vec<u8>) -> Arc<[u8]> {
     Message::Response { request, payload }.encode().into()
 }
 
-fn find_account(context: &Context, peer: PeerId) -> (Option<PeerId>, u32) {
-    if context.admitted_peers.binary_search(&peer).is_ok() { (Some(peer), 1) } else { (None, GUEST_WEIGHT) }
+fn find_account(context: &Context, peer: PeerId) -> AccountId {
+    context.admitted_peers.binary_search(&peer).is_ok().then_some(peer)
+}
+
+fn is_stored(request: &Request) -> bool {
+    matches!(request, Request::History { .. } | Request::Decision(_) | Request::Object(_))
 }
 
 fn read_item(store: &dyn Store, request: Request, history_batch_size: u16) -> io::Result<Option<Vec<u8>>> {
@@ -63,39 +81,71 @@ fn read_item(store: &dyn Store, request: Request, history_batch_size: u16) -> io
 }
 
 impl Server {
-    /// Charges `peer` for one request. Returns whether its share allows that.
+    /// Counts one request toward the quota of `peer`. Returns whether the quota allows it.
     pub fn admit_request(&mut self, context: &Context, peer: PeerId) -> bool {
-        let account = self.accounts.get(&find_account(context, peer).0);
-        let is_admitted = account.is_none_or(|account| account.settled_at <= context.now + BURST_DURATION);
+        let account = find_account(context, peer);
+        let quota = if account.is_some() { MEMBER_QUOTA } else { GUEST_QUOTA };
+        let limiter = self.quotas.entry(account).or_default();
+        let is_admitted = limiter.compute_delay(context.now, quota).is_zero();
         if is_admitted {
-            self.charge_peer(context, peer, REQUEST_COST);
+            limiter.charge_cost(context.now, quota, 1);
         }
         is_admitted
     }
 
-    /// Answers `request` from the store, or with what `find_in_memory` returns.
-    pub fn serve_request(
+    /// Queues `request` for [`Self::serve_requests`], or refuses it.
+    pub fn queue_request(&mut self, context: &mut Context, peer: PeerId, request: Request) {
+        let account = find_account(context, peer);
+        let queued_count = self.queues.get(&account).map_or(0, VecDeque::len);
+        if queued_count < context.config.limits.max_queued_requests && self.admit_request(context, peer) {
+            let expires_at = context.now + context.config.max_round_trip;
+            self.queues.entry(account).or_default().push_back(QueuedRequest { peer, request, expires_at });
+        } else {
+            context.send_message([peer], Message::Refusal(request));
+        }
+    }
+
+    /// Answers as many queued requests as the rate allows, from the store or with what `find_in_memory` returns.
+    pub fn serve_requests(
+        &mut self,
+        context: &mut Context,
+        mut find_in_memory: impl FnMut(&Request) -> Option<Vec<u8>>,
+    ) {
+        let (now, rate) = (context.now, context.pace.get_upload_rate());
+        while self.limiter.compute_delay(now, rate).is_zero()
+            && let Some(QueuedRequest { peer, request, .. }) = self.pop_request(context)
+        {
+            *self.charges.entry(find_account(context, peer)).or_default() += REQUEST_COST;
+            let cached = self.find_cached(&request).cloned();
+            match cached.or_else(|| Some(encode_response(request, find_in_memory(&request)?))) {
+                None if is_stored(&request) => self.read_response(context, peer, request),
+                response => self.send_answer(context, peer, request, response),
+            }
+        }
+        self.queues.retain(|_, queue| {
+            while let Some(queued) =
+                queue.pop_front_if(|queued| context.poll_deadline(Timer::Upload, queued.expires_at))
+            {
+                context.send_message([queued.peer], Message::Refusal(queued.request));
+            }
+            !queue.is_empty()
+        });
+        if !self.queues.is_empty() {
+            context.poll_deadline(Timer::Upload, now + self.limiter.compute_delay(now, rate));
+        }
+    }
+
+    /// Handles the `response` that a job has read.
+    pub fn handle_read(
         &mut self,
         context: &mut Context,
         peer: PeerId,
         request: Request,
-        find_in_memory: impl FnOnce() -> Option<Vec<u8>>,
+        response: Option<Arc<[u8]>>,
     ) {
-        if !self.admit_request(context, peer) {
-            return;
-        }
-        let cached =
-            self.responses.iter().find(|(other, _)| *other == request).map(|(_, response)| response.clone());
-        if let Some(response) = cached.or_else(|| Some(encode_response(request, find_in_memory()?))) {
-            self.send_response(context, peer, request, response);
-        } else if matches!(request, Request::History { .. } | Request::Decision(_) | Request::Object(_)) {
-            let history_batch_size = context.config.limits.history_batch_size;
-            self.spawn_job(context, peer, move |store| {
-                let response = read_item(store, request, history_batch_size)?
-                    .map(|payload| encode_response(request, payload));
-                Ok(JobResult::Served { peer, request, response })
-            });
-        }
+        self.read_count -= 1;
+        self.send_answer(context, peer, request, response);
+        context.trigger_timer(Timer::Upload);
     }
 
     /// Compares a `certificate` that `peer` sent with the one in the history.
@@ -106,8 +156,13 @@ impl Server {
         certificate: Certificate,
         anchor: Arc<TrustAnchor>,
     ) {
-        if self.admit_request(context, peer) {
-            self.spawn_job(context, peer, move |store| {
+        let account = find_account(context, peer);
+        let running_count = self.audits.iter().filter(|other| **other == account).count();
+        if running_count < context.config.limits.max_serving_jobs as usize
+            && self.admit_request(context, peer)
+        {
+            self.audits.push_back(account);
+            context.spawn_job(JobQueue::Serving, move |store| {
                 let stored = store.read_history(certificate.body.height, 1)?.pop();
                 let conflicting =
                     stored.and_then(|stored| Certificate::decode(&stored).ok()).filter(|stored| {
@@ -119,52 +174,68 @@ impl Server {
         }
     }
 
-    /// Must be called for each result of this component's jobs.
-    pub fn finish_job(&mut self) {
-        let key = self.job_accounts.pop_front().expect("a serving job is running");
-        self.accounts.entry(key).and_modify(|account| account.job_count -= 1);
+    /// Must be called for each [`JobResult::Audited`].
+    pub fn finish_audit(&mut self) {
+        self.audits.pop_front();
     }
 
-    pub fn send_response(
+    pub fn evict_idle(&mut self, now: Duration) {
+        self.quotas.retain(|_, limiter| !limiter.is_idle(now));
+        if now >= self.halve_at {
+            self.halve_at = now + CHARGE_HALF_LIFE;
+            self.charges.values_mut().for_each(|charge| *charge /= 2);
+            self.charges.retain(|_, charge| *charge > 0);
+        }
+    }
+
+    /// Returns the oldest request of the least charged account, among those that need not wait for the disk.
+    fn pop_request(&mut self, context: &Context) -> Option<QueuedRequest> {
+        let can_read = self.read_count < context.config.limits.max_serving_jobs;
+        let is_ready = |QueuedRequest { request, .. }: &QueuedRequest| {
+            can_read || !is_stored(request) || self.find_cached(request).is_some()
+        };
+        let ready = self.queues.iter().filter_map(|(account, queue)| {
+            let index = queue.iter().position(is_ready)?;
+            Some((self.charges.get(account), queue[index].expires_at, *account, index))
+        });
+        let (.., account, index) = ready.min()?;
+        self.queues.get_mut(&account)?.remove(index)
+    }
+
+    fn find_cached(&self, request: &Request) -> Option<&Arc<[u8]>> {
+        self.responses.iter().find(|(other, _)| other == request).map(|(_, response)| response)
+    }
+
+    fn read_response(&mut self, context: &mut Context, peer: PeerId, request: Request) {
+        // A page of the history is at most one burst.
+        let rate = context.pace.get_upload_rate();
+        let burst_size = f64::from(rate.cost_per_second) * rate.burst.as_secs_f64();
+        let burst_count = (burst_size / compute_final_size(context.get_committee_size()) as f64) as u16;
+        let history_batch_size = burst_count.clamp(1, context.config.limits.history_batch_size);
+        self.read_count += 1;
+        context.spawn_job(JobQueue::Serving, move |store| {
+            let response = read_item(store, request, history_batch_size)?
+                .map(|payload| encode_response(request, payload));
+            Ok(JobResult::Served { peer, request, response })
+        });
+    }
+
+    fn send_answer(
         &mut self,
         context: &mut Context,
         peer: PeerId,
         request: Request,
-        response: Arc<[u8]>,
+        response: Option<Arc<[u8]>>,
     ) {
-        self.charge_peer(context, peer, response.len());
+        let Some(response) = response else { return context.send_message([peer], Message::Refusal(request)) };
+        *self.charges.entry(find_account(context, peer)).or_default() += response.len();
+        self.limiter.charge_cost(context.now, context.pace.get_upload_rate(), response.len());
         context.send_payload(vec![peer], Lane::Background, response.clone());
         // The history grows, so the same request has other answers.
         if !matches!(request, Request::History { .. }) {
             self.responses.retain(|(other, _)| *other != request);
             self.responses.truncate(context.config.limits.max_cached_responses - 1);
             self.responses.push_front((request, response));
-        }
-    }
-
-    pub fn evict_idle(&mut self, now: Duration) {
-        self.accounts.retain(|_, account| account.job_count > 0 || now < account.settled_at);
-    }
-
-    fn charge_peer(&mut self, context: &Context, peer: PeerId, byte_count: usize) {
-        let (key, weight) = find_account(context, peer);
-        let cost = Duration::from_secs_f64(byte_count as f64 / context.config.serving_rate as f64) / weight;
-        let account = self.accounts.entry(key).or_default();
-        account.settled_at = account.settled_at.max(context.now) + cost;
-    }
-
-    fn spawn_job(
-        &mut self,
-        context: &mut Context,
-        peer: PeerId,
-        task: impl FnOnce(&dyn Store) -> io::Result<JobResult> + Send + 'static,
-    ) {
-        let (key, weight) = find_account(context, peer);
-        let account = self.accounts.entry(key).or_default();
-        if account.job_count < context.config.limits.max_serving_jobs * weight {
-            account.job_count += 1;
-            self.job_accounts.push_back(key);
-            context.spawn_job(JobQueue::Serving, task);
         }
     }
 }
@@ -175,34 +246,48 @@ mod tests {
     use crate::test_support::{Fixture, MemoryStore, create_position, run_jobs, take_messages};
     use crate::types::bytes::Hash;
 
-    #[test]
-    fn one_member_cannot_use_the_share_of_another() {
-        let (fixture, mut server) = (Fixture::new(4), Server::default());
-        let mut context = fixture.create_context(0);
-        let mut count_responses = |index| {
-            for _ in 0..100 {
-                let find_draft = || Some(vec![0; 1 << 19]);
-                server.serve_request(
-                    &mut context,
-                    fixture.get_peer(index),
-                    Request::Draft(Hash::ZERO),
-                    find_draft,
-                );
-            }
-            take_messages(&mut context).len()
-        };
-        assert_eq!([1, 1, 2].map(&mut count_responses), [32, 0, 32]);
+    const REQUEST: Request = Request::Draft(Hash::ZERO);
+
+    /// Returns each answer's recipient, and whether it is a response.
+    fn take_answers(context: &mut Context) -> Vec<(PeerId, bool)> {
+        let messages = take_messages(context).into_iter();
+        messages
+            .map(|(recipients, message)| (recipients[0], matches!(message, Message::Response { .. })))
+            .collect()
     }
 
     #[test]
-    fn guests_hold_a_bounded_number_of_jobs_together() {
+    fn serves_the_least_charged_member_at_the_upload_rate_and_refuses_the_rest() {
         let (fixture, mut server) = (Fixture::new(4), Server::default());
-        let mut context = fixture.create_context(0);
-        for peer in (0..100).map(|byte| PeerId([byte; 32])).chain([fixture.get_peer(1)]) {
-            server.serve_request(&mut context, peer, Request::Decision(create_position(0, 0)), || None);
+        let (mut context, [heavy, light]) =
+            (fixture.create_context(0), [1, 2].map(|index| fixture.get_peer(index)));
+        context.pace.set_planned_rate(0.0);
+        for peer in [heavy, heavy, heavy, light] {
+            server.queue_request(&mut context, peer, REQUEST);
+            server.serve_requests(&mut context, |_| Some(vec![0; 500_000]));
         }
+        assert_eq!(take_answers(&mut context), [(heavy, true)]);
+        for expected in [&[(light, true)][..], &[(heavy, false); 2]] {
+            context.now = context.timers.get_deadline().unwrap();
+            assert_eq!(context.timers.poll_expired_timer(context.now), Some(Timer::Upload));
+            server.serve_requests(&mut context, |_| None);
+            assert_eq!(take_answers(&mut context), expected);
+        }
+    }
+
+    #[test]
+    fn guests_share_one_queue_and_wait_for_the_disk_behind_a_member() {
+        let (fixture, mut server) = (Fixture::new(4), Server::default());
+        let (mut context, request) = (fixture.create_context(0), Request::Decision(create_position(0, 0)));
+        for peer in (0..100).map(|byte| PeerId([byte; 32])).chain([fixture.get_peer(1)]) {
+            server.queue_request(&mut context, peer, request);
+            server.serve_requests(&mut context, |_| None);
+        }
+        assert_eq!(take_answers(&mut context).len(), 100 - 4 - 16);
+        server.handle_read(&mut context, PeerId([0; 32]), request, None);
+        assert_eq!(take_answers(&mut context), [(PeerId([0; 32]), false)]);
+        server.serve_requests(&mut context, |_| None);
         let results = run_jobs(&mut context, &MemoryStore::default());
-        assert_eq!(results.len(), 9);
-        assert!(matches!(results[8], JobResult::Served { peer, .. } if peer == fixture.get_peer(1)));
+        assert!(matches!(results[..], [JobResult::Served { peer, .. }] if peer == fixture.get_peer(1)));
     }
 }

@@ -6,7 +6,7 @@ use crate::certification::Replica;
 use crate::context::Context;
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
-use crate::sync::{Fetcher, HistorySync, Recovery};
+use crate::sync::{Download, Downloader, HistorySync, Priority, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use crate::types::message::{Lane, PeerStatus, Request};
@@ -114,13 +114,13 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
     ) -> bool {
         let (Replica { signer, ledger, log, objects, .. }, now) = (replica, context.now);
         if !self.needs_contacts(ledger) {
-            fetcher.clear_contacts();
+            downloader.sources.clear_contacts();
         }
-        self.history.fetch_missing(context, fetcher, ledger);
+        self.history.fetch_missing(context, downloader, ledger);
         let head = log.get_head();
         if let Some(certificate) = ledger.find_epoch_certificate()
             && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)
@@ -143,11 +143,13 @@ impl CatchUp {
             let is_behind = head < signer.get_checkpoint().head
                 || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
             if log.is_head_undecided() && (is_outdated || is_behind || self.claim.is_some()) {
-                fetcher.request_item(
+                let claimant = self.claim.as_ref().map(|claim| claim.claimant);
+                downloader.require_item(Download::new(
                     context,
                     Request::Decision(head),
-                    self.claim.as_ref().map(|claim| claim.claimant),
-                );
+                    Priority::Finality,
+                    claimant,
+                ));
             }
             log.write_decision(context, objects);
         }
@@ -159,7 +161,7 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        fetcher: &mut Fetcher,
+        downloader: &mut Downloader,
         is_log_current: bool,
     ) {
         let (Some(recovery), Replica { signer, ledger, log, .. }) = (&mut self.recovery, &mut *replica)
@@ -170,7 +172,7 @@ impl CatchUp {
         let build_proof =
             || recovery.get_poll().build_proof(signer.get_recovery_requirements(), ledger, log.get_epochs());
         let Some(proof) = is_synchronized.then(build_proof).flatten() else {
-            return recovery.repeat_polls(context, fetcher.iterate_contacts());
+            return recovery.repeat_polls(context, downloader.sources.iterate_contacts());
         };
         self.recovery = None;
         for (peer, misbehavior) in signer.start_signing(proof, &mut context.hasher, log.get_epochs()) {

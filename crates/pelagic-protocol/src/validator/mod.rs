@@ -23,9 +23,10 @@ use crate::dkg::Ceremonies;
 use crate::finality::{Novelty, SignedValues};
 use crate::io::{Effect, Event, Input, RosterError, StartError, Startup};
 use crate::job::{JobQueue, JobResult};
+use crate::pacing::{ChainProgress, Planner};
 use crate::safety::Retirement;
 use crate::state_machine::StateMachine;
-use crate::sync::{Fetcher, Peers, Server};
+use crate::sync::{Downloader, Peers, Server};
 use crate::timer::Timer;
 use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::{Hash, encode_value};
@@ -51,8 +52,9 @@ pub struct Validator {
     certifier: Certifier,
     ceremonies: Ceremonies,
     catch_up: CatchUp,
-    fetcher: Fetcher,
+    downloader: Downloader,
     server: Server,
+    planner: Planner,
     peers: Peers,
     observer: Observer,
     /// The committees whose members are admitted.
@@ -62,6 +64,16 @@ pub struct Validator {
     retirement: Retirement,
     /// Random, so that validators on one disk compact at different heights.
     compaction_size: usize,
+}
+
+fn describe_progress(Replica { log, ledger, blocks, .. }: &Replica) -> ChainProgress {
+    let open = log.get_running().and_then(|running| running.get_open());
+    ChainProgress {
+        log: log.get_head().log,
+        running_ceremony: open.map(|open| open.header.kind),
+        final_height: ledger.get_final_height(),
+        pending_height: blocks.iterate_blocks().map(|block| Height(block.height)).max(),
+    }
 }
 
 impl Validator {
@@ -76,11 +88,12 @@ impl Validator {
             compaction_size: min_compaction_size + context.rng.generate_u64() as usize % min_compaction_size,
             catch_up: CatchUp::new(&mut context),
             observer: Observer::new(&context),
+            planner: Planner::new(context.genesis.schedule, context.get_committee_size()),
             context,
             replica,
             certifier: Certifier::default(),
             ceremonies,
-            fetcher: Fetcher::default(),
+            downloader: Downloader::default(),
             server: Server::default(),
             peers: Peers::default(),
             admitted_roots: Vec::new(),
@@ -119,17 +132,23 @@ impl Validator {
                     let status = Message::Status(Box::new(build_peer_status(replica, nonce)));
                     context.send_payload(vec![peer], lane, status.encode().into());
                     if !self.peers.is_admitted(&peer) && self.catch_up.needs_contacts(&replica.ledger) {
-                        self.fetcher.add_contact(context, peer);
+                        self.downloader.sources.add_contact(context, peer);
                     }
                 }
             }
             Message::Status(status) => self.handle_status(peer, *status)?,
             Message::Request(request) => {
-                self.server.serve_request(context, peer, request, || ceremonies.encode_item(&request))
+                self.server.queue_request(context, peer, request);
+                self.server.serve_requests(context, |request| ceremonies.encode_item(request));
             }
             Message::Response { request, payload } => {
-                if self.fetcher.accept_response(context, peer, &request) {
-                    self.handle_response(peer, request, payload)?;
+                if let Some(duration) = self.downloader.accept_answer(context, peer, request, payload.len()) {
+                    self.handle_response(peer, request, payload, duration)?;
+                }
+            }
+            Message::Refusal(request) => {
+                if self.downloader.accept_answer(context, peer, request, 0).is_some() {
+                    context.schedule_control();
                 }
             }
             // Guests get public data only.
@@ -200,12 +219,18 @@ impl Validator {
         peer: PeerId,
         request: Request,
         payload: Vec<u8>,
+        duration: Duration,
     ) -> Result<(), Misbehavior> {
         let Self { context, replica, .. } = self;
         match request {
-            Request::History { .. } => {
-                self.catch_up.history.handle_response(context, &mut replica.ledger, (peer, request), &payload)
-            }
+            Request::History { .. } => self.catch_up.history.handle_response(
+                context,
+                &mut replica.ledger,
+                peer,
+                request,
+                &payload,
+                duration,
+            ),
             Request::Decision(_) => self.certifier.handle_outcome(
                 context,
                 replica,
@@ -225,7 +250,7 @@ impl Validator {
         self.catch_up.handle_connection(context, peer, lane);
         if !self.peers.is_admitted(&peer) {
             if self.catch_up.needs_contacts(&replica.ledger) {
-                self.fetcher.add_contact(context, peer);
+                self.downloader.sources.add_contact(context, peer);
             }
         } else if lane == Lane::Certification {
             self.certifier.handle_reconnection(context, replica, peer);
@@ -271,13 +296,10 @@ impl Validator {
                 context.trigger_timer(Timer::Collection);
             }
             JobResult::Served { peer, request, response } => {
-                self.server.finish_job();
-                response
-                    .into_iter()
-                    .for_each(|response| self.server.send_response(context, peer, request, response));
+                self.server.handle_read(context, peer, request, response)
             }
             JobResult::Audited(conflict) => {
-                self.server.finish_job();
+                self.server.finish_audit();
                 conflict.into_iter().for_each(|certificates| self.halt_on_conflict(certificates));
             }
             JobResult::HistoryVerified { peer, request, result } => {
@@ -395,15 +417,16 @@ impl Validator {
 
     /// Looks at everything that is not on the certification path.
     fn advance_control(&mut self) {
-        let Self { context, replica, catch_up, fetcher, .. } = self;
+        let Self { context, replica, catch_up, downloader, .. } = self;
+        downloader.begin_pass(context, replica.log.get_head());
         // The log may have reached this certificate's epoch since it became final.
         replica
             .ledger
             .get_highest_final()
             .into_iter()
             .for_each(|highest| replica.log.record_final(&highest.body));
-        let is_log_current = catch_up.advance_log(context, replica, fetcher);
-        catch_up.advance_recovery(context, replica, fetcher, is_log_current);
+        let is_log_current = catch_up.advance_log(context, replica, downloader);
+        catch_up.advance_recovery(context, replica, downloader, is_log_current);
         catch_up.publish_height(context, replica);
         if is_log_current {
             let log = (&mut replica.log, replica.ledger.get_final_height() + 1);
@@ -411,7 +434,7 @@ impl Validator {
                 context,
                 &mut replica.signer,
                 log,
-                (&mut replica.objects, fetcher),
+                (&mut replica.objects, downloader),
             );
         }
         if !self.has_been_member && self.membership_search.poll_membership(context, replica) {
@@ -420,8 +443,15 @@ impl Validator {
         }
         self.retirement.find_successor(&replica.ledger, replica.log.get_epochs());
         let claimants = self.peers.iterate_claimants(replica.get_certifying_epoch().get_newest_sharing());
-        replica.objects.fetch_absent(context, fetcher, claimants);
-        fetcher.evict_idle(context.now);
+        replica.objects.fetch_absent(context, downloader, claimants);
+        let planned_rate = self.planner.plan_rate(
+            context.now,
+            describe_progress(replica),
+            downloader.get_outstanding_size(),
+        );
+        context.pace.set_planned_rate(planned_rate);
+        context.update_brake();
+        downloader.start_transfers(context);
         self.server.evict_idle(context.now);
         self.peers.send_heartbeats(context);
         self.observer.store_observations(context, replica, &mut self.ceremonies);
@@ -519,7 +549,10 @@ impl StateMachine for Validator {
                     Some(Timer::Collection) => certifier.advance_collections(context, replica),
                     Some(Timer::Agreement) => certifier.advance_agreement(context, replica),
                     Some(Timer::Control) => self.advance_control(),
-                    Some(Timer::Spread) => context.release_deferred_sends(),
+                    Some(Timer::Upload) => {
+                        context.advance_broadcasts();
+                        self.server.serve_requests(context, |request| self.ceremonies.encode_item(request));
+                    }
                     None => return self.poll_journal_write().map(Effect::WriteJournal),
                 }
             }

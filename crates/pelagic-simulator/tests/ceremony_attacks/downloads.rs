@@ -65,13 +65,13 @@ fn replaced_completion_hashes_do_not_prevent_a_handoff() {
     });
 }
 
-/// More than `fetch_window` hashes are announced within each `fetch_timeout`.
+/// More hashes than the download window holds are announced within each `fetch_timeout`.
 #[test]
 fn unserved_completions_do_not_fill_the_fetch_window() {
     assert_handoff_under_broadcasts(create_script(7), Duration::from_millis(2), create_random_announcement);
 }
 
-/// More than `fetch_window` hashes are announced within each `fetch_timeout`.
+/// More hashes than the download window holds are announced within each `fetch_timeout`.
 #[test]
 fn unserved_drafts_do_not_fill_the_fetch_window() {
     assert_handoff_under_broadcasts(create_script(4), Duration::from_millis(2), |script| {

@@ -1,0 +1,80 @@
+//! How fast background traffic may flow: the rate that the next deadline needs, reduced by the brake.
+//!
+//! Downloads, uploads and messages to all peers derive their rates from this one [`Pace`].
+
+mod brake;
+mod broadcasts;
+mod plan;
+
+use std::time::Duration;
+
+use brake::Brake;
+pub(crate) use broadcasts::Broadcasts;
+use pelagic_rate_limit::Rate;
+pub(crate) use plan::{ChainProgress, Planner};
+
+use crate::config::Config;
+
+/// The highest planned rate, in bytes per second.
+const MAX_RATE: f64 = 5e6;
+/// What the brake always leaves, in bytes per second and member. It ends the largest ceremony within 15 minutes.
+const MIN_RATE_PER_MEMBER: f64 = 160.0;
+/// The same for a small committee, in bytes per second.
+const MIN_RATE: f64 = 8e3;
+/// Uploads may be this much faster than downloads, since a proposer is at first the only source for all.
+const UPLOAD_MULTIPLE: f64 = 4.0;
+/// The lowest upload rate before the brake, in bytes per second.
+const MIN_UPLOAD_RATE: f64 = 2e6;
+/// What a message to one more peer costs, in bytes. It may need a handshake, and it causes a request.
+const RECIPIENT_COST: f64 = 8192.0;
+const MAX_RECIPIENT_INTERVAL: Duration = Duration::from_millis(12);
+
+pub(crate) struct Pace {
+    planned_rate: f64,
+    min_rate: f64,
+    burst: Duration,
+    broadcast_batch_size: usize,
+    brake: Brake,
+}
+
+impl Pace {
+    pub fn new(committee_size: u16, config: &Config) -> Self {
+        let min_rate = MIN_RATE.max(MIN_RATE_PER_MEMBER * f64::from(committee_size));
+        let burst = (config.max_round_trip / 2).max(config.batching_delay_per_member * committee_size.into());
+        let broadcast_batch_size = config.limits.broadcast_batch_size;
+        Self { planned_rate: MAX_RATE, min_rate, burst, broadcast_batch_size, brake: Brake::default() }
+    }
+
+    /// Sets the result of [`Planner::plan_rate`].
+    pub fn set_planned_rate(&mut self, planned_rate: f64) {
+        self.planned_rate = planned_rate;
+    }
+
+    pub fn record_delay(&mut self, now: Duration, queueing_delay: Duration, target_delay: Duration) {
+        self.brake.record_delay(now, queueing_delay, target_delay);
+    }
+
+    pub fn get_download_rate(&self) -> Rate {
+        self.apply_brake(self.planned_rate)
+    }
+
+    pub fn get_upload_rate(&self) -> Rate {
+        self.apply_brake(MIN_UPLOAD_RATE.max(UPLOAD_MULTIPLE * self.planned_rate))
+    }
+
+    /// Returns the time between two batches of a message's recipients.
+    fn get_broadcast_interval(&self) -> Duration {
+        let interval =
+            Duration::from_secs_f64(RECIPIENT_COST / f64::from(self.get_download_rate().cost_per_second));
+        interval.min(MAX_RECIPIENT_INTERVAL) * self.broadcast_batch_size as u32
+    }
+
+    /// Returns the time from the first to the last of a message's `recipient_count` recipients.
+    pub fn compute_broadcast_duration(&self, recipient_count: usize) -> Duration {
+        self.get_broadcast_interval() * (recipient_count.saturating_sub(1) / self.broadcast_batch_size) as u32
+    }
+
+    fn apply_brake(&self, rate: f64) -> Rate {
+        Rate { cost_per_second: self.min_rate.max(rate * self.brake.get_factor()) as u32, burst: self.burst }
+    }
+}

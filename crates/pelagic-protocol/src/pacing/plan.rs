@@ -1,0 +1,152 @@
+//! Derives the download rate from the time that a handoff has until its CarryOver (B2).
+
+use std::time::Duration;
+
+use pelagic_certificate::compute_quorum;
+
+use super::MAX_RATE;
+use crate::types::bytes::Hash;
+use crate::types::genesis::Schedule;
+use crate::types::identifiers::{ControlLogId, Height};
+use crate::types::message::Request;
+use crate::types::report::CeremonyKind;
+
+/// The lowest planned rate, in bytes per second.
+const MIN_PLANNED_RATE: f64 = 64e3;
+/// The time reserved for arithmetic, endorsement and agreement.
+const RESERVED_DURATION: Duration = Duration::from_secs(10);
+/// The phase windows reserved for absent participants.
+const RESERVED_WINDOW_COUNT: u32 = 2;
+/// The part of the remaining time over which the downloads are spread.
+const DOWNLOAD_FRACTION: f64 = 0.7;
+const MAX_DOWNLOAD_DURATION: Duration = Duration::from_secs(200);
+/// The same for a refresh, since the committee tolerates fewer faults until it ends.
+const MAX_REFRESH_DURATION: Duration = Duration::from_secs(40);
+/// A refresh also takes at most this many phase windows, so that it delays no later one.
+const REFRESH_WINDOW_COUNT: u32 = 4;
+/// The estimate of the time per height starts with this many heights of one round each.
+const PRIOR_HEIGHT_COUNT: u32 = 20;
+/// After this long without a final height, the quorum may be waiting for a ceremony.
+const STALL_DURATION: Duration = Duration::from_secs(10);
+
+/// What the plan depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct ChainProgress {
+    /// The first unsealed log.
+    pub log: ControlLogId,
+    pub running_ceremony: Option<CeremonyKind>,
+    pub final_height: Height,
+    /// The highest height with a submitted block that is not final.
+    pub pending_height: Option<Height>,
+}
+
+pub(crate) struct Planner {
+    schedule: Schedule,
+    /// The bytes that one member downloads in a ceremony with `f` absent receivers.
+    ceremony_size: usize,
+    /// The time and height at which the running handoff was first seen.
+    handoff_start: Option<(Duration, Height)>,
+    /// Since when blocks have been pending above this final height.
+    pending_since: Option<(Duration, Height)>,
+}
+
+impl Planner {
+    pub fn new(schedule: Schedule, committee_size: u16) -> Self {
+        let [dealing_size, completion_size] = [Request::Dealing(Hash::ZERO), Request::Completion(Hash::ZERO)]
+            .map(|request| request.estimate_response_size(committee_size));
+        let ceremony_size = usize::from(committee_size) * dealing_size
+            + usize::from(compute_quorum(committee_size)) * completion_size;
+        Self { schedule, ceremony_size, handoff_start: None, pending_since: None }
+    }
+
+    /// Returns the rate in bytes per second. `outstanding_size` is the number of bytes that are known to be missing.
+    pub fn plan_rate(&mut self, now: Duration, progress: ChainProgress, outstanding_size: usize) -> f64 {
+        let ChainProgress { log, running_ceremony, final_height, pending_height } = progress;
+        // A backlog becomes final quickly, so it counts as elapsed.
+        let height = pending_height.unwrap_or(final_height);
+        let is_handoff_running = running_ceremony == Some(CeremonyKind::Handoff);
+        self.handoff_start = is_handoff_running.then(|| self.handoff_start.unwrap_or((now, height)));
+        self.pending_since.take_if(|(_, previous_height)| *previous_height != final_height);
+        self.pending_since = pending_height.map(|_| self.pending_since.unwrap_or((now, final_height)));
+        let is_stalled = self.pending_since.is_some_and(|(since, _)| now >= since + STALL_DURATION);
+        let (Some(epoch), false) = (log.get_epoch(), is_stalled) else { return MAX_RATE };
+
+        let (started_at, start_height) = self.handoff_start.unwrap_or((now, height));
+        let (elapsed, round_interval) = (now - started_at, self.schedule.round_interval);
+        let observed_interval = (elapsed + round_interval * PRIOR_HEIGHT_COUNT).as_secs_f64()
+            / ((height - start_height.0).0 as f64 + f64::from(PRIOR_HEIGHT_COUNT));
+        let deadlines = self.schedule.compute_deadlines(epoch);
+        let height_count = (deadlines.carry_over - height.max(deadlines.supplied_roster).0).0;
+        let remaining = Duration::from_secs_f64(
+            height_count as f64 * observed_interval.min(round_interval.as_secs_f64()),
+        );
+        let catch_up_rate = self.compute_rate(outstanding_size.min(self.ceremony_size), remaining);
+        let rate = self.compute_rate(self.ceremony_size, elapsed + remaining).max(catch_up_rate);
+        let refresh_duration = MAX_REFRESH_DURATION.min(self.schedule.phase_window * REFRESH_WINDOW_COUNT);
+        match running_ceremony {
+            Some(CeremonyKind::Refresh) => {
+                (self.ceremony_size as f64 / refresh_duration.as_secs_f64()).clamp(rate, MAX_RATE)
+            }
+            _ => rate,
+        }
+    }
+
+    /// Returns the rate at which `size` bytes arrive early enough for a deadline after `duration`.
+    fn compute_rate(&self, size: usize, duration: Duration) -> f64 {
+        let reserve = RESERVED_DURATION + self.schedule.phase_window * RESERVED_WINDOW_COUNT;
+        let duration = duration.saturating_sub(reserve).mul_f64(DOWNLOAD_FRACTION).min(MAX_DOWNLOAD_DURATION);
+        if duration.is_zero() {
+            return MAX_RATE;
+        }
+        (size as f64 / duration.as_secs_f64()).clamp(MIN_PLANNED_RATE, MAX_RATE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a function from a running handoff's second, final height, backlog and outstanding megabytes to its
+    /// rate in kB/s, for 400 members. Heights count from the start of the lead.
+    fn create_plan(handoff_lead: u64, phase_window_ms: u64) -> impl FnMut(u64, u64, u64, usize) -> u64 {
+        let schedule = Schedule {
+            first_height: 0,
+            epoch_length: 2 * handoff_lead,
+            round_interval: Duration::from_millis(500),
+            phase_window: Duration::from_millis(phase_window_ms),
+            handoff_lead,
+        };
+        let mut planner = Planner::new(schedule, 400);
+        move |second, offset, backlog, outstanding_megabytes| {
+            let final_height = Height(handoff_lead + offset);
+            let progress = ChainProgress {
+                log: ControlLogId::from_epoch(0),
+                running_ceremony: Some(CeremonyKind::Handoff),
+                final_height,
+                pending_height: Some(final_height + backlog),
+            };
+            planner.plan_rate(Duration::from_secs(second), progress, outstanding_megabytes << 20) as u64
+                / 1000
+        }
+    }
+
+    #[test]
+    fn goes_no_faster_than_the_lead_needs() {
+        for (handoff_lead, phase_window_ms, expected) in
+            [(3600, 120_000, 200..270), (260, 8125, 600..800), (72, 2250, 3000..5001)]
+        {
+            let rate = create_plan(handoff_lead, phase_window_ms)(0, 0, 1, 0);
+            assert!(expected.contains(&rate), "handoff_lead {handoff_lead}: {rate} kB/s");
+        }
+    }
+
+    #[test]
+    fn accelerates_only_when_the_deadline_is_at_risk() {
+        let mut plan_rate = create_plan(260, 8125);
+        let initial_rate = plan_rate(0, 0, 1, 0);
+        assert_eq!(plan_rate(30, 60, 1, 20), initial_rate);
+        assert!(plan_rate(31, 62, 40, 20) > initial_rate * 3 / 2, "a backlog shortens the lead");
+        assert!(plan_rate(70, 140, 1, 30) > initial_rate * 2, "the downloads are behind");
+        assert_eq!(plan_rate(80, 140, 1, 0), 5000, "finality is stalled");
+    }
+}

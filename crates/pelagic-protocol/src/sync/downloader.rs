@@ -1,0 +1,308 @@
+//! Decides what is requested when: the order, the rate, the bytes in flight and the retries of all downloads (B4).
+//!
+//! It is level-triggered. Between [`Downloader::begin_pass`] and [`Downloader::start_transfers`], each component names
+//! all that it lacks. An item that a pass does not name gets no further request.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use pelagic_rate_limit::RateLimiter;
+
+use super::sources::Sources;
+use super::transfer::{Deliveries, Transfer};
+use crate::context::{Context, sample_items};
+use crate::timer::Timer;
+use crate::types::identifiers::{LogPosition, PeerId};
+use crate::types::message::{Message, Request};
+
+/// An item that is required again within this time continues with its next attempt.
+const IDLE_LIFETIME: Duration = Duration::from_secs(10);
+/// What a request costs beside its response, in bytes.
+const REQUEST_COST: usize = 512;
+const MAX_BACKOFF_MULTIPLE: u32 = 4;
+/// After how many attempts the least time between them grows by its base value.
+const ATTEMPTS_PER_BACKOFF: u32 = 4;
+/// The bytes in flight and awaiting verification are at most those of this many `max_round_trip` at the current rate.
+const WINDOW_ROUND_TRIP_COUNT: u32 = 16;
+/// The round trips that a new connection takes before its first request.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
+
+/// The order in which downloads start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// This validator cannot sign without it. Such items are few, and wait for neither the rate nor the window.
+    Finality,
+    Ceremony,
+    Backfill,
+}
+
+/// An item that a component lacks.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Download {
+    pub request: Request,
+    /// The expected size of the response in bytes.
+    pub size: usize,
+    pub priority: Priority,
+    /// The peer that most likely has it.
+    pub holder: Option<PeerId>,
+    /// The peer whose unverified claim causes the download, and which is charged for it.
+    pub sponsor: Option<PeerId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    /// It is queued, or within its first timeout.
+    Pending,
+    /// The holder has not served it in time, and `attempt_count` attempts have ended. Retries continue.
+    Failed { attempt_count: u32 },
+}
+
+/// With a sponsor, each holder gets its own attempts, so that a false claim delays no true one.
+type ItemKey = (Request, Option<PeerId>);
+
+struct Item {
+    download: Download,
+    is_required: bool,
+    attempt_count: u32,
+    timeout_count: u32,
+    /// The end of the first attempt's timeout.
+    overdue_at: Option<Duration>,
+    /// The earliest time of the next attempt.
+    retry_at: Duration,
+    progress: Progress,
+    transfer: Option<Transfer>,
+    /// The peers that may answer, once each.
+    asked: VecDeque<PeerId>,
+}
+
+#[derive(Default)]
+pub(crate) struct Downloader {
+    pub sources: Sources,
+    items: BTreeMap<ItemKey, Item>,
+    /// The bytes that each sponsor has caused at `head`.
+    charges: BTreeMap<PeerId, usize>,
+    head: LogPosition,
+    backlog_size: usize,
+    limiter: RateLimiter<Duration>,
+    deliveries: Deliveries,
+}
+
+impl Download {
+    /// Returns a download of the estimated size that has no sponsor.
+    pub fn new(context: &Context, request: Request, priority: Priority, holder: Option<PeerId>) -> Self {
+        let size = request.estimate_response_size(context.get_committee_size());
+        Self { request, size, priority, holder, sponsor: None }
+    }
+
+    /// Returns the download of ceremony data that `announcer` claims to hold.
+    pub fn from_announcement(context: &Context, request: Request, announcer: PeerId) -> Self {
+        Self { sponsor: Some(announcer), ..Self::new(context, request, Priority::Ceremony, Some(announcer)) }
+    }
+
+    /// Returns the time in which the slowest acceptable source serves it over idle links.
+    fn compute_timeout(&self, context: &Context, peers: &[PeerId]) -> Duration {
+        let round_trip = peers.iter().filter_map(|peer| context.find_base_round_trip(peer)).min();
+        let min_source_rate = if self.priority == Priority::Finality { 128 << 10 } else { 32 << 10 };
+        context.config.fetch_timeout
+            + round_trip.unwrap_or_default().min(context.config.max_round_trip) * HANDSHAKE_ROUND_TRIP_COUNT
+            + Duration::from_secs(self.size as u64) / min_source_rate
+    }
+}
+
+impl Item {
+    fn new(download: Download) -> Self {
+        Self {
+            download,
+            is_required: true,
+            attempt_count: 0,
+            timeout_count: 0,
+            overdue_at: None,
+            retry_at: Duration::ZERO,
+            progress: Progress::Pending,
+            transfer: None,
+            asked: VecDeque::new(),
+        }
+    }
+
+    /// Replaces a charge of `expected_size` by one of `size`, so that unserved items slow no others.
+    fn correct_cost(
+        &self,
+        context: &Context,
+        limiter: &mut RateLimiter<Duration>,
+        expected_size: usize,
+        size: usize,
+    ) {
+        if self.download.priority != Priority::Finality {
+            limiter.charge_cost(context.now, context.pace.get_download_rate(), size);
+            limiter.refund_cost(context.now, context.pace.get_download_rate(), expected_size);
+        }
+    }
+}
+
+/// Returns the sort key of `download`: the lowest starts first.
+fn rank_download(charges: &BTreeMap<PeerId, usize>, download: &Download) -> (Priority, usize) {
+    (download.priority, download.sponsor.and_then(|sponsor| charges.get(&sponsor).copied()).unwrap_or(0))
+}
+
+impl Downloader {
+    /// Ends the transfers that have timed out. The charges are reset when the log's `head` moves.
+    pub fn begin_pass(&mut self, context: &Context, head: LogPosition) {
+        if self.head != head {
+            self.head = head;
+            self.charges.clear();
+        }
+        self.backlog_size = 0;
+        let (now, queueing_delay) = (context.now, context.get_queueing_delay());
+        self.items.retain(|_, item| {
+            item.is_required
+                || item.transfer.is_some()
+                || (item.attempt_count > 0 && now < item.retry_at + IDLE_LIFETIME)
+        });
+        for item in self.items.values_mut() {
+            let is_expired = |transfer: &mut Transfer| {
+                now >= transfer.compute_deadline(context, queueing_delay, &self.deliveries)
+            };
+            if let Some(transfer) = item.transfer.take_if(is_expired) {
+                item.correct_cost(context, &mut self.limiter, transfer.get_pending_size(), 0);
+                (item.timeout_count, item.retry_at) = (item.timeout_count + 1, item.retry_at.max(now));
+            }
+            if item.is_required && item.transfer.is_none() && item.overdue_at.is_some_and(|time| now >= time)
+            {
+                item.progress = Progress::Failed { attempt_count: item.attempt_count };
+            }
+            item.is_required = false;
+        }
+    }
+
+    /// Names an item for this pass. Of several sponsors, the least charged one counts.
+    pub fn require_item(&mut self, download: Download) -> Progress {
+        let key = (download.request, download.sponsor.and(download.holder));
+        let item = self.items.entry(key).or_insert_with(|| Item::new(download));
+        if !item.is_required
+            || rank_download(&self.charges, &download) < rank_download(&self.charges, &item.download)
+        {
+            (item.download, item.is_required) = (download, true);
+        }
+        item.progress
+    }
+
+    /// Returns the progress of a sponsored download from `holder`, without requiring it.
+    pub fn get_progress(&self, request: Request, holder: PeerId) -> Progress {
+        self.items.get(&(request, Some(holder))).map_or(Progress::Pending, |item| item.progress)
+    }
+
+    /// Counts `size` downloaded bytes that await verification as in flight, for this pass.
+    pub fn add_backlog(&mut self, size: usize) {
+        self.backlog_size += size;
+    }
+
+    /// Returns the bytes of the ceremony data that this pass has required.
+    pub fn get_outstanding_size(&self) -> usize {
+        let is_outstanding = |item: &&Item| item.is_required && item.download.priority == Priority::Ceremony;
+        self.items.values().filter(is_outstanding).map(|item| item.download.size).sum()
+    }
+
+    /// Requests as many of the required items as the rate and the window allow, and sets the timer for the others.
+    pub fn start_transfers(&mut self, context: &mut Context) {
+        let (now, rate) = (context.now, context.pace.get_download_rate());
+        let window_duration = context.config.max_round_trip * WINDOW_ROUND_TRIP_COUNT;
+        let window_size = (f64::from(rate.cost_per_second) * window_duration.as_secs_f64()) as usize;
+        let mut in_flight_size: usize = self
+            .items
+            .values()
+            .filter_map(|item| item.transfer.as_ref())
+            .map(Transfer::get_pending_size)
+            .sum();
+        let is_due = |item: &Item| item.is_required && item.transfer.is_none() && now >= item.retry_at;
+        let due = self.items.iter().filter(|(_, item)| is_due(item));
+        let due = due.map(|(key, item)| (*key, item.download, item.timeout_count > 0)).collect();
+        // In one common order, all validators would ask the same dealer at once.
+        let mut due = sample_items(&mut context.rng, due, usize::MAX);
+        loop {
+            let is_rate_available = self.limiter.compute_delay(now, rate).is_zero();
+            due.retain(|(_, download, has_timed_out)| {
+                // Items that nobody serves leave half of the window to the others.
+                let limit = if *has_timed_out { window_size / 2 } else { window_size };
+                download.priority == Priority::Finality
+                    || (is_rate_available && in_flight_size + self.backlog_size < limit)
+            });
+            let Some(index) = (0..due.len()).min_by_key(|index| rank_download(&self.charges, &due[*index].1))
+            else {
+                break;
+            };
+            in_flight_size += self.start_transfer(context, due.swap_remove(index).0, in_flight_size);
+        }
+        self.set_timer(context);
+    }
+
+    /// Records a response of `size` bytes, or a refusal with `size` 0. Returns how long `peer` took, if it owed an
+    /// answer to `request`; after the timeout that is [`Duration::MAX`].
+    pub fn accept_answer(
+        &mut self,
+        context: &Context,
+        peer: PeerId,
+        request: Request,
+        size: usize,
+    ) -> Option<Duration> {
+        let mut items =
+            self.items.range_mut((request, None)..).take_while(|((other, _), _)| *other == request);
+        let (item, index) = items.find_map(|(_, item)| {
+            let index = item.asked.iter().position(|other| *other == peer)?;
+            Some((item, index))
+        })?;
+        item.asked.remove(index);
+        // An oversized response must neither use up the rate nor make the other transfers look slow.
+        let size =
+            size.min(item.download.size.max(request.estimate_response_size(context.get_committee_size())));
+        self.deliveries.record_delivery(context.now, size);
+        let awaited = item.transfer.as_mut().and_then(|transfer| transfer.remove_peer(context.now, peer));
+        item.transfer.take_if(|transfer| transfer.is_finished());
+        let (expected_size, duration) = awaited.unwrap_or((0, Duration::MAX));
+        item.correct_cost(context, &mut self.limiter, expected_size, size);
+        Some(duration)
+    }
+
+    /// Returns the bytes that it adds to those in flight.
+    fn start_transfer(&mut self, context: &mut Context, key: ItemKey, in_flight_size: usize) -> usize {
+        let item = self.items.get_mut(&key).expect("a due item exists");
+        let (now, download) = (context.now, item.download);
+        let peers = self.sources.select_peers(context, &download, item.attempt_count);
+        let timeout =
+            download.compute_timeout(context, &peers) * (item.timeout_count + 1).min(MAX_BACKOFF_MULTIPLE);
+        let backoff_multiple = (item.attempt_count / ATTEMPTS_PER_BACKOFF + 1).min(MAX_BACKOFF_MULTIPLE);
+        item.retry_at = now + context.config.fetch_timeout * backoff_multiple;
+        item.overdue_at.get_or_insert(now + timeout);
+        item.attempt_count += 1;
+        item.asked.extend(&peers);
+        item.asked
+            .drain(..item.asked.len().saturating_sub(context.config.limits.max_asked_peers.max(peers.len())));
+        context.send_message(peers.iter().copied(), Message::Request(download.request));
+
+        let (size, cost) = (peers.len() * download.size, peers.len() * (download.size + REQUEST_COST));
+        item.transfer =
+            Some(self.deliveries.start_transfer(now, peers, download.size, timeout, in_flight_size));
+        item.correct_cost(context, &mut self.limiter, 0, cost);
+        if let Some(sponsor) = download.sponsor {
+            *self.charges.entry(sponsor).or_default() += cost;
+        }
+        size
+    }
+
+    fn set_timer(&self, context: &mut Context) {
+        let (now, queueing_delay) = (context.now, context.get_queueing_delay());
+        let rate_delay = self.limiter.compute_delay(now, context.pace.get_download_rate());
+        let find_deadline = |item: &Item| match &item.transfer {
+            Some(transfer) => Some(transfer.compute_deadline(context, queueing_delay, &self.deliveries)),
+            None if !item.is_required => None,
+            None if now < item.retry_at => Some(item.retry_at),
+            // A full window opens with a response, a timeout or a verdict, each of which causes a pass.
+            None => (!rate_delay.is_zero()).then(|| now + rate_delay.max(context.get_batching_delay())),
+        };
+        if let Some(deadline) = self.items.values().filter_map(find_deadline).min() {
+            context.timers.set_timer(Timer::Control, deadline);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+use std::collections::BTreeSet;
+
+use super::*;
+use crate::test_support::{Fixture, take_messages};
+use crate::types::bytes::Bytes;
+
+const SIZE: usize = 100_000;
+
+struct Harness {
+    fixture: Fixture,
+    context: Context,
+    downloader: Downloader,
+    backlog_size: usize,
+}
+
+impl Harness {
+    /// Its rate is 10 items per second.
+    fn new() -> Self {
+        let fixture = Fixture::new(7);
+        let mut context = fixture.create_context(0);
+        context.pace.set_planned_rate(10.0 * (SIZE + REQUEST_COST) as f64);
+        Self { fixture, context, downloader: Downloader::default(), backlog_size: 0 }
+    }
+
+    fn create_download(&self, byte: u8, announcer: u16) -> Download {
+        let (request, announcer) = (Request::Dealing(Bytes([byte; 32])), self.fixture.get_peer(announcer));
+        Download { size: SIZE, ..Download::from_announcement(&self.context, request, announcer) }
+    }
+
+    /// Runs a pass after `delay_ms`, and returns its requests.
+    fn run_pass(&mut self, delay_ms: u64, downloads: &[Download]) -> Vec<(PeerId, Request)> {
+        self.context.now += Duration::from_millis(delay_ms);
+        self.downloader.begin_pass(&self.context, LogPosition::default());
+        self.downloader.add_backlog(self.backlog_size);
+        downloads.iter().for_each(|download| _ = self.downloader.require_item(*download));
+        self.downloader.start_transfers(&mut self.context);
+        let list_requests = |(recipients, message): (Vec<PeerId>, Message)| {
+            let Message::Request(request) = message else { panic!("unexpected {message:?}") };
+            recipients.into_iter().map(move |peer| (peer, request))
+        };
+        take_messages(&mut self.context).into_iter().flat_map(list_requests).collect()
+    }
+
+    fn answer_request(&mut self, peer: PeerId, request: Request, size: usize) -> bool {
+        self.downloader.accept_answer(&self.context, peer, request, size).is_some()
+    }
+}
+
+#[test]
+fn requests_each_item_once_at_the_planned_rate() {
+    let mut harness = Harness::new();
+    let mut missing: Vec<_> = (0..100).map(|byte| harness.create_download(byte, 1)).collect();
+    let mut request_count = 0;
+    while !missing.is_empty() {
+        for (peer, request) in harness.run_pass(10, &missing) {
+            assert!(harness.answer_request(peer, request, SIZE));
+            missing.retain(|download| download.request != request);
+            request_count += 1;
+        }
+    }
+    assert_eq!((request_count, harness.context.now.as_millis().div_ceil(500)), (100, 20));
+}
+
+#[test]
+fn least_charged_sponsor_goes_first_even_after_the_other_was_idle() {
+    let mut harness = Harness::new();
+    harness.run_pass(0, &[harness.create_download(0, 1)]);
+    (0..3).for_each(|_| _ = harness.run_pass(60_000, &[]));
+    assert!(harness.downloader.items.is_empty());
+    let downloads: Vec<_> =
+        (1..=200).map(|byte| harness.create_download(byte, 1 + u16::from(byte == 99))).collect();
+    assert_eq!(harness.run_pass(0, &downloads)[0].0, harness.fixture.get_peer(2));
+}
+
+#[test]
+fn verification_backlog_stops_all_but_the_downloads_that_finality_needs() {
+    let mut harness = Harness { backlog_size: 50 * SIZE, ..Harness::new() };
+    let urgent = Download { priority: Priority::Finality, ..harness.create_download(1, 2) };
+    let downloads = [harness.create_download(0, 1), urgent];
+    assert_eq!(harness.run_pass(0, &downloads), [(harness.fixture.get_peer(2), urgent.request)]);
+    harness.backlog_size = 0;
+    assert_eq!(harness.run_pass(0, &downloads), [(harness.fixture.get_peer(1), downloads[0].request)]);
+}
+
+#[test]
+fn refusals_count_as_a_failure_and_do_not_keep_a_request_from_the_other_members() {
+    let (mut harness, mut asked) = (Harness::new(), BTreeSet::new());
+    let download = harness.create_download(0, 1);
+    for _ in 0..100 {
+        let [(peer, request)] = harness.run_pass(2000, &[download])[..] else {
+            panic!("expected one request")
+        };
+        asked.insert(peer);
+        harness.answer_request(peer, request, 0);
+    }
+    assert_eq!(asked, (1..7).map(|index| harness.fixture.get_peer(index)).collect());
+    assert_eq!(harness.downloader.require_item(download), Progress::Failed { attempt_count: 99 });
+}
+
+#[test]
+fn accepts_one_response_per_request_even_after_its_timeout() {
+    let mut harness = Harness::new();
+    let (download, holder) = (harness.create_download(0, 1), harness.fixture.get_peer(1));
+    assert!(!harness.answer_request(holder, download.request, SIZE));
+    assert_eq!(harness.run_pass(0, &[download]), [(holder, download.request)]);
+    assert!(!harness.answer_request(harness.fixture.get_peer(2), download.request, SIZE));
+    assert_eq!([3000, 1000].map(|delay_ms| harness.run_pass(delay_ms, &[download]).len()), [0, 1]);
+    assert_eq!([(); 2].map(|()| harness.answer_request(holder, download.request, SIZE)), [true, false]);
+}

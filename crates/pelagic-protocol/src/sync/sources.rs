@@ -1,0 +1,62 @@
+//! Chooses the peers that an attempt of a download goes to (B5).
+
+use std::collections::VecDeque;
+
+use super::downloader::Download;
+use crate::context::Context;
+use crate::types::identifiers::PeerId;
+
+/// An attempt goes to several peers only while all their responses together have at most this many bytes.
+const MAX_REDUNDANT_SIZE: usize = 16 << 10;
+/// One in this many attempts also considers the peers that answer no probes.
+const UNIFORM_ATTEMPT_PERIOD: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct Sources {
+    /// Connected peers outside the known committees, such as seeds.
+    contacts: VecDeque<PeerId>,
+}
+
+impl Sources {
+    /// Returns the holder in every second `attempt`, and random others, so that no `f` peers can withhold an item.
+    pub(super) fn select_peers(
+        &self,
+        context: &mut Context,
+        download: &Download,
+        attempt: u32,
+    ) -> Vec<PeerId> {
+        let holder = download.holder.filter(|holder| *holder != context.own_peer);
+        let mut peers = Vec::from_iter(if attempt.is_multiple_of(2) { holder } else { None });
+        let random_count =
+            (attempt as usize + usize::from(holder.is_none())).min(context.config.limits.max_fetch_fan_out);
+        let free_count = (MAX_REDUNDANT_SIZE / download.size.max(1)).max(1) - peers.len();
+        if random_count == 0 || free_count == 0 {
+            return peers;
+        }
+        let admitted = context.admitted_peers.clone();
+        let mut members: Vec<PeerId> =
+            admitted.iter().copied().filter(|peer| context.is_responsive(peer)).collect();
+        if members.len() + 1 < context.get_quorum() || (attempt + 1).is_multiple_of(UNIFORM_ATTEMPT_PERIOD) {
+            members = admitted.to_vec();
+        }
+        members.retain(|peer| Some(*peer) != holder);
+        let mut others = context.sample_peers(members, random_count);
+        others.extend(context.sample_peers(self.contacts.iter().copied(), 1));
+        peers.extend(context.sample_peers(others, free_count));
+        peers
+    }
+
+    pub fn add_contact(&mut self, context: &Context, peer: PeerId) {
+        self.contacts.retain(|other| *other != peer);
+        self.contacts.push_front(peer);
+        self.contacts.truncate(context.config.limits.max_contacts);
+    }
+
+    pub fn clear_contacts(&mut self) {
+        self.contacts.clear();
+    }
+
+    pub fn iterate_contacts(&self) -> impl Iterator<Item = PeerId> {
+        self.contacts.iter().copied()
+    }
+}
