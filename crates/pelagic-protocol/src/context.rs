@@ -105,7 +105,13 @@ impl Context {
 
     /// Adapts the pace to the current queueing delay.
     pub fn update_brake(&mut self) {
-        self.pace.record_delay(self.now, self.get_queueing_delay(), self.config.target_queueing_delay);
+        let (queueing_delay, throttled_at) = (self.get_queueing_delay(), self.pace.get_throttled_time());
+        self.pace.record_delay(self.now, queueing_delay, self.config.target_queueing_delay);
+        match (throttled_at, self.pace.get_throttled_time()) {
+            (None, Some(_)) => self.report_event(Event::Throttled { queueing_delay }),
+            (Some(time), None) => self.report_event(Event::ThrottlingEnded { duration: self.now - time }),
+            _ => {}
+        }
     }
 
     /// Returns the round trip to `peer` without queueing, if it was ever sampled.

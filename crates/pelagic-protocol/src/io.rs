@@ -125,6 +125,10 @@ pub enum Event {
     Retried { attempt: u32 },
     /// An agreement instance left a view.
     ViewAdvanced { view: u32 },
+    /// The queueing delay has reduced background traffic to half of its planned rate or less.
+    Throttled { queueing_delay: Duration },
+    /// Background traffic has its planned rate again, `duration` after [`Event::Throttled`].
+    ThrottlingEnded { duration: Duration },
     /// A second certificate for the same block exists.
     Variant { height: u64 },
     /// This collector found an invalid signature from a member.

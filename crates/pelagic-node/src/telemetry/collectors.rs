@@ -79,6 +79,11 @@ impl Collector for DiagnosisCollector {
             ("connected_peers", "Admitted peers that are connected.", diagnosis.connected_peer_count as u64),
             ("carried_over", "1 if the newest sealed epoch carried over.", status.carried_over.into()),
             ("missing_heights", "Heights still to be backfilled.", status.missing_height_count),
+            (
+                "background_rate_bytes_per_second",
+                "The rate that background downloads may use.",
+                status.symptoms.background_rate,
+            ),
             ("ceremony_phase", "0 idle, 1 deal, 2 respond, 3 derive.", phase),
             ("ceremony_dealers", "Dealers of the running or last ceremony.", dealer_count),
             (
@@ -104,6 +109,11 @@ impl Collector for DiagnosisCollector {
                 "max_block_interval_seconds",
                 "The longest normal pause between blocks.",
                 diagnosis.max_block_interval,
+            ),
+            (
+                "queueing_delay_seconds",
+                "What the own link and host add to a round trip.",
+                status.symptoms.queueing_delay,
             ),
         ] {
             encode_metric(&mut encoder, name, help, ConstGauge::new(duration.as_secs_f64()))?;

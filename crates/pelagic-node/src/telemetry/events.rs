@@ -21,6 +21,12 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics) {
             metrics.retries.inc();
             debug!(attempt, "sent the signatures of an open position again");
         }
+        Event::Throttled { queueing_delay } => {
+            info!(queueing_delay_ms = queueing_delay.as_millis() as u64, "throttling background traffic");
+        }
+        Event::ThrottlingEnded { duration } => {
+            info!(duration_ms = duration.as_millis() as u64, "background traffic is no longer throttled");
+        }
         Event::ViewAdvanced { view } => {
             metrics.view_changes.inc();
             info!(view, "an agreement instance changed its view");

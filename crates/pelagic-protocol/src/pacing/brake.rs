@@ -14,11 +14,12 @@ const INCREASE: (f64, f64) = (1.25, 0.005);
 pub(super) struct Brake {
     factor: f64,
     update_at: Duration,
+    throttled_at: Option<Duration>,
 }
 
 impl Default for Brake {
     fn default() -> Self {
-        Self { factor: 1.0, update_at: Duration::ZERO }
+        Self { factor: 1.0, update_at: Duration::ZERO, throttled_at: None }
     }
 }
 
@@ -26,6 +27,10 @@ impl Brake {
     /// Returns the fraction of the planned rate that may be used.
     pub fn get_factor(&self) -> f64 {
         self.factor
+    }
+
+    pub fn get_throttled_time(&self) -> Option<Duration> {
+        self.throttled_at
     }
 
     pub fn record_delay(&mut self, now: Duration, queueing_delay: Duration, target_delay: Duration) {
@@ -39,7 +44,12 @@ impl Brake {
             (self.factor * INCREASE.0 + INCREASE.1).min(1.0)
         };
         if factor != self.factor {
-            *self = Self { factor, update_at: now + UPDATE_INTERVAL };
+            (self.factor, self.update_at) = (factor, now + UPDATE_INTERVAL);
+        }
+        if factor <= 0.5 {
+            self.throttled_at.get_or_insert(now);
+        } else if factor == 1.0 {
+            self.throttled_at = None;
         }
     }
 }

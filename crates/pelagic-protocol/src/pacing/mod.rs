@@ -54,6 +54,11 @@ impl Pace {
         self.brake.record_delay(now, queueing_delay, target_delay);
     }
 
+    /// Returns when the brake halved the rate, unless it has fully recovered since.
+    pub fn get_throttled_time(&self) -> Option<Duration> {
+        self.brake.get_throttled_time()
+    }
+
     pub fn get_download_rate(&self) -> Rate {
         self.apply_brake(self.planned_rate)
     }

@@ -1,5 +1,7 @@
 //! What a validator reports through the client API.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::bytes::Hash;
@@ -217,4 +219,8 @@ pub struct Symptoms {
     pub lacks_sealed_share: bool,
     /// See [`RosterMismatch`].
     pub roster_mismatch: Option<RosterMismatch>,
+    /// What this validator's own link and host add to a round trip.
+    pub queueing_delay: Duration,
+    /// The bytes per second that background downloads may use now.
+    pub background_rate: u64,
 }

@@ -103,11 +103,11 @@ pub(super) fn build_status_report(
         missing_height_count: ledger.count_missing(),
         ceremony: recent_ceremonies.first().cloned(),
         recent_ceremonies,
-        symptoms: find_symptoms(replica, ceremonies),
+        symptoms: find_symptoms(context, replica, ceremonies),
     }
 }
 
-fn find_symptoms(replica: &Replica, ceremonies: &Ceremonies) -> Symptoms {
+fn find_symptoms(context: &Context, replica: &Replica, ceremonies: &Ceremonies) -> Symptoms {
     let (Replica { signer, ledger, blocks, log, .. }, final_height) =
         (replica, replica.ledger.get_final_height());
     let (sealed, parent) = (log.get_current_epoch(), ledger.find_certified_value(final_height));
@@ -116,6 +116,8 @@ fn find_symptoms(replica: &Replica, ceremonies: &Ceremonies) -> Symptoms {
         parent: parent.map_or(Hash::ZERO, |parent| parent.hash),
     };
     Symptoms {
+        queueing_delay: context.get_queueing_delay(),
+        background_rate: context.pace.get_download_rate().cost_per_second.into(),
         lag_height_count: (ledger.get_highest_final_height() - final_height.0).0,
         has_next_block: !blocks.list_candidates(instance, parent.map(|parent| parent.round)).is_empty(),
         lacks_sealed_share: sealed.own_index.is_some()
