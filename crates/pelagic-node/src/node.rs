@@ -36,7 +36,9 @@ use crate::runtime::upgrade::{Confirmation, Upgrade, Upgrader};
 use crate::storage::protection::protect_secrets;
 use crate::storage::{DataDirectory, Owner, UpgradeRecord};
 use crate::telemetry::metrics::Metrics;
-use crate::transport::{ChainState, Credentials, KeyPair, Runtimes, Transport, TransportConfig, Version};
+use crate::transport::{
+    ChainState, Credentials, KeyPair, Runtimes, Transport, TransportConfig, Version, bind_datagram_socket,
+};
 use crate::{NodeConfig, NodeError, StateMachine, create_random_generator};
 
 /// How many certificates from handshakes may await verification.
@@ -79,6 +81,9 @@ pub fn run_node_with<M: StateMachine>(
     let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
     protect_secrets(&config)?;
     let peer_listener = open_listener("peer_listen", config.peer_listen)?;
+    let datagram_socket = peer_listener.local_addr().and_then(bind_datagram_socket).map_err(|cause| {
+        NodeError::Listen { key: "peer_listen (UDP)", address: config.peer_listen, cause }
+    })?;
     let client_listener = open_listener("client_listen", config.client_listen)?;
     let chain_listener = open_listener("chain_listen", config.chain_listen)?;
     let anchor = load_anchor(&config, &directory, &genesis)?;
@@ -133,11 +138,12 @@ pub fn run_node_with<M: StateMachine>(
     let (certificate_sender, announced_certificates) = mpsc::channel(ANNOUNCED_CERTIFICATE_CAPACITY);
     let transport_config = TransportConfig {
         credentials: credentials.clone(),
+        datagram_socket,
         connection_limits,
         address_overrides: config.peer_addresses.clone(),
         announced_certificates: certificate_sender,
     };
-    let (transport, inbox) = Transport::new(transport_config, &runtimes, &metrics);
+    let (transport, inbox) = Transport::new(transport_config, &runtimes, &metrics).map_err(&start_error)?;
     let monitor = transport.get_monitor().clone();
     let stored_height = directory.get_history().and_then(|history| history.get_highest_height());
     let (final_height, overdue_upgrade) = (watch::Sender::new(stored_height), watch::Sender::new(None));

@@ -11,7 +11,7 @@ use tabwriter::TabWriter;
 use crate::client::{ServerArguments, replace_control_characters};
 
 /// Each heading with its field of `/v1/members`.
-const COLUMNS: [(&str, &str); 10] = [
+const COLUMNS: [(&str, &str); 11] = [
     ("index", "index"),
     ("address", "address"),
     ("version", "version"),
@@ -22,6 +22,7 @@ const COLUMNS: [(&str, &str); 10] = [
     ("share", "has_share"),
     ("dealing", "dealing"),
     ("participation", "participation"),
+    ("path", "path"),
 ];
 
 #[derive(Args)]

@@ -28,6 +28,8 @@ struct Member {
     report: MemberReport,
     version: Option<String>,
     upgrade_height: Option<u64>,
+    /// What carries agreement messages to a connected peer: `udp` or `tcp`.
+    path: Option<&'static str>,
 }
 
 pub(crate) struct MemberProber {
@@ -78,15 +80,20 @@ impl MemberProber {
         let describe_member = |mut report: MemberReport| {
             if report.transport_key == self.credentials.get_peer_id() {
                 let version = Some(self.credentials.version.software.clone());
-                return Member { report, version, upgrade_height: *self.credentials.upgrade_height.lock() };
+                let upgrade_height = *self.credentials.upgrade_height.lock();
+                return Member { report, version, upgrade_height, path: None };
             }
             let peer = peers.get(&report.transport_key);
-            report.reachable &= peer.is_some_and(|peer| peer.is_connected);
+            let path = peer
+                .filter(|peer| peer.is_connected)
+                .map(|peer| if peer.uses_datagrams { "udp" } else { "tcp" });
+            report.reachable &= path.is_some();
             let announcement = peer.and_then(|peer| peer.announcement.as_ref());
             Member {
                 report,
                 version: announcement.map(|announcement| announcement.version.software.clone()),
                 upgrade_height: announcement.and_then(|announcement| announcement.upgrade_height),
+                path,
             }
         };
         let list = self.driver.list_members().await?;

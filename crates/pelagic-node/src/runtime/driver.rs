@@ -108,6 +108,7 @@ impl<M: StateMachine> Driver<M> {
             self.check_history()?;
             self.execute_effects()?;
             let deadline = self.origin + self.machine.get_deadline().min(self.origin.elapsed() + MAX_SLEEP);
+            let deadline = deadline.min(self.resources.transport.get_deadline());
             if deadline != timer.deadline() {
                 // After `reset` to a later deadline, the runtime would still wake up at the earlier one.
                 timer.set(sleep_until(deadline));
@@ -119,10 +120,13 @@ impl<M: StateMachine> Driver<M> {
                     self.finish_commit(result.expect("a commit neither panics nor is cancelled")?);
                 }
                 Some(inputs) = inbox.certification.recv() => self.handle_inputs(inputs),
+                () = self.resources.transport.wait_for_datagrams() => {}
                 Some(received) = commands.recv() => command = Some(received),
                 Some(inputs) = inbox.background.recv() => background_inputs = Some(inputs),
                 () = &mut timer => {}
             }
+            let inputs = self.resources.transport.receive_datagrams();
+            self.handle_inputs(inputs);
             while let Ok(inputs) = inbox.certification.try_recv() {
                 self.handle_inputs(inputs);
             }

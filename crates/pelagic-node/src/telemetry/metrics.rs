@@ -31,10 +31,24 @@ pub(crate) struct LaneMetrics {
     pub(crate) connected_guests: Gauge,
 }
 
+/// The counters of the UDP socket. Its bytes count toward the Certification lane.
+pub(crate) struct DatagramMetrics {
+    pub(crate) sent: Counter,
+    pub(crate) received: Counter,
+    pub(crate) duplicate: Counter,
+    pub(crate) invalid: Counter,
+    pub(crate) throttled: Counter,
+    pub(crate) stale: Counter,
+    pub(crate) overflowed: Counter,
+    pub(crate) refused: Counter,
+    pub(crate) confirmed_peers: Gauge,
+}
+
 /// Everything that is counted as it happens.
 pub(crate) struct Metrics {
     registry: Registry,
     lanes: [LaneMetrics; 2],
+    pub(crate) datagrams: DatagramMetrics,
     /// The vote, sign and store steps.
     pub(crate) step_durations: [Histogram; 3],
     pub(crate) fsync_duration: Histogram,
@@ -97,6 +111,7 @@ impl Metrics {
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help, Gauge::default()));
         Self {
+            datagrams: register_datagrams(&mut registry),
             registry,
             lanes,
             unreachable_roster_members,
@@ -153,6 +168,32 @@ fn select_label<M: Clone, C: MetricConstructor<M>>(
     value: &'static str,
 ) -> M {
     family.get_or_create(&[(key, value)]).clone()
+}
+
+fn register_datagrams(registry: &mut Registry) -> DatagramMetrics {
+    let [sent, received] = [
+        ("datagrams_sent", "Datagrams passed to the kernel"),
+        ("datagrams_received", "Datagrams that were authentic and new"),
+    ]
+    .map(|(name, help)| register_metric(registry, name, help, Counter::default()));
+    let help = "Datagrams that this host discarded";
+    let dropped = register_metric(registry, "datagrams_dropped", help, Family::<Label, Counter>::default());
+    let [duplicate, invalid, throttled, stale, overflowed, refused] =
+        ["duplicate", "invalid", "throttled", "stale", "overflow", "refused"]
+            .map(|reason| select_label(&dropped, "reason", reason));
+    let help = "Admitted peers whose datagrams work in both directions";
+    let confirmed_peers = register_metric(registry, "datagram_peers", help, Gauge::default());
+    DatagramMetrics {
+        sent,
+        received,
+        duplicate,
+        invalid,
+        throttled,
+        stale,
+        overflowed,
+        refused,
+        confirmed_peers,
+    }
 }
 
 fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {

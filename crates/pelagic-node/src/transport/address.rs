@@ -1,14 +1,14 @@
 //! Resolves a `host:port` address and connects to it, as RFC 8305 describes.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::socket::{SegmentSize, prepare_socket};
 
@@ -68,6 +68,18 @@ impl Address {
             }
         }
         Err(last_error)
+    }
+
+    /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats a failed lookup.
+    pub(super) async fn resolve_nearest(&self, ip: IpAddr) -> SocketAddr {
+        let ip = ip.to_canonical();
+        let compute_distance = |address: &SocketAddr| (address.ip() != ip, address.is_ipv4() != ip.is_ipv4());
+        loop {
+            match self.resolve().await.into_iter().min_by_key(compute_distance) {
+                Some(socket_address) => return socket_address,
+                None => sleep(LOOKUP_INTERVAL).await,
+            }
+        }
     }
 
     /// Waits for a lookup only if none has succeeded yet.

@@ -19,6 +19,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::copies::CopyFilter;
 use super::error::TransportError;
 use super::framing::{Decoder, Encoder};
 use super::limits::MAX_READ_SIZE;
@@ -62,6 +63,10 @@ struct Writer {
     unsent_messages: Vec<(Arc<[u8]>, usize)>,
     /// When a message was last written; `None` on the Background lane.
     written_at: Option<Instant>,
+    /// `None` on the Background lane.
+    copy_filter: Option<CopyFilter>,
+    /// The bytes that the socket has accepted.
+    written_size: u64,
     error: Option<io::Error>,
     closure: Option<Closure>,
 }
@@ -84,13 +89,12 @@ impl Connection {
     /// Creates both halves. The first write starts with `ciphertext`.
     pub(super) fn new(
         stream: TcpStream,
-        cipher: StatelessTransportState,
+        cipher: Arc<StatelessTransportState>,
         ciphertext: Vec<u8>,
         direction: Direction,
         lane: Lane,
     ) -> (Self, Reader) {
         let (read_half, socket) = stream.into_split();
-        let cipher = Arc::new(cipher);
         let encoder = Encoder::new(cipher.clone());
         let written_at = (lane == Lane::Certification).then(Instant::now);
         let writer = Writer {
@@ -99,6 +103,8 @@ impl Connection {
             ciphertext,
             unsent_messages: Vec::new(),
             written_at,
+            copy_filter: (lane == Lane::Certification).then(CopyFilter::default),
+            written_size: 0,
             error: None,
             closure: None,
         };
@@ -121,6 +127,9 @@ impl Connection {
             while writer.ciphertext.len() < WRITE_SIZE {
                 let next = writer.message.take().or_else(|| Some((queue.pop_message()?, 0)));
                 let Some((message, offset)) = next else { break };
+                if offset == 0 && !self.admit_message(writer, &message)? {
+                    continue;
+                }
                 let offset = writer.encoder.encode_record(&message, offset, &mut writer.ciphertext);
                 if offset < message.len() {
                     writer.message = Some((message, offset));
@@ -138,6 +147,7 @@ impl Connection {
             }
             let written_size = self.socket.try_write(&writer.ciphertext)?;
             self.data_written.notify_one();
+            writer.written_size += written_size as u64;
             metrics.sent_bytes.inc_by(written_size as u64);
             writer.ciphertext.drain(..written_size);
             writer.unsent_messages.retain_mut(|(_, end_offset)| {
@@ -145,6 +155,14 @@ impl Connection {
                 *end_offset > 0
             });
         }
+    }
+
+    fn admit_message(&self, writer: &mut Writer, message: &[u8]) -> io::Result<bool> {
+        let Some(filter) = &mut writer.copy_filter else { return Ok(true) };
+        let buffered_size = writer.ciphertext.len() as u64;
+        filter.admit_message(message, writer.written_size + buffered_size, || {
+            Ok(read_send_state(self.socket.as_ref())?.pending_bytes + buffered_size)
+        })
     }
 
     /// After an idle period, lets the next message carry the TCP acknowledgement of the peer's answer again.
@@ -187,7 +205,7 @@ impl Connection {
             loop {
                 sleep(STALL_CHECK_INTERVAL).await;
                 let state = read_send_state(self.socket.as_ref())?;
-                if !state.has_pending_data {
+                if state.pending_bytes == 0 {
                     break;
                 } else if !state.is_retransmitting || acknowledged_bytes != Some(state.acknowledged_bytes) {
                     (acknowledged_bytes, progressed_at) = (Some(state.acknowledged_bytes), Instant::now());

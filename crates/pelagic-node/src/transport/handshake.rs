@@ -5,6 +5,8 @@
 //! `u16` size. The first payload is the dialer's big-endian `u32` wire version; the other two are
 //! [`Announcement`]s.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use pelagic_protocol::{Lane, PeerId};
 use snow::{HandshakeState, StatelessTransportState};
@@ -12,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::announcement::{Announcement, HANDSHAKE_VERSION, Version};
+use super::datagram::SessionId;
 use super::error::TransportError;
 use super::noise::{KeyPair, start_handshake};
 
@@ -42,13 +45,14 @@ pub(crate) struct Credentials {
     pub(crate) version: Version,
     pub(crate) instance_id: u64,
     pub(crate) upgrade_height: Mutex<Option<u64>>,
-    pub(crate) chain: std::sync::Arc<dyn ChainState>,
+    pub(crate) chain: Arc<dyn ChainState>,
 }
 
 /// An authenticated connection that no runtime polls yet.
 pub(super) struct Session {
     pub(super) stream: std::net::TcpStream,
-    pub(super) cipher: StatelessTransportState,
+    pub(super) id: SessionId,
+    pub(super) cipher: Arc<StatelessTransportState>,
     pub(super) peer_id: PeerId,
     pub(super) announcement: Announcement,
     /// The dialer's last handshake message, which shares a packet with the first records.
@@ -188,6 +192,8 @@ fn finish_handshake(
     unsent_bytes: Vec<u8>,
 ) -> Result<Session, TransportError> {
     let peer_id = get_remote_peer_id(&state);
-    let cipher = state.into_stateless_transport_mode()?;
-    Ok(Session { stream: stream.into_std()?, cipher, peer_id, announcement, unsent_bytes })
+    let id =
+        SessionId::from_be_bytes(*state.get_handshake_hash().first_chunk().expect("the hash has 32 bytes"));
+    let cipher = Arc::new(state.into_stateless_transport_mode()?);
+    Ok(Session { stream: stream.into_std()?, id, cipher, peer_id, announcement, unsent_bytes })
 }

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 use super::connected_peers::ConnectedPeers;
+use super::datagram::StreamEvent;
 use super::error::TransportError;
 use super::handshake::Credentials;
 use super::limits::{LaneLimits, Rate, RateLimiter};
@@ -31,6 +32,8 @@ pub(super) struct LaneContext {
     pub(super) runtime: Handle,
     pub(super) handshake_runtime: Handle,
     pub(super) inbox: mpsc::Sender<Vec<Input>>,
+    /// Present if this lane's sessions key the datagrams.
+    pub(super) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
     pub(super) announced_certificates: mpsc::Sender<Vec<u8>>,
     pub(super) connected_peers: ConnectedPeers,

@@ -14,6 +14,8 @@
 //!   lane, delivers `Input::PeerConnected` before its messages.
 //! - T5: no peer is dialed while this validator's listed address awaits the check for a duplicate, because a new
 //!   connection replaces the one that the peer has with that identity.
+//! - T6: a Certification stream takes no copy of a message that it has yet to deliver, so retries add no load to a
+//!   congested path.
 
 mod address;
 mod announcement;
@@ -21,6 +23,8 @@ mod backoff;
 mod certificate_probe;
 mod connected_peers;
 mod connection;
+mod copies;
+mod datagram;
 mod dialer;
 mod error;
 mod fan_out;
@@ -53,6 +57,8 @@ use tokio::time::Instant;
 pub use self::announcement::Version;
 pub(crate) use self::certificate_probe::fetch_announced_certificate;
 use self::connected_peers::ConnectedPeers;
+use self::datagram::Datagrams;
+pub(crate) use self::datagram::bind_datagram_socket;
 pub(crate) use self::handshake::{ChainState, Credentials};
 use self::lane::LaneContext;
 use self::limits::{RateLimiter, get_limits};
@@ -81,6 +87,8 @@ pub(crate) struct Runtimes {
 /// The settings of a [`Transport`].
 pub(crate) struct TransportConfig {
     pub(crate) credentials: Arc<Credentials>,
+    /// From [`bind_datagram_socket`].
+    pub(crate) datagram_socket: socket2::Socket,
     pub(crate) connection_limits: ConnectionLimits,
     pub(crate) address_overrides: BTreeMap<PeerId, String>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
@@ -101,6 +109,7 @@ enum BackgroundCommand {
 
 /// The protocol thread's handle to both lanes.
 pub(crate) struct Transport {
+    datagrams: Datagrams,
     certification: Arc<Router>,
     background: Arc<Router>,
     background_commands: mpsc::UnboundedSender<Vec<BackgroundCommand>>,
@@ -116,10 +125,17 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub(crate) fn new(config: TransportConfig, runtimes: &Runtimes, metrics: &Arc<Metrics>) -> (Self, Inbox) {
+    pub(crate) fn new(
+        config: TransportConfig,
+        runtimes: &Runtimes,
+        metrics: &Arc<Metrics>,
+    ) -> io::Result<(Self, Inbox)> {
+        let _context = runtimes.protocol.enter();
+        let (event_sender, stream_events) = mpsc::unbounded_channel();
+        let datagrams = Datagrams::new(config.datagram_socket, stream_events, metrics.clone())?;
         let spare_sockets = Arc::new(Semaphore::new(config.connection_limits.spare_dial_sockets));
         let own_address = Arc::new(OwnAddress::default());
-        let create_router = |lane, runtime: &Handle, handshake_runtime: &Handle| {
+        let create_router = |lane, runtime: &Handle, handshake_runtime: &Handle, stream_events| {
             let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
             let router = Router::new(LaneContext {
                 lane,
@@ -129,6 +145,7 @@ impl Transport {
                 runtime: runtime.clone(),
                 handshake_runtime: handshake_runtime.clone(),
                 inbox: sender,
+                stream_events,
                 announced_certificates: config.announced_certificates.clone(),
                 connected_peers: ConnectedPeers::new(metrics.get_lane(lane).connected_peers.clone()),
                 metrics: metrics.get_lane(lane).clone(),
@@ -141,9 +158,9 @@ impl Transport {
             (Arc::new(router), receiver)
         };
         let (certification, certification_inbox) =
-            create_router(Lane::Certification, &runtimes.protocol, &runtimes.listener);
+            create_router(Lane::Certification, &runtimes.protocol, &runtimes.listener, Some(event_sender));
         let (background, background_inbox) =
-            create_router(Lane::Background, &runtimes.background, &runtimes.background);
+            create_router(Lane::Background, &runtimes.background, &runtimes.background, None);
 
         let (background_commands, commands) = mpsc::unbounded_channel();
         let command_bytes = Arc::new(AtomicUsize::new(0));
@@ -154,9 +171,11 @@ impl Transport {
             monitor: Arc::new(PeerMonitor::new(
                 certification.clone(),
                 background.context.clone(),
+                datagrams.get_confirmed_peers().clone(),
                 config.address_overrides,
             )),
             max_pending_handshakes: config.connection_limits.pending_handshakes,
+            datagrams,
             certification,
             background,
             background_commands,
@@ -166,7 +185,7 @@ impl Transport {
             unflushed_peers: Vec::new(),
             fan_out: fan_out::FanOut::default(),
         };
-        (transport, Inbox { certification: certification_inbox, background: background_inbox })
+        Ok((transport, Inbox { certification: certification_inbox, background: background_inbox }))
     }
 
     pub(crate) fn get_monitor(&self) -> &Arc<PeerMonitor> {
@@ -227,9 +246,7 @@ impl Transport {
             return;
         }
         match lane {
-            Lane::Certification => {
-                self.certification.queue_message(&recipients, &payload, &mut self.unflushed_peers);
-            }
+            Lane::Certification => self.datagrams.send_message(recipients, payload),
             Lane::Background if self.command_bytes.load(Ordering::Relaxed) > MAX_COMMAND_BYTES => {
                 self.metrics.get_lane(lane).dropped_messages.inc_by(recipients.len() as u64);
             }
@@ -240,8 +257,26 @@ impl Transport {
         }
     }
 
-    /// Writes the queued messages, with one system call per peer.
+    /// Waits until [`Self::receive_datagrams`] has work. It is cancellation-safe.
+    pub(crate) async fn wait_for_datagrams(&mut self) {
+        self.datagrams.wait_for_input().await;
+    }
+
+    /// Returns the messages that have arrived in datagrams, and the round trips that have ended.
+    pub(crate) fn receive_datagrams(&mut self) -> Vec<Input> {
+        self.datagrams.receive_inputs()
+    }
+
+    /// Returns when [`Self::flush_messages`] must be called at the latest.
+    pub(crate) fn get_deadline(&self) -> Instant {
+        self.datagrams.get_deadline()
+    }
+
+    /// Sends the queued messages: the datagrams that are due with one system call, and each stream's with another.
     pub(crate) fn flush_messages(&mut self) {
+        for (recipients, payload) in self.datagrams.flush_messages() {
+            self.certification.queue_message(&recipients, &payload, &mut self.unflushed_peers);
+        }
         self.fan_out.flush_peers(&self.certification, &mut self.unflushed_peers);
         if !self.unflushed_commands.is_empty() {
             let _ = self.background_commands.send(std::mem::take(&mut self.unflushed_commands));

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::address::Address;
 use super::announcement::Announcement;
+use super::connected_peers::ConnectedPeers;
 use super::connection::Direction;
 use super::dialer::{CONNECT_TIMEOUT, open_session};
 use super::error::TransportError;
@@ -30,6 +31,7 @@ pub(crate) struct PeerReport {
     /// The address that this node dials.
     pub(crate) address: String,
     pub(crate) is_connected: bool,
+    pub(crate) uses_datagrams: bool,
     /// From the last handshake, even one that found another wire version.
     pub(crate) announcement: Option<Announcement>,
 }
@@ -38,6 +40,7 @@ pub(crate) struct PeerReport {
 pub(crate) struct PeerMonitor {
     router: Arc<Router>,
     background: Arc<LaneContext>,
+    datagram_peers: Arc<ConnectedPeers>,
     address_overrides: BTreeMap<PeerId, String>,
     probe_permits: Semaphore,
 }
@@ -46,9 +49,16 @@ impl PeerMonitor {
     pub(super) fn new(
         router: Arc<Router>,
         background: Arc<LaneContext>,
+        datagram_peers: Arc<ConnectedPeers>,
         address_overrides: BTreeMap<PeerId, String>,
     ) -> Self {
-        Self { router, background, address_overrides, probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES) }
+        Self {
+            router,
+            background,
+            datagram_peers,
+            address_overrides,
+            probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+        }
     }
 
     /// Replaces the addresses that the configuration overrides.
@@ -62,15 +72,16 @@ impl PeerMonitor {
 
     /// Returns the admitted peers, in any order. During shutdown there are none.
     pub(crate) async fn list_peers(&self) -> Vec<PeerReport> {
-        let router = self.router.clone();
+        let (router, datagram_peers) = (self.router.clone(), self.datagram_peers.clone());
         let task = self.router.context.handshake_runtime.spawn(async move {
-            let peers = router.list_admitted_peers();
+            let (peers, datagram_peers) = (router.list_admitted_peers(), datagram_peers.list_peers());
             let reports = peers.iter().filter_map(|peer| {
                 let state = peer.state.lock();
                 Some(PeerReport {
                     id: peer.id,
                     address: state.address.as_ref()?.text.clone(),
                     is_connected: !state.connections.is_empty(),
+                    uses_datagrams: datagram_peers.contains(&peer.id),
                     announcement: state.announcement.clone(),
                 })
             });

@@ -171,7 +171,7 @@ impl Router {
         direction: Direction,
     ) -> Result<(), TransportError> {
         self.check_announcement(&mut session, direction)?;
-        let Session { stream, cipher, peer_id, unsent_bytes, .. } = session;
+        let Session { stream, id, cipher, peer_id, unsent_bytes, .. } = session;
         relax_keepalive(&stream, self.context.limits)?;
         let _context = self.context.runtime.enter();
         let table = &mut *self.table.lock();
@@ -185,7 +185,7 @@ impl Router {
         let peers = if is_admitted { &mut table.admitted } else { &mut table.guests };
         let peer = peers.entry(peer_id).or_insert_with(|| Arc::new(Peer::new(peer_id))).clone();
         let (connection, reader) =
-            Connection::new(stream, cipher, unsent_bytes, direction, self.context.lane);
+            Connection::new(stream, cipher.clone(), unsent_bytes, direction, self.context.lane);
         let connection = Arc::new(connection);
         {
             let mut state = peer.state.lock();
@@ -209,7 +209,7 @@ impl Router {
         self.context.metrics.connected_guests.set(table.guests.len() as i64);
         let router = self.clone();
         tokio::spawn(async move {
-            let result = serve_connection(&router.context, &peer, &connection, reader).await;
+            let result = serve_connection(&router.context, &peer, &connection, reader, (id, cipher)).await;
             router.remove_connection(&peer, &connection, result);
         });
         Ok(())

@@ -1,12 +1,15 @@
 //! The task of one established connection: it reads, and continues the writes that found the socket full.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pelagic_protocol::Input;
+use snow::StatelessTransportState;
 use tokio::time::{Instant, sleep};
 
 use super::connection::{Closure, Connection, Direction, Reader};
+use super::datagram::{Control, SessionId, StreamEvent};
 use super::error::TransportError;
 use super::lane::LaneContext;
 use super::limits::{GUEST_MESSAGE_LIMIT, GUEST_RATE, GUEST_READ_SIZE, RECORD_COST, TOTAL_GUEST_RATE};
@@ -18,13 +21,41 @@ pub(super) async fn serve_connection(
     peer: &Peer,
     connection: &Arc<Connection>,
     mut reader: Reader,
+    (session_id, cipher): (SessionId, Arc<StatelessTransportState>),
 ) -> Result<(), TransportError> {
-    tokio::select! {
+    let share_session = async {
+        if let Some(events) = &context.stream_events
+            && let Some(address) = find_datagram_address(context, peer, connection).await
+        {
+            let _ = events.send((peer.id, StreamEvent::Opened { session_id, cipher, address }));
+        }
+        std::future::pending().await
+    };
+    let result = tokio::select! {
         biased;
-        result = resume_writes(context, peer, connection) => Ok(result?),
+        result = resume_writes(context, peer, connection) => result.map_err(TransportError::from),
+        result = share_session => result,
         result = read_messages(context, peer, connection.direction, &mut reader) => result,
         result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
+    };
+    if let Some(events) = &context.stream_events {
+        let _ = events.send((peer.id, StreamEvent::Closed { session_id }));
     }
+    result
+}
+
+/// Returns where `peer` listens. The source of a datagram is never used, so no one can redirect the traffic.
+async fn find_datagram_address(
+    context: &LaneContext,
+    peer: &Peer,
+    connection: &Connection,
+) -> Option<SocketAddr> {
+    let remote = connection.get_remote_address()?;
+    if connection.direction == Direction::Outbound {
+        return Some(remote);
+    }
+    let address = peer.state.lock().address.clone()?;
+    context.handshake_runtime.spawn(async move { address.resolve_nearest(remote.ip()).await }).await.ok()
 }
 
 /// Enforces `acknowledgement_timeout` where the kernel does not. The peer sees a reset, so whichever side dials next
@@ -108,6 +139,13 @@ async fn read_messages(
             let mut state = peer.state.lock();
             state.last_received = now;
             state.rate_limiter.charge_cost(now, rate, cost);
+        }
+        if let Some(events) = &context.stream_events {
+            payloads.retain(|payload| {
+                Control::decode(payload)
+                    .map(|control| events.send((peer.id, StreamEvent::Control(control))))
+                    .is_none()
+            });
         }
         if !payloads.is_empty() {
             let create_input = |payload| Input::Message { peer: peer.id, lane, payload };

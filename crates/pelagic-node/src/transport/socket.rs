@@ -21,8 +21,8 @@ const TCP_RTO_MIN_US: libc::c_int = 45;
 /// stays above the 40 ms of a delayed acknowledgement. A new connection waits three round trips in any case, and
 /// approaches this bound only with traffic.
 const MIN_RETRANSMISSION_TIMEOUT_US: usize = 50_000;
-/// The prefix of `tcp_info` that every kernel since 4.6 fills.
-const TCP_INFO_SIZE: usize = offset_of!(tcp_info, tcpi_notsent_bytes) + size_of::<u32>();
+/// The prefix of `tcp_info` that every kernel since 4.19 fills.
+const TCP_INFO_SIZE: usize = offset_of!(tcp_info, tcpi_bytes_retrans) + size_of::<u64>();
 
 sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; TCP_INFO_SIZE]);
@@ -39,8 +39,8 @@ pub(super) enum SegmentSize {
 /// What the kernel knows about the data written to a socket.
 pub(super) struct SendState {
     pub(super) acknowledged_bytes: u64,
-    /// Whether any data is unsent or unacknowledged.
-    pub(super) has_pending_data: bool,
+    /// The bytes that are unsent or unacknowledged.
+    pub(super) pending_bytes: u64,
     /// Whether the retransmission timer has expired since the last progress. A zero window does not cause that.
     pub(super) is_retransmitting: bool,
 }
@@ -91,11 +91,18 @@ pub(super) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
         *info[offset..].first_chunk().expect("TCP_INFO_SIZE covers the field")
     }
     let info = getsockopt(stream, TcpInfo)?;
+    let read_u32 = |offset| u64::from(u32::from_ne_bytes(read_field(&info, offset)));
+    let read_u64 = |offset| u64::from_ne_bytes(read_field(&info, offset));
+    let acknowledged_bytes = read_u64(offset_of!(tcp_info, tcpi_bytes_acked));
+    let bytes_in_flight = read_u64(offset_of!(tcp_info, tcpi_bytes_sent))
+        .saturating_sub(read_u64(offset_of!(tcp_info, tcpi_bytes_retrans)) + acknowledged_bytes);
+    // The byte counters include a dialer's SYN, and segments that the host itself dropped. The segment count is exact.
+    let segment_count = read_u32(offset_of!(tcp_info, tcpi_unacked));
+    let max_bytes_in_flight = segment_count * read_u32(offset_of!(tcp_info, tcpi_snd_mss));
     Ok(SendState {
-        acknowledged_bytes: u64::from_ne_bytes(read_field(&info, offset_of!(tcp_info, tcpi_bytes_acked))),
-        has_pending_data: [offset_of!(tcp_info, tcpi_unacked), offset_of!(tcp_info, tcpi_notsent_bytes)]
-            .into_iter()
-            .any(|offset| u32::from_ne_bytes(read_field(&info, offset)) > 0),
+        acknowledged_bytes,
+        pending_bytes: bytes_in_flight.min(max_bytes_in_flight).max(segment_count)
+            + read_u32(offset_of!(tcp_info, tcpi_notsent_bytes)),
         is_retransmitting: info[offset_of!(tcp_info, tcpi_retransmits)] > 0,
     })
 }

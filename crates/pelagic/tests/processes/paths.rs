@@ -1,61 +1,114 @@
 //! Network paths that fail without closing their connections.
 
-use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::UdpSocket;
 use std::process::Command;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
 use std::{env, thread};
 
-use crate::diagnostics::{assert_problem, wait_for_members};
-use crate::support::network::{CURRENT_BINARY, Network, derive_main_block};
+use pelagic_test_support::fetch_metric;
+use rustix::process::Signal;
 
-/// Copies `source` to `target`, or discards it while `is_discarding`.
-fn spawn_copy(source: &TcpStream, target: &TcpStream, is_discarding: Arc<AtomicBool>) {
-    let [mut source, mut target] = [source, target].map(|stream| stream.try_clone().unwrap());
-    thread::spawn(move || {
-        let mut buffer = [0; 4096];
-        while let Ok(size @ 1..) = source.read(&mut buffer)
-            && (is_discarding.load(Ordering::Relaxed) || target.write_all(&buffer[..size]).is_ok())
-        {}
-        let _ = target.shutdown(Shutdown::Write);
-    });
+use crate::diagnostics::{assert_problem, wait_for_members};
+use crate::support::firewall::Firewall;
+use crate::support::network::{CURRENT_BINARY, Network, derive_main_block};
+use crate::support::process::send_signal;
+use crate::support::{TIMEOUT, wait_until};
+
+/// Waits until each of the four members has `expected_count(index)` confirmed paths.
+fn wait_for_datagram_paths(network: &Network, expected_count: fn(usize) -> usize) {
+    for (index, node) in network.nodes[..4].iter().enumerate() {
+        wait_until(&format!("{} has {} datagram peers", node.name, expected_count(index)), TIMEOUT, || {
+            (fetch_metric(&node.client_url, "pelagic_datagram_peers") as usize == expected_count(index))
+                .then_some(())
+        });
+    }
 }
 
-/// Returns the address of a proxy for `target`. Each flag makes it discard what that side would receive.
-fn start_proxy(target: SocketAddr, dialer_flag: Arc<AtomicBool>, target_flag: Arc<AtomicBool>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
+#[test]
+fn heights_become_final_whichever_datagrams_a_firewall_drops() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let firewall = Firewall::install(&network, |packet| packet.is_datagram);
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    network.finalize_height(1);
+    wait_for_datagram_paths(&network, |_| 0);
+
+    // Only probes are that small, so every path is confirmed although no message arrives.
+    firewall.set_rule(|packet| packet.is_datagram && packet.size > 100);
+    wait_for_datagram_paths(&network, |_| 3);
+    network.finalize_height(2);
+
+    // No quorum avoids the members that cannot send, or cannot receive.
+    firewall.set_rule(|packet| packet.is_datagram && (packet.sender == 0 || packet.recipient == 1));
+    network.finalize_height(3);
+    wait_for_datagram_paths(&network, |index| usize::from(index >= 2));
+    network.finalize_height(4);
+    let table = network.run_binary(&format!("members --url {}", network.nodes[3].client_url));
+    let paths: Vec<&str> = table.lines().filter_map(|line| line.split_whitespace().last()).collect();
+    assert_eq!(paths, ["path", "tcp", "tcp", "udp", "-"]);
+
+    firewall.set_rule(|_| false);
+    wait_for_datagram_paths(&network, |_| 3);
+}
+
+#[test]
+fn heights_become_final_in_datagrams_alone() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let firewall = Firewall::install(&network, |_| false);
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    // A restart ends any fallback of the genesis, and the long round trip keeps a slow machine from starting another.
+    network.kill_nodes(0..4);
+    network.nodes.iter().for_each(|node| node.edit_config(|config| config.max_round_trip_ms = Some(1000)));
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    wait_for_datagram_paths(&network, |_| 3);
+    firewall.set_rule(|packet| !packet.is_datagram);
+    network.finalize_height(2);
+}
+
+#[test]
+fn heights_become_final_while_the_peer_ports_are_flooded() {
+    let network = Network::start(4);
+    wait_for_datagram_paths(&network, |_| 3);
+    let addresses = [0, 1].map(|index| network.nodes[index].load_config().peer_listen);
+    let (stop, stopped) = mpsc::channel::<()>();
     thread::spawn(move || {
-        for dialer in listener.incoming().flatten() {
-            if let Ok(target) = TcpStream::connect(target) {
-                spawn_copy(&dialer, &target, target_flag.clone());
-                spawn_copy(&target, &dialer, dialer_flag.clone());
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        while stopped.try_recv() == Err(mpsc::TryRecvError::Empty) {
+            for (address, size) in addresses.iter().flat_map(|address| [(address, 40), (address, 60_000)]) {
+                socket.send_to(&[1; 60_000][..size], address).unwrap();
             }
         }
     });
-    address
+    for index in 0..2 {
+        let (node, pid) = (&network.nodes[index], network.processes[index].as_ref().unwrap().get_pid());
+        // The pauses let a single sender overflow the socket on any machine.
+        wait_until("the socket overflows", TIMEOUT, || {
+            send_signal(pid, Signal::STOP);
+            thread::sleep(Duration::from_millis(100));
+            send_signal(pid, Signal::CONT);
+            (fetch_metric(&node.client_url, "pelagic_datagrams_dropped_total{reason=\"overflow\"}") > 0)
+                .then_some(())
+        });
+    }
+    network.finalize_height(4);
+    drop(stop);
+    wait_for_datagram_paths(&network, |_| 3);
+    network.finalize_height(5);
 }
 
 #[test]
 fn members_that_send_but_receive_nothing_are_unreachable() {
     let mut network = Network::create(CURRENT_BINARY, 7, None);
-    let discard_flags: [Arc<AtomicBool>; 7] = Default::default();
-    for (node, dialer_flag) in network.nodes.iter().zip(&discard_flags) {
-        node.edit_config(|config| {
-            config.allow_volatile_storage = true;
-            for (index, target_flag) in discard_flags.iter().enumerate() {
-                let target = network.nodes[index].load_config().peer_listen;
-                let proxy = start_proxy(target, dialer_flag.clone(), target_flag.clone());
-                config.peer_addresses.insert(network.read_transport_key(index), proxy.to_string());
-            }
-        });
-    }
+    network.nodes.iter().for_each(|node| node.edit_config(|config| config.allow_volatile_storage = true));
+    let firewall = Firewall::install(&network, |_| false);
     network.start_nodes(0..7);
     network.wait_for_shares(0..7);
     network.finalize_height(1);
 
-    discard_flags[4..].iter().for_each(|flag| flag.store(true, Ordering::Relaxed));
+    firewall.set_rule(|packet| packet.recipient >= 4);
     network.submit_block(&derive_main_block(2));
     for node in &network.nodes[..4] {
         assert_problem(node, "no_quorum");

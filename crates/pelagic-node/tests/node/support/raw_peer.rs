@@ -85,13 +85,17 @@ impl RawConnection {
         self.stream.write_all(&bytes)
     }
 
+    /// Returns the next message that is not the transport's own probe.
     pub fn receive_message(&mut self) -> Vec<u8> {
         let mut plaintext = self.receive_record();
         let size = u32::from_be_bytes(*plaintext.first_chunk().unwrap()) as usize;
         while plaintext.len() < 4 + size {
             plaintext.extend(self.receive_record());
         }
-        plaintext.split_off(4)
+        match plaintext.split_off(4) {
+            probe if probe.len() == 9 && probe[0] == 0xfd => self.receive_message(),
+            message => message,
+        }
     }
 
     fn receive_record(&mut self) -> Vec<u8> {

@@ -1,0 +1,239 @@
+//! Chooses the medium of each Certification message, and probes the paths. It does no I/O and reads no clock.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::{Input, Lane, PeerId};
+use snow::StatelessTransportState;
+use tokio::time::Instant;
+
+use super::control::Control;
+use super::delivery::Delivery;
+use super::link::Link;
+use super::pacer::{Datagram, Pacer};
+use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
+use super::path::{FALLBACK_DURATION, Medium};
+use super::sweep::Sweep;
+
+/// A later answer is from a process that was paused, and says nothing about a queue.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+
+/// What a connection of the Certification lane tells the endpoint.
+pub(crate) enum StreamEvent {
+    Opened { session_id: SessionId, cipher: Arc<StatelessTransportState>, address: SocketAddr },
+    Closed { session_id: SessionId },
+    Control(Control),
+}
+
+/// What the endpoint has produced, besides datagrams. Its owner drains the fields.
+#[derive(Default)]
+pub(super) struct Output {
+    pub(super) inputs: Vec<Input>,
+    pub(super) stream_messages: Vec<(Vec<PeerId>, Arc<[u8]>)>,
+    /// Whether each peer's path is now confirmed.
+    pub(super) path_changes: Vec<(PeerId, bool)>,
+}
+
+pub(super) struct Endpoint {
+    pub(super) output: Output,
+    /// The zero of the probes' timestamps.
+    origin: Instant,
+    links: HashMap<PeerId, Link>,
+    session_peers: HashMap<SessionId, PeerId>,
+    /// In the order of their first queued message.
+    unflushed_peers: Vec<PeerId>,
+    /// The peers whose probes may have to be repeated.
+    probed_peers: BTreeSet<PeerId>,
+    sweep: Sweep,
+    pacer: Pacer,
+    overloaded_until: Instant,
+}
+
+impl Endpoint {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            output: Output::default(),
+            origin: now,
+            links: HashMap::new(),
+            session_peers: HashMap::new(),
+            unflushed_peers: Vec::new(),
+            probed_peers: BTreeSet::new(),
+            sweep: Sweep::new(now),
+            pacer: Pacer::default(),
+            overloaded_until: now,
+        }
+    }
+
+    /// Returns when [`Self::poll_datagrams`] must be called at the latest.
+    pub(super) fn get_deadline(&self) -> Instant {
+        self.pacer.get_deadline().into_iter().fold(self.sweep.get_deadline(), Instant::min)
+    }
+
+    /// Records that the socket cannot keep up. For a while, every message then starts a fallback, and probes in
+    /// datagrams get no answer.
+    pub(super) fn record_overload(&mut self, now: Instant) {
+        self.overloaded_until = now + FALLBACK_DURATION;
+    }
+
+    pub(super) fn handle_stream_event(&mut self, now: Instant, peer: PeerId, event: StreamEvent) {
+        match event {
+            StreamEvent::Opened { session_id, cipher, address } => {
+                let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
+                entry.insert(peer);
+                let link = self.links.entry(peer).or_insert_with(|| Link::new(now));
+                if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
+                    self.session_peers.remove(&displaced);
+                }
+                self.output.path_changes.push((peer, false));
+            }
+            StreamEvent::Closed { session_id } => {
+                if let Entry::Occupied(mut entry) = self.links.entry(peer)
+                    && !entry.get_mut().close_session(session_id)
+                {
+                    for session_id in entry.remove().iterate_session_ids() {
+                        self.session_peers.remove(&session_id);
+                    }
+                    self.output.path_changes.push((peer, false));
+                }
+            }
+            StreamEvent::Control(control) => self.handle_control(now, peer, Medium::Stream, control),
+        }
+    }
+
+    pub(super) fn handle_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Rejection> {
+        let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
+        let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
+        let link = self.links.get_mut(&peer).expect("each session has a link");
+        for payload in link.decode_datagram(now, session_id, datagram)? {
+            match Control::decode(&payload) {
+                Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
+                None => self.output.inputs.push(Input::Message { peer, lane: Lane::Certification, payload }),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_control(&mut self, now: Instant, peer: PeerId, medium: Medium, control: Control) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let was_confirmed = link.path.is_confirmed();
+        match control {
+            Control::Fallback => link.path.start_fallback(now),
+            Control::Probe { .. } if medium == Medium::Datagram && now < self.overloaded_until => {}
+            Control::Probe { sent_at_us } => {
+                // One direction works, so a probe of the other shares the answer's datagram.
+                let needs_probe = medium == Medium::Datagram
+                    && !was_confirmed
+                    && (link.path.is_untested() || link.path.has_probe_expired(now));
+                self.send_control(peer, medium, Control::Answer { sent_at_us });
+                if needs_probe {
+                    self.send_probe(now, peer);
+                }
+            }
+            Control::Answer { sent_at_us } => {
+                let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
+                let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
+                if std::mem::take(&mut link.awaits_sample) {
+                    self.output.inputs.push(Input::RoundTrips(vec![(peer, round_trip)]));
+                }
+                link.path.record_answer(medium);
+                if link.path.is_confirmed() != was_confirmed {
+                    self.output.path_changes.push((peer, !was_confirmed));
+                    if was_confirmed {
+                        self.sweep.record_failure();
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_control(&mut self, peer: PeerId, medium: Medium, control: Control) {
+        let message = control.encode().into();
+        if medium == Medium::Stream {
+            self.output.stream_messages.push((vec![peer], message));
+        } else if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
+            self.unflushed_peers.push(peer);
+        }
+    }
+
+    fn send_probe(&mut self, now: Instant, peer: PeerId) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
+        link.path.record_probe(now);
+        if link.path.is_silent() {
+            self.send_control(peer, Medium::Stream, probe);
+        }
+        self.send_control(peer, Medium::Datagram, probe);
+        self.probed_peers.insert(peer);
+    }
+
+    /// Queues `payload` for each of `recipients`, in datagrams, on the stream, or both.
+    pub(super) fn send_message(
+        &mut self,
+        now: Instant,
+        mut recipients: Vec<PeerId>,
+        payload: Arc<[u8]>,
+        mut delivery: Delivery,
+    ) {
+        delivery.starts_fallback |= now < self.overloaded_until;
+        recipients.retain(|peer| self.route_message(now, *peer, &payload, delivery));
+        if !recipients.is_empty() {
+            self.output.stream_messages.push((recipients, payload));
+        }
+    }
+
+    /// Queues the datagrams of `payload` for `peer`, and returns whether the stream must carry it.
+    fn route_message(&mut self, now: Instant, peer: PeerId, payload: &Arc<[u8]>, delivery: Delivery) -> bool {
+        let Some(link) = self.links.get_mut(&peer) else { return true };
+        let requests_fallback = delivery.starts_fallback && link.path.request_fallback(now);
+        let needs_probe = delivery.datagram_count > 0 && link.path.is_untested();
+        let is_in_fallback = link.path.is_in_fallback(now);
+        let datagram_count = match link.path.is_confirmed() {
+            true => delivery.datagram_count.saturating_sub(is_in_fallback.into()),
+            false => 0,
+        };
+        if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {
+            self.unflushed_peers.push(peer);
+        }
+        if requests_fallback {
+            self.send_control(peer, Medium::Stream, Control::Fallback);
+        }
+        if needs_probe {
+            self.send_probe(now, peer);
+        }
+        datagram_count == 0 || is_in_fallback
+    }
+
+    /// Sends the probes that are due, encodes the queued messages, and returns the datagrams to send now.
+    pub(super) fn poll_datagrams(&mut self, now: Instant) -> Vec<Datagram> {
+        self.poll_probes(now);
+        let mut datagrams = Vec::with_capacity(self.unflushed_peers.len());
+        for peer in self.unflushed_peers.drain(..) {
+            if let Some(link) = self.links.get_mut(&peer) {
+                link.flush_messages(&mut datagrams);
+            }
+        }
+        self.pacer.schedule_datagrams(now, datagrams);
+        self.pacer.poll_datagrams(now)
+    }
+
+    fn poll_probes(&mut self, now: Instant) {
+        let Some(sampled_peers) = self.sweep.poll_tick(now, self.links.keys().copied()) else { return };
+        for peer in std::mem::take(&mut self.probed_peers) {
+            match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
+                Some(path) if path.has_probe_expired(now) => self.send_probe(now, peer),
+                Some(_) => drop(self.probed_peers.insert(peer)),
+                None => {}
+            }
+        }
+        for peer in sampled_peers {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.awaits_sample = true;
+            if !link.path.is_awaiting_answer() {
+                self.send_probe(now, peer);
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Agreement messages in authenticated UDP datagrams, with a fallback to the stream. `docs/transport.md` has the rules.
+//!
+//! The protocol thread owns all of this state. Only this file and [`socket`] do I/O.
+
+mod control;
+mod delivery;
+mod endpoint;
+mod link;
+mod pacer;
+mod packet;
+mod path;
+mod socket;
+mod sweep;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::{Input, Lane, PeerId};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+pub(super) use self::control::Control;
+use self::delivery::Delivery;
+use self::endpoint::Endpoint;
+pub(super) use self::endpoint::StreamEvent;
+use self::packet::Rejection;
+pub(super) use self::packet::SessionId;
+pub(crate) use self::socket::bind_datagram_socket;
+use self::socket::{Arrival, BATCH_SIZE, DatagramSocket};
+use super::connected_peers::ConnectedPeers;
+use super::limits::{Rate, RateLimiter};
+use crate::telemetry::metrics::Metrics;
+
+/// The most datagrams that are read before the thread's other tasks run.
+const MAX_READ_COUNT: usize = 1024;
+/// A datagram that has waited longer in the socket is discarded unread. Its sender has retried on the stream by then.
+const MAX_AGE: Duration = Duration::from_secs(2);
+/// The rejected datagrams, including second copies, above which the socket counts as flooded.
+const REJECTION_RATE: Rate = Rate { cost_per_second: 50_000, burst: Duration::from_millis(100) };
+/// For how long a flooded socket is not read.
+const FLOOD_PAUSE: Duration = Duration::from_millis(50);
+
+/// The protocol thread's handle to the datagrams.
+pub(super) struct Datagrams {
+    socket: DatagramSocket,
+    endpoint: Endpoint,
+    stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
+    confirmed_peers: Arc<ConnectedPeers>,
+    rejection_limiter: RateLimiter,
+    paused_until: Option<Instant>,
+    has_unread_datagrams: bool,
+    metrics: Arc<Metrics>,
+}
+
+impl Datagrams {
+    /// Registers `socket` with the current runtime.
+    pub(super) fn new(
+        socket: socket2::Socket,
+        stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
+        let now = Instant::now();
+        Ok(Self {
+            socket: DatagramSocket::new(socket)?,
+            endpoint: Endpoint::new(now),
+            stream_events,
+            confirmed_peers: Arc::new(ConnectedPeers::new(metrics.datagrams.confirmed_peers.clone())),
+            rejection_limiter: RateLimiter::new(now),
+            paused_until: None,
+            has_unread_datagrams: false,
+            metrics,
+        })
+    }
+
+    /// Returns the peers whose datagrams work in both directions.
+    pub(super) fn get_confirmed_peers(&self) -> &Arc<ConnectedPeers> {
+        &self.confirmed_peers
+    }
+
+    /// Returns when [`Self::flush_messages`] must be called at the latest.
+    pub(super) fn get_deadline(&self) -> Instant {
+        self.endpoint.get_deadline()
+    }
+
+    /// Waits until [`Self::receive_inputs`] has work. It is cancellation-safe.
+    pub(super) async fn wait_for_input(&mut self) {
+        let wait_for_socket = async {
+            if let Some(paused_until) = self.paused_until {
+                return sleep_until(paused_until).await;
+            } else if self.has_unread_datagrams {
+                tokio::task::yield_now().await;
+            }
+            self.socket.wait_until_readable().await;
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_socket => {}
+            Some((peer, event)) = self.stream_events.recv() => {
+                self.endpoint.handle_stream_event(Instant::now(), peer, event);
+            }
+        }
+    }
+
+    /// Returns the messages and round trips that have arrived, without waiting.
+    pub(super) fn receive_inputs(&mut self) -> Vec<Input> {
+        let now = Instant::now();
+        while let Ok((peer, event)) = self.stream_events.try_recv() {
+            self.endpoint.handle_stream_event(now, peer, event);
+        }
+        self.paused_until.take_if(|paused_until| *paused_until <= now);
+        if self.paused_until.is_none() {
+            self.has_unread_datagrams = (0..MAX_READ_COUNT / BATCH_SIZE).all(|_| self.receive_batch(now));
+            if !self.rejection_limiter.compute_delay(now, REJECTION_RATE).is_zero() {
+                self.paused_until = Some(now + FLOOD_PAUSE);
+                self.endpoint.record_overload(now);
+            }
+        }
+        std::mem::take(&mut self.endpoint.output.inputs)
+    }
+
+    fn receive_batch(&mut self, now: Instant) -> bool {
+        let (counters, lane) = (&self.metrics.datagrams, self.metrics.get_lane(Lane::Certification));
+        self.socket.receive_batch(|Arrival { bytes, age, overflow_count }| {
+            if overflow_count > 0 {
+                counters.overflowed.inc_by(overflow_count.into());
+                self.endpoint.record_overload(now);
+            }
+            if age > MAX_AGE {
+                counters.stale.inc();
+            } else if let Err(rejection) = self.endpoint.handle_datagram(now, bytes) {
+                self.rejection_limiter.charge_cost(now, REJECTION_RATE, 1);
+                match rejection {
+                    Rejection::Invalid => counters.invalid.inc(),
+                    Rejection::Duplicate => counters.duplicate.inc(),
+                    Rejection::Throttled => counters.throttled.inc(),
+                };
+            } else {
+                counters.received.inc();
+                lane.received_bytes.inc_by(bytes.len() as u64);
+            }
+        })
+    }
+
+    pub(super) fn send_message(&mut self, recipients: Vec<PeerId>, payload: Arc<[u8]>) {
+        let delivery = Delivery::classify_message(&payload);
+        self.endpoint.send_message(Instant::now(), recipients, payload, delivery);
+    }
+
+    /// Sends the datagrams that are due, and returns the messages that the stream must carry, with their recipients.
+    pub(super) fn flush_messages(&mut self) -> Vec<(Vec<PeerId>, Arc<[u8]>)> {
+        let datagrams = self.endpoint.poll_datagrams(Instant::now());
+        if !datagrams.is_empty() {
+            self.metrics.datagrams.refused.inc_by(self.socket.send_datagrams(&datagrams) as u64);
+            self.metrics.datagrams.sent.inc_by(datagrams.len() as u64);
+            let size: usize = datagrams.iter().map(|datagram| datagram.bytes.len()).sum();
+            self.metrics.get_lane(Lane::Certification).sent_bytes.inc_by(size as u64);
+        }
+        for (peer, is_confirmed) in self.endpoint.output.path_changes.drain(..) {
+            self.confirmed_peers
+                .update_peers(|ids| if is_confirmed { ids.insert(peer) } else { ids.remove(&peer) });
+        }
+        std::mem::take(&mut self.endpoint.output.stream_messages)
+    }
+}

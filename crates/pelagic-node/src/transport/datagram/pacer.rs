@@ -1,0 +1,52 @@
+//! When each encoded datagram is sent. `journal/datagrams.md` has the measurements behind the constants.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The time from a datagram to its second copy.
+pub(super) const COPY_DELAY: Duration = Duration::from_millis(5);
+/// A flush leaves in bursts of this many datagrams, since a link with a short queue would drop the end of a broadcast.
+const MIN_BURST_SIZE: usize = 100;
+/// A larger flush has larger bursts, so that pacing bounds the delay and not the throughput.
+const MAX_BURST_COUNT: usize = 8;
+const BURST_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Clone)]
+pub(super) struct Datagram {
+    pub(super) address: SocketAddr,
+    pub(super) bytes: Vec<u8>,
+    pub(super) needs_copy: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    bursts: BTreeMap<Instant, Vec<Datagram>>,
+}
+
+impl Pacer {
+    pub(super) fn schedule_datagrams(&mut self, now: Instant, datagrams: Vec<Datagram>) {
+        let burst_size = MIN_BURST_SIZE.max(datagrams.len().div_ceil(MAX_BURST_COUNT));
+        let (mut datagrams, mut due_at) = (datagrams.into_iter(), now);
+        while datagrams.len() > 0 {
+            self.bursts.entry(due_at).or_default().extend(datagrams.by_ref().take(burst_size));
+            due_at += BURST_INTERVAL;
+        }
+    }
+
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        self.bursts.keys().next().copied()
+    }
+
+    /// Returns the datagrams that are due, and schedules their second copies.
+    pub(super) fn poll_datagrams(&mut self, now: Instant) -> Vec<Datagram> {
+        let due: Vec<Datagram> =
+            self.bursts.extract_if(..=now, |_, _| true).flat_map(|(_, burst)| burst).collect();
+        let originals = due.iter().filter(|datagram| datagram.needs_copy);
+        let copies = originals.map(|original| Datagram { needs_copy: false, ..original.clone() });
+        self.schedule_datagrams(now + COPY_DELAY, copies.collect());
+        due
+    }
+}

@@ -1,0 +1,137 @@
+//! The wire format of a datagram, and its replay protection.
+//!
+//! A datagram is a session identifier, a nonce, and one Noise transport message; both numbers are big-endian `u64`s.
+//! The plaintext is a sequence of messages, each after its big-endian `u16` size. The keys are those of a
+//! Certification connection, whose records count their nonces from 0, while datagrams count from 2^63.
+
+use std::sync::Arc;
+
+use pelagic_crypto::aead::TAG_SIZE;
+use snow::StatelessTransportState;
+
+/// With its headers, such a datagram fits the 1,280 bytes that every IPv6 path and common tunnel carries.
+pub(super) const MAX_DATAGRAM_SIZE: usize = 1200;
+const HEADER_SIZE: usize = 16;
+const MAX_PLAINTEXT_SIZE: usize = MAX_DATAGRAM_SIZE - HEADER_SIZE - TAG_SIZE;
+const MESSAGE_HEADER_SIZE: usize = 2;
+pub(super) const MAX_MESSAGE_SIZE: usize = MAX_PLAINTEXT_SIZE - MESSAGE_HEADER_SIZE;
+const FIRST_NONCE: u64 = 1 << 63;
+
+/// The first bytes of a connection's handshake hash. It selects the keys, and is not secret.
+pub(crate) type SessionId = u64;
+
+/// Why a received datagram is discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Rejection {
+    /// It is malformed, fails authentication, or names no current session.
+    Invalid,
+    /// Its nonce was already received, as that of a second copy is, or lies below the replay window.
+    Duplicate,
+    /// Its sender exceeds the rate limit.
+    Throttled,
+}
+
+/// The nonces received, as in RFC 4303.
+struct ReplayWindow {
+    highest_nonce: u64,
+    /// Bit `i` is set if `highest_nonce - i` was received.
+    bitmap: u128,
+}
+
+impl ReplayWindow {
+    /// Every nonce of the stream counts as received.
+    const INITIAL: Self = Self { highest_nonce: FIRST_NONCE - 1, bitmap: u128::MAX };
+    const SIZE: u64 = u128::BITS as u64;
+
+    fn is_new(&self, nonce: u64) -> bool {
+        self.highest_nonce
+            .checked_sub(nonce)
+            .is_none_or(|age| age < Self::SIZE && self.bitmap >> age & 1 == 0)
+    }
+
+    /// Requires [`Self::is_new`].
+    fn record_nonce(&mut self, nonce: u64) {
+        if let Some(advance) = nonce.checked_sub(self.highest_nonce) {
+            self.bitmap = if advance < Self::SIZE { self.bitmap << advance } else { 0 };
+            self.highest_nonce = nonce;
+        }
+        self.bitmap |= 1 << (self.highest_nonce - nonce);
+    }
+}
+
+/// Both directions of one session.
+pub(super) struct PacketCodec {
+    session_id: SessionId,
+    cipher: Arc<StatelessTransportState>,
+    next_nonce: u64,
+    window: ReplayWindow,
+}
+
+pub(super) fn read_session_id(datagram: &[u8]) -> Option<SessionId> {
+    datagram.first_chunk().copied().map(u64::from_be_bytes)
+}
+
+impl PacketCodec {
+    /// No other codec may use `cipher`, or nonces would repeat.
+    pub(super) fn new(session_id: SessionId, cipher: Arc<StatelessTransportState>) -> Self {
+        Self { session_id, cipher, next_nonce: FIRST_NONCE, window: ReplayWindow::INITIAL }
+    }
+
+    pub(super) fn get_session_id(&self) -> SessionId {
+        self.session_id
+    }
+
+    /// Packs `messages`, each of at most [`MAX_MESSAGE_SIZE`] bytes, in order, and passes each datagram to `emit`.
+    pub(super) fn encode_messages<'a>(
+        &mut self,
+        messages: impl IntoIterator<Item = &'a [u8]>,
+        mut emit: impl FnMut(Vec<u8>),
+    ) {
+        let mut plaintext = Vec::new();
+        for message in messages {
+            if plaintext.len() + MESSAGE_HEADER_SIZE + message.len() > MAX_PLAINTEXT_SIZE {
+                emit(self.encrypt_datagram(&plaintext));
+                plaintext.clear();
+            }
+            plaintext.reserve(MESSAGE_HEADER_SIZE + message.len());
+            plaintext.extend_from_slice(&(message.len() as u16).to_be_bytes());
+            plaintext.extend_from_slice(message);
+        }
+        if !plaintext.is_empty() {
+            emit(self.encrypt_datagram(&plaintext));
+        }
+    }
+
+    pub(super) fn encrypt_datagram(&mut self, plaintext: &[u8]) -> Vec<u8> {
+        let mut datagram = vec![0; HEADER_SIZE + plaintext.len() + TAG_SIZE];
+        let (header, body) = datagram.split_at_mut(HEADER_SIZE);
+        header.copy_from_slice([self.session_id, self.next_nonce].map(u64::to_be_bytes).as_flattened());
+        self.cipher
+            .write_message(self.next_nonce, plaintext, body)
+            .expect("body fits the ciphertext and 2^63 nonces are never exhausted");
+        self.next_nonce += 1;
+        datagram
+    }
+
+    /// Returns the messages of `datagram`. A duplicate costs no decryption, and a forgery changes no state.
+    pub(super) fn decode_datagram(&mut self, datagram: &[u8]) -> Result<Vec<Vec<u8>>, Rejection> {
+        let body = datagram.strip_prefix(&self.session_id.to_be_bytes()).ok_or(Rejection::Invalid)?;
+        let (nonce, ciphertext) = body.split_first_chunk().ok_or(Rejection::Invalid)?;
+        let nonce = u64::from_be_bytes(*nonce);
+        if !self.window.is_new(nonce) {
+            return Err(Rejection::Duplicate);
+        }
+        let mut buffer = [0; MAX_PLAINTEXT_SIZE];
+        let size =
+            self.cipher.read_message(nonce, ciphertext, &mut buffer).map_err(|_| Rejection::Invalid)?;
+        self.window.record_nonce(nonce);
+        let (mut remainder, mut messages) = (&buffer[..size], Vec::new());
+        while let Some((header, body)) = remainder.split_first_chunk()
+            && let Some((message @ [_, ..], next)) = body.split_at_checked(u16::from_be_bytes(*header).into())
+        {
+            messages.push(message.to_vec());
+            remainder = next;
+        }
+        if remainder.is_empty() && !messages.is_empty() { Ok(messages) } else { Err(Rejection::Invalid) }
+    }
+}
