@@ -8,13 +8,13 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, CeremonyError, Complaint, ComplaintError, Dealing, DealingError, PublicSharing};
 
 use crate::dkg::{read_archive, read_complaints};
-use crate::reconfiguration::Reports;
+use crate::monitoring::Reports;
 use crate::types::bytes::{Bytes, Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::completion::{CeremonyParameters, Completion};
 use crate::types::derived_sharing::DerivedSharing;
 use crate::types::entry::{
-    Activation, CompleteDealing, Entry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
+    Activation, CompleteDealing, Entry, LegacyEntry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
 };
 use crate::types::genesis::Schedule;
 use crate::types::identifiers::{CeremonyId, ControlLogId};
@@ -77,7 +77,7 @@ fn read_sharing_entries(store: &dyn Store, root: Hash, sharing: &Sharing) -> io:
     let activation =
         Activation { transcript_root: root, group_key: Bytes(sharing.public.get_group_key().to_bytes()) };
     let (hashes, activate) = match &sharing.transcript {
-        VersionedTranscript::V1(hashes) => (hashes.clone(), Entry::ActivateV1(activation)),
+        VersionedTranscript::V1(hashes) => (hashes.clone(), Entry::Legacy(LegacyEntry::Activate(activation))),
         VersionedTranscript::V2(transcript) => {
             let dealers = transcript.dealings.iter().map(|named| named.dealer).collect();
             (vec![transcript.open_hash], Entry::Activate { activation, dealers, complaints: Vec::new() })
@@ -276,11 +276,11 @@ fn verify_archive_v1(
     sharing: &Sharing,
     entries: &[Arc<Entry>],
 ) -> Result<(), TranscriptError> {
-    let close = entries
-        .iter()
-        .rev()
-        .find_map(|entry| if let Entry::CloseV1(listed) = &**entry { Some(listed) } else { None });
-    let (Entry::OpenV1 { header, registrations }, Some(listed)) = (&*entries[0], close) else {
+    let close = entries.iter().rev().find_map(|entry| {
+        if let Entry::Legacy(LegacyEntry::Close(listed)) = &**entry { Some(listed) } else { None }
+    });
+    let (Entry::Legacy(LegacyEntry::Open { header, registrations }), Some(listed)) = (&*entries[0], close)
+    else {
         return Err(TranscriptError::Incomplete { root });
     };
     let archive = store
@@ -294,9 +294,9 @@ fn verify_archive_v1(
     // Only dealings whose hashes `root` commits to are used, so batch weights derived from it are unpredictable.
     let rng = &mut RandomGenerator::from_seed(root.0);
     let dealings = verify_dealings(&ceremony, archive.iter().map(|(_, dealing)| dealing), rng)?;
-    let complaints = entries
-        .iter()
-        .flat_map(|entry| if let Entry::QualifyV1(complaints) = &**entry { &complaints[..] } else { &[] });
+    let complaints = entries.iter().flat_map(|entry| {
+        if let Entry::Legacy(LegacyEntry::Qualify(complaints)) = &**entry { &complaints[..] } else { &[] }
+    });
     let mut qualified = Vec::new();
     for &(dealer, hash) in listed {
         let dealing =

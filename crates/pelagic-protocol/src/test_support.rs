@@ -11,7 +11,7 @@ use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::threshold::aggregate_signatures;
-use pelagic_dkg::PublicSharing;
+use pelagic_dkg::{PublicSharing, Registration};
 use zeroize::Zeroizing;
 
 use crate::context::Context;
@@ -19,7 +19,7 @@ use crate::finality::{Epochs, Ledger};
 use crate::job::JobResult;
 use crate::reconfiguration::ControlLog;
 use crate::safety::{RecoveryProof, Signer};
-use crate::types::entry::{Activation, Entry, Open, OpenHeader, ReceiverKey};
+use crate::types::entry::{Activation, Entry, KeyRegistration, Open, OpenHeader, ReceiverKey};
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, View};
 use crate::types::log_file::LogFile;
@@ -125,6 +125,12 @@ pub fn create_rng() -> RandomGenerator {
     RandomGenerator::from_seed([1; 32])
 }
 
+/// Returns a registration whose proof is invalid.
+pub fn create_fake_registration(needs_share: bool) -> KeyRegistration {
+    let proof = Registration { encryption_key: [0; 48], possession_proof: [0; 80], signature: [0; 80] };
+    KeyRegistration { needs_share, proof }
+}
+
 pub fn create_position(log: u64, index: u32) -> LogPosition {
     LogPosition { log: ControlLogId(log), index }
 }
@@ -179,6 +185,18 @@ impl Fixture {
         peers.sort_unstable();
         context.admitted_peers = peers.into();
         context
+    }
+
+    pub fn create_genesis_header(&self) -> OpenHeader {
+        let root = self.genesis.committee.get_root();
+        OpenHeader {
+            kind: CeremonyKind::Genesis,
+            ceremony: LogPosition::default(),
+            dealers: root,
+            receivers: root,
+            source: Hash::ZERO,
+            identity_table: None,
+        }
     }
 
     pub fn create_ledger(&self) -> Ledger {

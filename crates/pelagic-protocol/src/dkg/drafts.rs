@@ -3,18 +3,17 @@
 use super::registry::Registry;
 use super::session::Session;
 use crate::context::Context;
-use crate::reconfiguration::{DraftChecker, Preparation};
+use crate::reconfiguration::{DraftChecker, OpenPlan, Preparation};
 use crate::safety::{CheckedEntry, OpenInputs};
 use crate::sync::Downloader;
-use crate::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
+use crate::types::entry::{Draft, Open, ReceiverKey};
 use crate::types::identifiers::PeerId;
 use crate::types::identity::PublicIdentity;
-use crate::types::report::CeremonyKind;
 
 /// The state from which drafts for the head follow.
 pub(super) struct Drafts<'a> {
     /// The header of the valid Open, with what it names.
-    pub opening: Option<(OpenHeader, OpenInputs)>,
+    pub opening: Option<(&'a OpenPlan, OpenInputs)>,
     pub registry: &'a mut Registry,
     /// The session of the running ceremony.
     pub session: Option<&'a mut Session>,
@@ -23,23 +22,21 @@ pub(super) struct Drafts<'a> {
 impl Drafts<'_> {
     /// Returns the Open with every verified registration.
     pub fn build_open(&self) -> Option<Draft> {
-        let (header, inputs) = self.opening.as_ref()?;
+        let (plan, inputs) = self.opening.as_ref()?;
         let choose_key =
             |member: &PublicIdentity| match self.registry.find_registration(&member.transport_key) {
                 Some(registration) => ReceiverKey::Fresh(registration.clone()),
                 None => inputs.find_inherited_key(member),
             };
         let keys = inputs.receivers.get_members().iter().map(choose_key).collect();
-        Some(Draft::Open(Open { header: *header, keys }))
+        Some(Draft::Open(Open { header: plan.header, keys }))
     }
 
     fn prepare_open_check(&mut self, context: &mut Context, inputs: OpenInputs, open: &Open) -> Preparation {
         if !self.registry.poll_acceptance(context, open, &inputs.receivers) {
             return Preparation::Waiting(0);
         }
-        let needs_share =
-            |key: &ReceiverKey| matches!(key, ReceiverKey::Fresh(registration) if registration.needs_share);
-        if open.header.kind == CeremonyKind::Refresh && !open.keys.iter().any(needs_share) {
+        if !self.opening.as_ref().is_some_and(|(plan, _)| plan.is_due(open.iterate_requesters())) {
             return Preparation::Ready(Box::new(|_| Ok(None)));
         }
         let known: Vec<_> = inputs
@@ -57,7 +54,7 @@ impl Drafts<'_> {
 impl DraftChecker for Drafts<'_> {
     fn is_expected(&self, draft: &Draft) -> bool {
         match draft {
-            Draft::Open(open) => self.opening.as_ref().is_some_and(|(header, _)| *header == open.header),
+            Draft::Open(open) => self.opening.as_ref().is_some_and(|(plan, _)| plan.header == open.header),
             Draft::Activate { .. } => self.session.is_some(),
         }
     }

@@ -200,18 +200,21 @@ impl Ceremonies {
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
-        (log, next_height): (&mut ControlLog, Height),
+        (log, next_height): (&ControlLog, Height),
         (objects, downloader): (&mut Objects, &mut Downloader),
     ) {
         self.follow_head(context, log);
-        log.succession.load_table(context, objects);
         self.shares.advance_shares(context, signer, log, objects);
         if !signer.can_sign() {
             return;
         }
         self.participation.advance_stage(context, signer, log, (objects, downloader));
 
-        let (current, plan) = (log.get_current_epoch(), poll_open_plan(context, log, next_height));
+        let current = log.get_current_epoch();
+        let source =
+            current.get_live_sharings().last().and_then(|root| objects.request_sharing(context, *root));
+        let is_carried = source.is_some_and(|source| source.is_carried_into(log.get_head().log));
+        let plan = poll_open_plan(context, log, next_height, is_carried);
         if let Some(session) = self.participation.get_running_session() {
             session.set_superseded(plan.is_some());
         }
@@ -230,17 +233,18 @@ impl Ceremonies {
         else {
             return;
         };
-        let opening = plan.as_ref().and_then(|OpenPlan { header, receivers, identity_table }| {
-            let source = match header.kind {
-                CeremonyKind::Genesis => None,
-                _ => Some(objects.request_sharing(context, header.source)?),
-            };
-            let (receivers, identity_table) = (receivers.clone(), identity_table.clone());
-            Some((
-                *header,
-                OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table },
-            ))
-        });
+        let opening =
+            plan.as_ref().and_then(|plan @ OpenPlan { header, receivers, identity_table, .. }| {
+                let source = match header.kind {
+                    CeremonyKind::Genesis => None,
+                    _ => Some(objects.request_sharing(context, header.source)?),
+                };
+                let (receivers, identity_table) = (receivers.clone(), identity_table.clone());
+                Some((
+                    plan,
+                    OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table },
+                ))
+            });
         let can_open =
             opening.is_some() && due_plan.is_some_and(|plan| self.registry.poll_readiness(context, plan));
         let session = self.participation.get_running_session();

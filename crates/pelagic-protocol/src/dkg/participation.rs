@@ -99,11 +99,11 @@ impl Participation {
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
-        log: &mut ControlLog,
+        log: &ControlLog,
         (objects, downloader): (&mut Objects, &mut Downloader),
     ) {
-        let running = log.get_running().filter(|running| running.get_open().is_some());
-        let is_running = |ceremony| running.is_some_and(|running| running.header.ceremony == ceremony);
+        let running = log.get_running();
+        let is_running = |ceremony| running.is_some_and(|running| running.open.header.ceremony == ceremony);
         self.stage = match (std::mem::take(&mut self.stage), running) {
             (Stage::Preparing(ceremony), _) if is_running(ceremony) => Stage::Preparing(ceremony),
             (Stage::Running(session), _) if is_running(session.get_id()) => Stage::Running(session),
@@ -125,17 +125,11 @@ impl Participation {
         let is_running = running.is_some();
         if let Some(session) = self.get_session() {
             session.advance_session(context, signer, downloader, is_running);
-            log.record_progress(
-                context,
-                session.get_id(),
-                session.get_phase(),
-                &session.list_valid_complaints(),
-            );
         }
         if let Stage::Lingering { session, needs_archive: needs_archive @ true, .. } = &mut self.stage
-            && let Some(root) =
-                log.get_reports().find_report(session.get_id()).and_then(|report| report.transcript_root)
-            && let Some(sharing) = objects.request_object::<Sharing>(context, root, None)
+            && let Some(sharing) =
+                objects.find_object::<Sharing>(log.get_current_epoch().get_newest_sharing())
+            && sharing.ceremony == session.get_id()
             && let Some(transcript) = sharing.get_transcript()
         {
             *needs_archive = !session.archive_dealings(context, downloader, &transcript.dealings);
@@ -152,16 +146,16 @@ fn prepare_session(
 ) -> Option<CeremonyId> {
     let (dealers, receivers) = (log.get_current_epoch().committee.clone(), running.receivers.clone());
     dealers.find_member(&context.own_keys).or(receivers.find_member(&context.own_keys))?;
-    let source = match running.header.source {
+    let source = match running.open.header.source {
         Hash::ZERO => None,
         root => Some(objects.request_object::<Sharing>(context, root, None)?.public.clone()),
     };
-    let (open, genesis_hash) = (running.get_open()?.clone(), context.genesis.hash);
+    let (open, genesis_hash) = (running.open.clone(), context.genesis.hash);
     context.spawn_job(JobQueue::Arithmetic, move |_| {
         let parameters = CeremonyParameters::new(genesis_hash, open, dealers, receivers, source);
         Ok(CeremonyResult::Prepared(Arc::new(
             parameters.expect("the endorsers verified the keys of the Open"),
         )))
     });
-    Some(running.header.ceremony)
+    Some(running.open.header.ceremony)
 }

@@ -94,9 +94,6 @@ impl Registry {
             let verified_at = self.verified.get(&owner).map_or(context.now, |(_, time)| *time);
             self.verified.insert(owner, (registration, verified_at));
         }
-        let is_requested =
-            self.verified.values().any(|(registration, _)| registration.get_registration().needs_share);
-        self.refresh_requested_at = is_requested.then(|| self.refresh_requested_at.unwrap_or(context.now));
     }
 
     /// Verifies the registrations of the receivers of `plan`. Returns whether its Open is called for.
@@ -128,11 +125,15 @@ impl Registry {
                 Ok(CeremonyResult::RegistrationsVerified(position, owners.into_iter().zip(results).collect()))
             });
         }
+        if plan.is_due([]) {
+            return true;
+        }
+        let requests =
+            self.verified.iter().filter(|(_, (verified, _))| verified.get_registration().needs_share);
+        let is_requested = plan.is_due(requests.filter_map(|(owner, _)| plan.receivers.find_index(owner)));
+        self.refresh_requested_at = is_requested.then(|| self.refresh_requested_at.unwrap_or(context.now));
         let delay = context.config.refresh_delay_per_member * context.get_committee_size().into();
-        plan.header.kind != CeremonyKind::Refresh
-            || self
-                .refresh_requested_at
-                .is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
+        self.refresh_requested_at.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
     }
 
     /// Sends `members` a key once that is durable, if one is needed.
@@ -204,7 +205,7 @@ mod tests {
         let mut context = fixture.create_context(0);
         let log = fixture.create_log(&context, &MemoryStore::default());
         let (plan, window) =
-            (poll_open_plan(&mut context, &log, Height(70)).unwrap(), context.get_phase_window());
+            (poll_open_plan(&mut context, &log, Height(70), false).unwrap(), context.get_phase_window());
         let proof = Registration { encryption_key: [0; 48], possession_proof: [0; 80], signature: [0; 80] };
         let registration = KeyRegistration { needs_share: false, proof };
         let registrations = (0..3).map(|index| {

@@ -32,6 +32,8 @@ type Evidence = (Vec<CheckedCompletion>, Vec<(Arc<Dealing>, Complaint)>);
 pub(crate) struct DealerObservations {
     pub ceremony: CeremonyId,
     pub dealers: Arc<Committee>,
+    pub phase: Phase,
+    pub complaints: Vec<Complaint>,
     pub statuses: Vec<DealingStatus>,
     /// Those since the last observations.
     pub offenses: Vec<Offense>,
@@ -83,10 +85,9 @@ impl Session {
 
     pub fn set_superseded(&mut self, is_superseded: bool) {
         self.is_superseded = is_superseded;
-    }
-
-    pub fn get_phase(&self) -> Phase {
-        self.phase
+        if is_superseded {
+            self.complete = None;
+        }
     }
 
     pub fn list_valid_complaints(&self) -> Vec<Complaint> {
@@ -105,6 +106,8 @@ impl Session {
         DealerObservations {
             ceremony: self.get_id(),
             dealers,
+            phase: self.phase,
+            complaints: self.list_valid_complaints(),
             statuses,
             offenses: std::mem::take(&mut self.offenses),
         }

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use pelagic_certificate::CertificateBody;
-use pelagic_dkg::Complaint;
 
-use super::reports::Reports;
+use super::refreshes::RefreshHistory;
 use super::succession::Succession;
 use crate::context::Context;
 use crate::finality::{Epoch, Epochs};
@@ -18,23 +16,37 @@ use crate::job::{JobQueue, JobResult};
 use crate::sync::Objects;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
-use crate::types::entry::{Entry, Open, OpenHeader};
-use crate::types::identifiers::{CeremonyId, ControlLogId, Height, InstanceId, LogPosition, PeerId};
+use crate::types::entry::{Entry, LegacyEntry, Open, OpenHeader};
+use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, PeerId};
 use crate::types::log_file::LogFile;
 use crate::types::object::{ObjectKind, Origin};
 use crate::types::record::Checkpoint;
-use crate::types::report::{CeremonyKind, Disqualification, Phase};
+use crate::types::report::CeremonyKind;
 use crate::types::statement::{QuorumCertificate, Statement};
 use crate::types::store::{Store, tolerate_error};
 use crate::types::verified::Verified;
 
-const REPORTED_CEREMONY_COUNT: usize = 8;
-
 /// A ceremony between its Open and its end.
 pub(crate) struct RunningCeremony {
-    pub header: OpenHeader,
+    pub open: Open,
     pub receivers: Arc<Committee>,
-    entry: Arc<Entry>,
+}
+
+enum UnfinishedCeremony {
+    Running(RunningCeremony),
+    /// Version 0.1 opened it. Nobody takes part, and any Open abandons it.
+    Legacy {
+        header: OpenHeader,
+        receivers: Arc<Committee>,
+    },
+}
+
+/// What the log has applied, for the reports.
+pub(crate) enum AppliedChange {
+    /// It was decided before this process started.
+    Replayed(Arc<Entry>),
+    Decided(Arc<Entry>),
+    Jump,
 }
 
 /// A change of the log, with the objects that it depends on.
@@ -70,25 +82,27 @@ pub(crate) struct ControlLog {
     /// The stored decisions that replay did not reach.
     unapplied: BTreeMap<InstanceId, Verified<QuorumCertificate>>,
     epochs: Epochs,
-    running: Option<RunningCeremony>,
+    unfinished: Option<UnfinishedCeremony>,
+    refreshes: RefreshHistory,
     pub succession: Succession,
     /// The newest applied decision, which may have sealed the preceding log.
     last_decision: Option<QuorumCertificate>,
     group_key: Option<Bytes<96>>,
     has_carried_over: bool,
-    reports: Reports,
+    unreported: Vec<AppliedChange>,
 }
 
-impl RunningCeremony {
-    /// Returns the Open, unless version 0.1 made it. Any Open abandons such a ceremony.
-    pub fn get_open(&self) -> Option<&Open> {
-        if let Entry::Open(open) = &*self.entry { Some(open) } else { None }
+impl UnfinishedCeremony {
+    fn get_header(&self) -> &OpenHeader {
+        match self {
+            Self::Running(running) => &running.open.header,
+            Self::Legacy { header, .. } => header,
+        }
     }
-}
 
-fn report_disqualifications(context: &mut Context, disqualifications: Vec<Disqualification>) {
-    for Disqualification { dealer, complainer, .. } in disqualifications {
-        context.report_event(Event::DealerDisqualified { dealer, complainer });
+    fn get_receivers(&self) -> &Arc<Committee> {
+        let (Self::Running(RunningCeremony { receivers, .. }) | Self::Legacy { receivers, .. }) = self;
+        receivers
     }
 }
 
@@ -111,12 +125,13 @@ impl ControlLog {
             stored_head: LogPosition::default(),
             unapplied: BTreeMap::new(),
             epochs: Epochs::default(),
-            running: None,
+            unfinished: None,
+            refreshes: RefreshHistory::default(),
             succession: Succession::new(context.genesis.committee.clone()),
             last_decision: None,
             group_key: None,
             has_carried_over: false,
-            reports: Reports::default(),
+            unreported: Vec::new(),
         };
         log.start_log(context, ControlLogId::GENESIS, context.genesis.committee.clone(), Hash::ZERO);
         let stored = LogFile::list_logs(store)?;
@@ -190,7 +205,7 @@ impl ControlLog {
             let entry = Entry::read_from(store, hash, Origin::OwnStore)?;
             let receivers =
                 entry.get_open_header().map(|header| read_committee(self, header.receivers)).transpose()?;
-            self.reports.apply_entry(&entry, None);
+            self.unreported.push(AppliedChange::Replayed(entry.clone()));
             self.apply_decision(context, decision, entry, receivers);
         }
         Ok(())
@@ -253,11 +268,13 @@ impl ControlLog {
     /// Returns those committees, and the ones that may be next.
     pub fn iterate_committees(&self) -> impl Iterator<Item = &Arc<Committee>> {
         let committees = self.iterate_epochs().map(|(_, epoch)| &epoch.committee);
-        committees.chain(self.running.as_ref().map(|running| &running.receivers)).chain(self.get_roster())
+        committees
+            .chain(self.unfinished.as_ref().map(UnfinishedCeremony::get_receivers))
+            .chain(self.get_roster())
     }
 
     pub fn get_running(&self) -> Option<&RunningCeremony> {
-        self.running.as_ref()
+        if let Some(UnfinishedCeremony::Running(running)) = &self.unfinished { Some(running) } else { None }
     }
 
     /// Returns the chain's roster for the epoch that the newest log seals.
@@ -279,15 +296,20 @@ impl ControlLog {
         self.has_carried_over
     }
 
-    pub fn get_reports(&self) -> &Reports {
-        &self.reports
+    pub fn get_refreshes(&self) -> &RefreshHistory {
+        &self.refreshes
+    }
+
+    /// Returns the changes since the last call, oldest first.
+    pub fn take_changes(&mut self) -> Vec<AppliedChange> {
+        std::mem::take(&mut self.unreported)
     }
 
     /// Accepts the chain's committee for `epoch`, which may be replaced until the handoff opens.
     /// Returns whether it is new.
     pub fn submit_roster(&mut self, epoch: u64, roster: Arc<Committee>) -> Result<bool, RosterError> {
         let (own_log, sealing_log) = (ControlLogId::from_epoch(epoch), ControlLogId(epoch));
-        let handoff = self.get_sealing_ceremony().filter(|running| running.get_open().is_some());
+        let handoff = self.get_running().filter(|running| running.open.header.kind != CeremonyKind::Refresh);
         let fixed = match handoff {
             _ if sealing_log < self.id => Some(self.find_epoch(own_log).map(|epoch| &epoch.committee)),
             _ if epoch == 0 => Some(Some(&self.get_current_epoch().committee)),
@@ -368,11 +390,12 @@ impl ControlLog {
         let has_jumped = match std::mem::replace(&mut self.head, Head::Undecided(Vec::new())) {
             Head::Writing(Change::Decision { decision, entry, receivers }) => {
                 self.report_entry(context, &entry);
+                self.unreported.push(AppliedChange::Decided(entry.clone()));
                 self.apply_decision(context, decision, entry, receivers);
                 false
             }
             Head::Writing(Change::Jump { log, committee, sharing }) => {
-                self.reports = Reports::default();
+                self.unreported.push(AppliedChange::Jump);
                 self.start_log(context, log, committee, sharing);
                 true
             }
@@ -396,22 +419,10 @@ impl ControlLog {
         self.epochs.settle_refresh(log);
     }
 
-    /// Adds to the report of `ceremony` what this validator has seen outside the log.
-    pub fn record_progress(
-        &mut self,
-        context: &mut Context,
-        ceremony: CeremonyId,
-        phase: Phase,
-        complaints: &[Complaint],
-    ) {
-        self.reports.advance_phase(ceremony, phase);
-        report_disqualifications(context, self.reports.add_complaints(ceremony, complaints));
-    }
-
     /// Returns the committee `root` if an applied entry names it, so that it is durable.
     fn find_committee(&self, root: Hash) -> Option<Arc<Committee>> {
         let committees = self.iterate_epochs().map(|(_, epoch)| &epoch.committee);
-        let mut known = committees.chain(self.running.as_ref().map(|running| &running.receivers));
+        let mut known = committees.chain(self.unfinished.as_ref().map(UnfinishedCeremony::get_receivers));
         known.find(|committee| committee.get_root() == root).cloned()
     }
 
@@ -435,8 +446,8 @@ impl ControlLog {
         });
     }
 
-    fn get_sealing_ceremony(&self) -> Option<&RunningCeremony> {
-        self.running.as_ref().filter(|running| running.header.kind != CeremonyKind::Refresh)
+    fn get_sealing_ceremony(&self) -> Option<&UnfinishedCeremony> {
+        self.unfinished.as_ref().filter(|ceremony| ceremony.get_header().kind != CeremonyKind::Refresh)
     }
 
     /// Returns the next epoch's committee and sharing if `entry` seals the log.
@@ -444,7 +455,7 @@ impl ControlLog {
         let epoch = self.get_current_epoch();
         match entry.get_activation() {
             Some(activation) => {
-                Some((self.get_sealing_ceremony()?.receivers.clone(), activation.transcript_root))
+                Some((self.get_sealing_ceremony()?.get_receivers().clone(), activation.transcript_root))
             }
             None => {
                 (*entry == Entry::CarryOver).then(|| (epoch.committee.clone(), epoch.get_newest_sharing()))
@@ -452,24 +463,17 @@ impl ControlLog {
         }
     }
 
-    fn report_entry(&mut self, context: &mut Context, entry: &Entry) {
+    fn report_entry(&self, context: &mut Context, entry: &Entry) {
         let kind = match entry {
-            Entry::Open(_) | Entry::OpenV1 { .. } => "open",
-            Entry::CloseV1(_) => "close",
-            Entry::QualifyV1(_) => "qualify",
+            Entry::Open(_) | Entry::Legacy(LegacyEntry::Open { .. }) => "open",
+            Entry::Legacy(LegacyEntry::Close(_)) => "close",
+            Entry::Legacy(LegacyEntry::Qualify(_)) => "qualify",
             Entry::CarryOver => "carry_over",
             _ if self.get_sealing_ceremony().is_some() => "seal",
             _ => "activate",
         };
         context.report_event(Event::EntryDecided { log: self.id.0, index: self.get_head().index, kind });
-        let disqualifications = self.reports.apply_entry(entry, Some(context.now));
-        report_disqualifications(context, disqualifications);
-        if entry.get_activation().is_some() {
-            let newest = self.reports.iterate_reports().next_back();
-            let duration_ms = newest.and_then(|(_, report)| report.duration_ms);
-            context
-                .report_event(Event::CeremonyCompleted { duration: duration_ms.map(Duration::from_millis) });
-        } else if *entry == Entry::CarryOver {
+        if *entry == Entry::CarryOver {
             context.report_event(Event::CarriedOver { epoch: self.id.0 });
         }
     }
@@ -484,11 +488,11 @@ impl ControlLog {
         self.last_decision = Some(decision.clone());
         self.file.decisions.push(decision);
         self.epochs.record_entry(&entry);
-        self.reports.retain_newest(REPORTED_CEREMONY_COUNT);
         self.group_key = entry.get_activation().map(|activation| activation.group_key).or(self.group_key);
         if let Some((committee, sharing)) = self.find_successor(&entry) {
-            let table =
-                self.succession.find_next_table(&entry, self.running.as_ref().map(|running| &running.header));
+            let table = self
+                .succession
+                .find_next_table(&entry, self.unfinished.as_ref().map(UnfinishedCeremony::get_header));
             self.start_log(context, self.id + 1, committee, sharing);
             if let Some(table) = table {
                 self.succession.set_sealed_table(table);
@@ -496,15 +500,24 @@ impl ControlLog {
             self.has_carried_over = *entry == Entry::CarryOver;
         } else if let Some(activation) = entry.get_activation() {
             self.epochs.activate_refresh(self.id, activation.transcript_root, context.now);
-            self.running = None;
+            self.unfinished = None;
         } else if let Some((header, receivers)) = entry.get_open_header().copied().zip(receivers) {
-            self.running = Some(RunningCeremony { header, receivers, entry });
+            self.unfinished = Some(match &*entry {
+                Entry::Open(open) => {
+                    if header.kind == CeremonyKind::Refresh {
+                        self.refreshes.record_refresh(open);
+                    }
+                    UnfinishedCeremony::Running(RunningCeremony { open: open.clone(), receivers })
+                }
+                _ => UnfinishedCeremony::Legacy { header, receivers },
+            });
         }
     }
 
     fn start_log(&mut self, context: &Context, id: ControlLogId, committee: Arc<Committee>, sharing: Hash) {
         self.file = LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() };
-        (self.id, self.running, self.has_carried_over) = (id, None, false);
+        (self.id, self.unfinished, self.has_carried_over) = (id, None, false);
+        self.refreshes = RefreshHistory::default();
         self.succession.start_log(id, committee.clone(), sharing);
         self.epochs.insert_epoch(id, committee, sharing, &context.own_keys);
     }

@@ -4,11 +4,10 @@ mod agenda;
 mod candidate;
 mod endorsement;
 mod log;
-mod reports;
+mod refreshes;
 mod succession;
 
 pub(crate) use agenda::{OpenPlan, list_entry_candidates, poll_open_plan};
 pub(crate) use candidate::CandidateProposer;
 pub(crate) use endorsement::{DraftChecker, Endorser, Preparation};
-pub(crate) use log::{ControlLog, RunningCeremony};
-pub(crate) use reports::Reports;
+pub(crate) use log::{AppliedChange, ControlLog, RunningCeremony};

@@ -157,13 +157,16 @@ impl Objects {
 mod tests {
     use super::*;
     use crate::test_support::{Fixture, MemoryStore, run_jobs, take_messages};
+    use crate::types::entry::LegacyEntry;
     use crate::types::message::Message;
 
     #[test]
     fn fetches_and_replaces_a_corrupt_blob() {
         let (mut context, store) = (Fixture::new(4).create_context(0), MemoryStore::default());
-        let (mut objects, hash) = (Objects::default(), Entry::CloseV1(Vec::new()).compute_hash());
-        let (id, encoded) = (ObjectId::Entry(hash), encode_value(&Entry::CloseV1(Vec::new())));
+        let (mut objects, hash) =
+            (Objects::default(), Entry::Legacy(LegacyEntry::Close(Vec::new())).compute_hash());
+        let (id, encoded) =
+            (ObjectId::Entry(hash), encode_value(&Entry::Legacy(LegacyEntry::Close(Vec::new()))));
         store.write_blob(&id.get_blob_name(), &[9]).unwrap();
         let load_entry = |objects: &mut Objects, context: &mut Context| {
             objects.request_object::<Entry>(context, hash, None);
@@ -181,7 +184,10 @@ mod tests {
         let mismatch = Misbehavior::MismatchedResponse(Request::Object(id));
         assert_eq!(objects.handle_response(&mut context, id, vec![9]), Err(mismatch));
         assert_eq!(objects.handle_response(&mut context, id, encoded.clone()), Ok(()));
-        assert_eq!(load_entry(&mut objects, &mut context), Some(Arc::new(Entry::CloseV1(Vec::new()))));
+        assert_eq!(
+            load_entry(&mut objects, &mut context),
+            Some(Arc::new(Entry::Legacy(LegacyEntry::Close(Vec::new()))))
+        );
         assert_eq!(store.read_blob(&id.get_blob_name()).unwrap(), Some(encoded));
     }
 }

@@ -12,19 +12,32 @@ use super::report::CeremonyKind;
 /// Precedes an [`OpenHeader`] that names an identity table. Older headers start with their [`CeremonyKind`].
 const HEADER_V3_TAG: u8 = 0x83;
 
-/// One decision of the current committee. The `V1` variants are those of version 0.1: they are read from stored
-/// logs, and decided if they had a vote quorum at the upgrade, but never proposed.
+/// The first byte of an encoded [`Entry`]. Lower ones are those of a [`LegacyEntry`].
+const CARRY_OVER_TAG: u8 = 4;
+const OPEN_TAG: u8 = 5;
+const ACTIVATE_TAG: u8 = 6;
+
+/// An entry of version 0.1. It is read from stored logs, and decided if it had a vote quorum at the upgrade, but never
+/// proposed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the field names are self-describing")]
-pub enum Entry {
+pub enum LegacyEntry {
     /// Each registration has a ceremony and a height before it.
-    OpenV1 { header: OpenHeader, registrations: Vec<Option<(CeremonyId, u64, KeyRegistration)>> },
+    Open { header: OpenHeader, registrations: Vec<Option<(CeremonyId, u64, KeyRegistration)>> },
     /// Dealers with the hashes of their dealings.
-    CloseV1(Vec<(u16, Hash)>),
+    Close(Vec<(u16, Hash)>),
     /// Disqualifies the accused dealers.
-    QualifyV1(Vec<Complaint>),
-    /// Like [`Self::Activate`].
-    ActivateV1(Activation),
+    Qualify(Vec<Complaint>),
+    /// Like [`Entry::Activate`].
+    Activate(Activation),
+}
+
+/// One decision of the current committee.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the field names are self-describing")]
+pub enum Entry {
+    /// A decision of version 0.1.
+    Legacy(LegacyEntry),
     /// Seals the log with the same members and shares.
     CarryOver,
     /// Starts a ceremony, and abandons any unactivated one.
@@ -114,7 +127,7 @@ impl Entry {
     /// Returns the parameters of the ceremony that this entry opens.
     pub fn get_open_header(&self) -> Option<&OpenHeader> {
         match self {
-            Self::OpenV1 { header, .. } | Self::Open(Open { header, .. }) => Some(header),
+            Self::Legacy(LegacyEntry::Open { header, .. }) | Self::Open(Open { header, .. }) => Some(header),
             _ => None,
         }
     }
@@ -122,7 +135,9 @@ impl Entry {
     /// Returns the sharing that this entry activates.
     pub fn get_activation(&self) -> Option<&Activation> {
         match self {
-            Self::ActivateV1(activation) | Self::Activate { activation, .. } => Some(activation),
+            Self::Legacy(LegacyEntry::Activate(activation)) | Self::Activate { activation, .. } => {
+                Some(activation)
+            }
             _ => None,
         }
     }
@@ -135,6 +150,33 @@ pub(crate) fn compute_entry_hash(encoded: &[u8]) -> Hash {
 /// Returns the identifier to which dealings are bound. The Open's registrations bind it to the chain.
 pub fn compute_ceremony_hash(open_hash: &Hash) -> Hash {
     Hash::compute_tagged("PELAGIC-CEREMONY-V1", open_hash)
+}
+
+impl BorshSerialize for Entry {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Legacy(entry) => entry.serialize(writer),
+            Self::CarryOver => CARRY_OVER_TAG.serialize(writer),
+            Self::Open(open) => (OPEN_TAG, open).serialize(writer),
+            Self::Activate { activation, dealers, complaints } => {
+                (ACTIVATE_TAG, activation, dealers, complaints).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Entry {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            CARRY_OVER_TAG => Self::CarryOver,
+            OPEN_TAG => Self::Open(Open::deserialize_reader(reader)?),
+            ACTIVATE_TAG => {
+                let (activation, dealers, complaints) = BorshDeserialize::deserialize_reader(reader)?;
+                Self::Activate { activation, dealers, complaints }
+            }
+            tag => Self::Legacy(LegacyEntry::deserialize_reader(&mut [tag].as_slice().chain(reader))?),
+        })
+    }
 }
 
 impl BorshSerialize for OpenHeader {
@@ -160,6 +202,13 @@ impl BorshDeserialize for OpenHeader {
 }
 
 impl Open {
+    /// Returns the receivers whose registrations ask for a refresh.
+    pub fn iterate_requesters(&self) -> impl Iterator<Item = u16> {
+        (0..).zip(&self.keys).filter_map(|(receiver, key)| {
+            matches!(key, ReceiverKey::Fresh(registration) if registration.needs_share).then_some(receiver)
+        })
+    }
+
     /// Returns each receiver's compressed encryption key.
     pub fn list_encryption_keys(&self) -> Vec<Option<[u8; 48]>> {
         self.keys.iter().map(|key| Some(key.get_encryption_key()?.0)).collect()

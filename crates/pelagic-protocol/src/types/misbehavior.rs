@@ -6,7 +6,7 @@ use super::identifiers::{Height, Position};
 use super::message::{Lane, Request};
 use super::statement::Statement;
 
-/// The reason for which a peer is banned for a while.
+/// The reason for which a peer is reported.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum Misbehavior {
@@ -37,6 +37,12 @@ pub enum Misbehavior {
 }
 
 impl Misbehavior {
+    /// Returns whether the peer is ignored for a while. Without a false accuser's acknowledgements, every dealer would
+    /// have to encrypt to it (K3).
+    pub(crate) fn causes_ban(&self) -> bool {
+        !matches!(self, Self::FalseComplaint { .. })
+    }
+
     pub(crate) fn check_count(field: &'static str, count: usize, limit: usize) -> Result<(), Self> {
         if count <= limit { Ok(()) } else { Err(Self::TooManyItems { field, count, limit }) }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::bytes::{Bytes, Hash};
 use super::entry::{Entry, Open};
-use super::identifiers::CeremonyId;
+use super::identifiers::{CeremonyId, ControlLogId};
 use super::identity_table::IdentityTable;
 use super::object::{Object, ObjectId, ObjectKind};
 use super::report::CeremonyKind;
@@ -69,6 +69,11 @@ impl SharingWithOpen {
     pub fn find_refresh_source(&self) -> Option<Hash> {
         let header = self.get_open()?.header;
         (header.kind == CeremonyKind::Refresh).then_some(header.source)
+    }
+
+    /// Returns whether this sharing has served an epoch before that of `log`.
+    pub fn is_carried_into(&self, log: ControlLogId) -> bool {
+        self.get_ceremony().log + u64::from(self.find_refresh_source().is_none()) < log
     }
 
     /// Returns the key to which the sub-shares of `receiver` were encrypted.

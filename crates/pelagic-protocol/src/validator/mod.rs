@@ -67,7 +67,7 @@ pub struct Validator {
 }
 
 fn describe_progress(Replica { log, ledger, blocks, .. }: &Replica) -> ChainProgress {
-    let open = log.get_running().and_then(|running| running.get_open());
+    let open = log.get_running().map(|running| &running.open);
     ChainProgress {
         log: log.get_head().log,
         running_ceremony: open.map(|open| open.header.kind),
@@ -381,6 +381,7 @@ impl Validator {
         replica
             .log
             .retire_epochs(replica.schedule.compute_log(Position::Height(replica.ledger.get_final_height())));
+        self.observer.observe_log(context, &mut replica.log);
         self.catch_up.publish_height(context, replica);
         self.certifier.close_positions(context, replica);
         if replica.log.get_current_epoch().own_index.is_some()
@@ -429,7 +430,8 @@ impl Validator {
         catch_up.advance_recovery(context, replica, downloader, is_log_current);
         catch_up.publish_height(context, replica);
         if is_log_current {
-            let log = (&mut replica.log, replica.ledger.get_final_height() + 1);
+            replica.log.succession.load_table(context, &mut replica.objects);
+            let log = (&replica.log, replica.ledger.get_final_height() + 1);
             self.ceremonies.advance_ceremonies(
                 context,
                 &mut replica.signer,
@@ -530,8 +532,10 @@ impl StateMachine for Validator {
             let Self { context, replica, certifier, .. } = self;
             let was_queue_full = replica.signer.is_queue_full();
             if let Some(effect) = context.poll_effect() {
-                if let Effect::Report(Event::InvalidMessage { peer: Some(peer), .. }) = effect {
-                    self.peers.ban_peer(context, peer);
+                if let Effect::Report(Event::InvalidMessage { peer: Some(peer), reason }) = &effect
+                    && reason.causes_ban()
+                {
+                    self.peers.ban_peer(context, *peer);
                 }
                 return Some(effect);
             } else if let Some((recipients, message)) = replica.signer.poll_message() {
@@ -613,6 +617,7 @@ impl StateMachine for Validator {
             &self.context,
             &self.replica,
             (self.certifier.get_collector(), &self.ceremonies, &self.peers),
+            self.observer.get_reports(),
             state,
         )
     }

@@ -7,7 +7,8 @@ use pelagic_certificate::CertificateBody;
 use crate::certification::Replica;
 use crate::context::Context;
 use crate::dkg::{Ceremonies, DealerObservations};
-use crate::monitoring::{Activity, Offenses};
+use crate::monitoring::{Activity, Offenses, Reports};
+use crate::reconfiguration::ControlLog;
 use crate::sync::Peers;
 use crate::types::committee::Committee;
 use crate::types::identifiers::{Height, PeerId, Position};
@@ -21,6 +22,7 @@ const LATE_HEIGHT_COUNT: u64 = 4;
 pub(super) struct Observer {
     activity: Activity,
     offenses: Offenses,
+    reports: Reports,
     /// The dealers of the last ceremony in which this process took part.
     dealings: Option<(Arc<Committee>, Vec<DealingStatus>)>,
 }
@@ -38,6 +40,7 @@ impl Observer {
         Self {
             activity: Activity::new(context.genesis.committee.clone()),
             offenses: Offenses::default(),
+            reports: Reports::default(),
             dealings: None,
         }
     }
@@ -69,6 +72,16 @@ impl Observer {
         }
     }
 
+    pub fn observe_log(&mut self, context: &mut Context, log: &mut ControlLog) {
+        for change in log.take_changes() {
+            self.reports.apply_change(context, change);
+        }
+    }
+
+    pub fn get_reports(&self) -> &Reports {
+        &self.reports
+    }
+
     pub fn observe_final(&mut self, replica: &Replica, body: &CertificateBody) {
         if let Some(epoch) = replica.find_epoch(Position::Height(Height(body.height))) {
             self.activity.record_bitmap(&epoch.committee, body);
@@ -81,12 +94,13 @@ impl Observer {
         replica: &Replica,
         ceremonies: &mut Ceremonies,
     ) {
-        if let Some(DealerObservations { ceremony, dealers, statuses, offenses }) =
+        if let Some(DealerObservations { ceremony, dealers, phase, complaints, statuses, offenses }) =
             ceremonies.take_observations()
         {
             offenses
                 .into_iter()
                 .for_each(|offense| self.offenses.queue_offense(ceremony.log, &dealers, offense));
+            self.reports.record_progress(context, ceremony, phase, &complaints);
             self.dealings = Some((dealers, statuses));
         }
         self.offenses.retain_positions(|position| is_recent(replica, position));

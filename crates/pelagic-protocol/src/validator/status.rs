@@ -5,6 +5,7 @@ use crate::collector::Collector;
 use crate::context::Context;
 use crate::dkg::Ceremonies;
 use crate::finality::Epoch;
+use crate::monitoring::Reports;
 use crate::reconfiguration::ControlLog;
 use crate::safety::{MAX_REPORTED_QUORUMS, Retirement};
 use crate::sync::Peers;
@@ -73,6 +74,7 @@ pub(super) fn build_status_report(
     context: &Context,
     replica: &Replica,
     (collector, ceremonies, peers): (&Collector, &Ceremonies, &Peers),
+    reports: &Reports,
     state: State,
 ) -> StatusReport {
     let (Replica { schedule, signer, ledger, log, .. }, certifying) =
@@ -84,7 +86,7 @@ pub(super) fn build_status_report(
     let [present_count, sealed_count] = [certifying, log.get_current_epoch()]
         .map(|epoch| count_share_holders(context, replica, peers, epoch));
     let recent_ceremonies: Vec<CeremonyReport> =
-        log.get_reports().iterate_reports().rev().map(|(_, report)| report.clone()).collect();
+        reports.iterate_reports().rev().map(|(_, report)| report.clone()).collect();
     StatusReport {
         state,
         final_height: (next_height.0 > schedule.first_height).then_some(next_height.0 - 1),
@@ -129,15 +131,16 @@ fn find_symptoms(context: &Context, replica: &Replica, ceremonies: &Ceremonies) 
 fn find_roster_mismatch(log: &ControlLog, ceremonies: &Ceremonies) -> Option<RosterMismatch> {
     let (epoch, committee) = (log.get_head().log.get_epoch()? + 1, &log.get_current_epoch().committee);
     let own_root = log.get_roster().map(|roster| roster.get_root());
-    let other_root = match log.get_running().filter(|running| running.header.kind == CeremonyKind::Handoff) {
-        Some(running) => {
-            Some(running.header.receivers).filter(|root| own_root.is_some_and(|own| own != *root))?
-        }
-        None => {
-            let proposed = ceremonies.iterate_proposed_rosters(committee);
-            let mut others = proposed.filter(|root| *root != own_root.unwrap_or(committee.get_root()));
-            others.nth(committee.get_weak_quorum() - 1)?
-        }
-    };
+    let other_root =
+        match log.get_running().filter(|running| running.open.header.kind == CeremonyKind::Handoff) {
+            Some(running) => {
+                Some(running.open.header.receivers).filter(|root| own_root.is_some_and(|own| own != *root))?
+            }
+            None => {
+                let proposed = ceremonies.iterate_proposed_rosters(committee);
+                let mut others = proposed.filter(|root| *root != own_root.unwrap_or(committee.get_root()));
+                others.nth(committee.get_weak_quorum() - 1)?
+            }
+        };
     Some(RosterMismatch { epoch, own_root, other_root })
 }

@@ -66,3 +66,16 @@ fn restarted_member_joins_the_view_of_the_others() {
     let latency = finalize_heights(&mut simulation, HANDOFF_HEIGHT + 1);
     assert!(latency < LATENCY_LIMIT, "latency is {latency:?}");
 }
+
+#[test]
+fn shares_rotate_once_in_the_epoch_after_a_carry_over() {
+    let mut simulation = create_undecided_open(0);
+    finalize_heights(&mut simulation, HANDOFF_HEIGHT + 1);
+    simulation.set_message_filter(|_| true);
+    simulation.start_node(3);
+    for height in HANDOFF_HEIGHT + 2..HANDOFF_HEIGHT + 5 {
+        simulation.advance_time(Duration::from_secs(5));
+        finalize_heights(&mut simulation, height);
+    }
+    assert_eq!(["carry_overs", "refreshes"].map(|name| simulation.get_counter(name)), [1, 1]);
+}

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use pelagic_dishonest::{Behavior, MessageClass};
 use pelagic_protocol::types::message::{CeremonyMessage, Message};
+use pelagic_protocol::types::object::{ObjectKind, Origin};
+use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::{Config, Hash, Lane, Phase};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation, Step};
 
@@ -138,4 +140,16 @@ fn equivocating_dealer_leaves_consistent_shares() {
         wait_for_height(&mut simulation, final_height + 2);
         assert_eq!(simulation.get_counter("refreshes"), 0);
     }
+}
+
+#[test]
+fn false_accuser_causes_no_encryption() {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    simulation.nodes[1].role = Role::Dishonest(Behavior::FalseComplaints);
+    stop_chain_at(&mut simulation, HANDOFF_HEIGHT + 1);
+    assert!(simulation.get_counter("invalid_messages") > 0);
+    let node = &simulation.nodes[0];
+    let root = node.get_status().unwrap().ceremony.unwrap().transcript_root.unwrap();
+    let sharing = Sharing::read_from(node.get_store(), root, Origin::OwnStore).unwrap();
+    assert_eq!(sharing.get_transcript().unwrap().bundle_digests, []);
 }

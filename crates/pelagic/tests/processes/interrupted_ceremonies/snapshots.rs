@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pelagic_node::StoppedNode;
-use pelagic_protocol::types::entry::Entry;
+use pelagic_protocol::types::entry::{Entry, LegacyEntry};
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId, LogPosition};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::object::{ObjectKind, Origin};
@@ -152,10 +152,10 @@ impl Snapshot {
             entries.last_key_value().filter(|(position, _)| position.log == log).is_some_and(|(_, entry)| {
                 matches!(
                     (self.step, &**entry),
-                    (Open, Entry::OpenV1 { .. })
-                        | (Close, Entry::CloseV1(_))
-                        | (Qualify, Entry::QualifyV1(_))
-                        | (Activate, Entry::ActivateV1(_))
+                    (Open, Entry::Legacy(LegacyEntry::Open { .. }))
+                        | (Close, Entry::Legacy(LegacyEntry::Close(_)))
+                        | (Qualify, Entry::Legacy(LegacyEntry::Qualify(_)))
+                        | (Activate, Entry::Legacy(LegacyEntry::Activate(_)))
                 )
             })
         };

@@ -5,9 +5,14 @@ use std::time::Duration;
 
 use pelagic_dkg::Complaint;
 
-use crate::types::entry::Entry;
+use crate::context::Context;
+use crate::io::Event;
+use crate::reconfiguration::AppliedChange;
+use crate::types::entry::{Entry, LegacyEntry};
 use crate::types::identifiers::CeremonyId;
 use crate::types::report::{CeremonyKind, CeremonyReport, Disqualification, Phase};
+
+const REPORTED_CEREMONY_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -15,7 +20,45 @@ pub(crate) struct Reports {
     opened_at: Option<Duration>,
 }
 
+fn report_disqualifications(context: &mut Context, disqualifications: Vec<Disqualification>) {
+    for Disqualification { dealer, complainer, .. } in disqualifications {
+        context.report_event(Event::DealerDisqualified { dealer, complainer });
+    }
+}
+
 impl Reports {
+    /// Follows a `change` of the control log, and keeps the newest reports.
+    pub fn apply_change(&mut self, context: &mut Context, change: AppliedChange) {
+        match change {
+            AppliedChange::Replayed(entry) => drop(self.apply_entry(&entry, None)),
+            AppliedChange::Decided(entry) => {
+                let disqualifications = self.apply_entry(&entry, Some(context.now));
+                report_disqualifications(context, disqualifications);
+                if entry.get_activation().is_some() {
+                    let duration_ms = self.reports.values().next_back().and_then(|report| report.duration_ms);
+                    let duration = duration_ms.map(Duration::from_millis);
+                    context.report_event(Event::CeremonyCompleted { duration });
+                }
+            }
+            AppliedChange::Jump => *self = Self::default(),
+        }
+        while self.reports.len() > REPORTED_CEREMONY_COUNT {
+            self.reports.pop_first();
+        }
+    }
+
+    /// Adds to the report of `ceremony` what this validator has seen outside the log.
+    pub fn record_progress(
+        &mut self,
+        context: &mut Context,
+        ceremony: CeremonyId,
+        phase: Phase,
+        complaints: &[Complaint],
+    ) {
+        self.reports.entry(ceremony).and_modify(|report| report.phase = report.phase.max(phase));
+        report_disqualifications(context, self.add_complaints(ceremony, complaints));
+    }
+
     /// Applies the next entry, which was decided `now` or before this process started.
     /// Returns the complaints in it that are new.
     pub fn apply_entry(&mut self, entry: &Entry, now: Option<Duration>) -> Vec<Disqualification> {
@@ -23,13 +66,13 @@ impl Reports {
             self.reports.iter_mut().next_back().filter(|(_, report)| report.phase < Phase::Activated);
         if let Some((_, report)) = &mut running {
             match entry {
-                Entry::CloseV1(dealings) => {
+                Entry::Legacy(LegacyEntry::Close(dealings)) => {
                     report.dealers = dealings.iter().map(|(dealer, _)| *dealer).collect()
                 }
                 Entry::Activate { dealers, .. } => report.dealers.clone_from(dealers),
                 _ => {}
             }
-            if !matches!(entry, Entry::CloseV1(_) | Entry::QualifyV1(_)) {
+            if !matches!(entry, Entry::Legacy(LegacyEntry::Close(_) | LegacyEntry::Qualify(_))) {
                 report.transcript_root = entry.get_activation().map(|activation| activation.transcript_root);
                 report.phase =
                     if report.transcript_root.is_some() { Phase::Activated } else { Phase::Abandoned };
@@ -40,8 +83,10 @@ impl Reports {
         let running_ceremony = running.map(|(ceremony, _)| *ceremony);
         let (header, receiver_count) = match entry {
             Entry::Open(open) => (open.header, open.list_encryption_keys().iter().flatten().count()),
-            Entry::OpenV1 { header, registrations } => (*header, registrations.iter().flatten().count()),
-            Entry::QualifyV1(complaints) | Entry::Activate { complaints, .. } => {
+            Entry::Legacy(LegacyEntry::Open { header, registrations }) => {
+                (*header, registrations.iter().flatten().count())
+            }
+            Entry::Legacy(LegacyEntry::Qualify(complaints)) | Entry::Activate { complaints, .. } => {
                 return running_ceremony
                     .map_or_else(Vec::new, |ceremony| self.add_complaints(ceremony, complaints));
             }
@@ -82,22 +127,8 @@ impl Reports {
         added
     }
 
-    pub fn advance_phase(&mut self, ceremony: CeremonyId, phase: Phase) {
-        self.reports.entry(ceremony).and_modify(|report| report.phase = report.phase.max(phase));
-    }
-
-    pub fn find_report(&self, ceremony: CeremonyId) -> Option<&CeremonyReport> {
-        self.reports.get(&ceremony)
-    }
-
     /// Returns the reports, oldest first.
     pub fn iterate_reports(&self) -> impl DoubleEndedIterator<Item = (CeremonyId, &CeremonyReport)> {
         self.reports.iter().map(|(ceremony, report)| (*ceremony, report))
-    }
-
-    pub fn retain_newest(&mut self, count: usize) {
-        while self.reports.len() > count {
-            self.reports.pop_first();
-        }
     }
 }
