@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use pelagic_protocol::{SecretName, State};
+
 use crate::cluster::{Statistics, trace};
+use crate::node::Node;
 use crate::parameters::Parameters;
 use crate::simulation::{Simulation, borrow_cluster};
 
@@ -98,7 +101,7 @@ fn is_fault_bound_exceeded(simulation: &Simulation) -> bool {
         .any(|committee| simulation.nodes.count_faulty_members(committee) >= committee.get_weak_quorum())
 }
 
-/// Stops the chain, and requires every honest node to catch up, backfill and erase.
+/// Stops the chain, and requires every honest node to catch up, backfill, erase and, if it has left, retire.
 fn check_convergence(simulation: &mut Simulation) {
     simulation.parameters.max_backlog = 0;
     let find_defect = |simulation: &Simulation| {
@@ -118,7 +121,7 @@ fn check_convergence(simulation: &mut Simulation) {
 
 fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
     let (node, final_height) = (&simulation.nodes[index], simulation.get_final_height()?);
-    if node.is_dishonest() {
+    if node.is_dishonest() || node.is_decommissioned {
         return None;
     }
     let committee = simulation.get_committee(simulation.genesis.schedule.compute_epoch(final_height))?;
@@ -132,10 +135,28 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
             return Some(format!("P4: the history of node {index} is {ranges:?} after backfill"));
         }
     }
-    simulation
-        .checker
-        .find_obsolete_secret(borrow_cluster!(simulation), index)
-        .map(|name| format!("S10: node {index} never erased {name}"))
+    if let Some(name) = simulation.checker.find_obsolete_secret(borrow_cluster!(simulation), index) {
+        return Some(format!("S10: node {index} never erased {name}"));
+    }
+    let state = node.get_status()?.state;
+    (state != State::Retired && has_left(simulation, node, final_height))
+        .then(|| format!("liveness: the leaver {index} is {state:?}; expected Retired"))
+}
+
+/// Returns whether `node` was a member only before the epoch of `final_height`, is in no pending roster, and has no
+/// key with which to return.
+fn has_left(simulation: &Simulation, node: &Node, final_height: u64) -> bool {
+    let log = simulation.checker.get_log();
+    let last_log =
+        log.get_committees().iter().rposition(|committee| committee.find_index(&node.get_peer()).is_some());
+    let is_initial_key =
+        |name: &String| matches!(SecretName::parse_name(name), Some(SecretName::InitialKey { .. }));
+    last_log.is_some_and(|log| log as u64 <= simulation.genesis.schedule.compute_epoch(final_height))
+        && log
+            .get_rosters(log.get_newest_log())
+            .iter()
+            .all(|roster| roster.find_index(&node.get_peer()).is_none())
+        && !node.disk.lock_contents().secrets.keys().any(is_initial_key)
 }
 
 fn trace_nodes(simulation: &Simulation) {

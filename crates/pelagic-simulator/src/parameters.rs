@@ -61,6 +61,8 @@ pub struct Parameters {
     pub churn_probability: f64,
     /// The probability, at each tick, that the operator of a retired leaver stops it. It applies in every phase.
     pub shutdown_probability: f64,
+    /// The probability, at each new block, of a renewed identity, a withdrawn roster or an invalid one. It applies in every phase.
+    pub roster_event_probability: f64,
     /// The `upgrade_height` that each operator configures at a random time.
     pub upgrade_height: Option<u64>,
     /// The roles of at most `f` random genesis members.
@@ -154,6 +156,7 @@ impl Parameters {
             fork_probability: 0.0,
             churn_probability: 0.0,
             shutdown_probability: 0.0,
+            roster_event_probability: 0.0,
             upgrade_height: None,
             faulty_roles: Vec::new(),
             plan: None,
@@ -189,6 +192,7 @@ impl Parameters {
             fork_probability: choose_item(rng, &[0.0, 0.05, 0.2, 0.5]),
             churn_probability: choose_item(rng, &[0.0, 0.5, 1.0]),
             shutdown_probability: choose_item(rng, &[0.0, 0.1, 1.0]),
+            roster_event_probability: choose_item(rng, &[0.0, 0.1, 0.3]),
             upgrade_height: (rng.u8(..4) == 0).then(|| first_height + rng.u64(..30)),
             faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),
             ..Self::new_fault_free(seed)

@@ -1,16 +1,17 @@
-//! The chain's rosters, and the provisioning of their joiners.
+//! The chain's rosters: the valid one of each epoch, and mistaken ones that every validator must refuse.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use pelagic_certificate::TrustAnchor;
-use pelagic_protocol::{Committee, State};
+use pelagic_crypto::x25519::X25519SecretKey;
+use pelagic_dkg::DecryptionKey;
+use pelagic_protocol::{Committee, IdentityKeys, PublicIdentity, State, Validity, sign_identity};
 
 use crate::checker::ControlLog;
-use crate::node::Nodes;
-use crate::parameters::{Parameters, draw_duration};
-use crate::scheduler::{Event, ProcessEvent, Scheduler};
+use crate::node::{Node, Nodes};
+use crate::operators::{add_joiner, renew_identity};
+use crate::parameters::Parameters;
+use crate::scheduler::Scheduler;
 
 #[derive(Default)]
 pub(crate) struct Rosters {
@@ -33,49 +34,120 @@ impl Rosters {
         }
         let roster = self.by_epoch.entry(epoch).or_insert_with(|| {
             let is_withheld = churn_probability < 1.0 && scheduler.rng.u8(..8) == 0;
-            (!is_withheld).then(|| create_roster(scheduler, nodes, log, churn_probability))
+            (!is_withheld).then(|| draw_valid_roster(parameters, scheduler, nodes, log))
         });
         roster.clone()
     }
+
+    /// Makes the chain draw another roster for `epoch`.
+    pub fn withdraw_roster(&mut self, epoch: u64) {
+        self.by_epoch.remove(&epoch);
+    }
 }
 
-/// Permutes the newest committee, and may replace one member by a joiner or by a former member.
-fn create_roster(
+/// Permutes the newest committee, whose members may have newer identities. It may replace one by a joiner, a former
+/// member or the joiner of an earlier roster.
+fn draw_valid_roster(
+    parameters: &Parameters,
     scheduler: &mut Scheduler,
     nodes: &mut Nodes,
     log: &ControlLog,
-    churn_probability: f64,
 ) -> Arc<Committee> {
-    let mut members = nodes.list_members(log.get_newest_committee());
+    let sealed = log.get_newest_committee();
+    let mut members = sealed.get_members().to_vec();
+    for (member, index) in members.iter_mut().zip(nodes.list_members(sealed)) {
+        if let Some(identity) = scheduler.rng.choice(list_admissible_identities(&nodes[index], log))
+            && scheduler.rng.bool()
+        {
+            *member = identity;
+        }
+    }
     scheduler.rng.shuffle(&mut members);
-    if scheduler.rng.f64() < churn_probability {
-        let mut outsiders =
-            nodes.list_indices(|node| node.get_status().is_some_and(|status| status.state == State::Retired));
-        outsiders.retain(|index| !members.contains(index));
-        members[0] = match scheduler.rng.choice(outsiders) {
-            Some(index) if scheduler.rng.bool() => {
-                renew_initial_key(scheduler, nodes, index);
-                index
-            }
+    if scheduler.rng.f64() < parameters.churn_probability {
+        // The restart of a leaver that still signs would be a fault.
+        let outsiders = nodes.list_indices(|node| {
+            sealed.find_index(&node.get_peer()).is_none()
+                && (!parameters.is_synchronous
+                    || node.get_status().is_some_and(|status| status.state == State::Retired))
+        });
+        let index = match scheduler.rng.choice(outsiders) {
+            Some(index) if scheduler.rng.bool() => index,
             _ => add_joiner(scheduler, nodes, log.get_anchor().cloned()),
         };
+        members[0] =
+            scheduler.rng.choice(list_admissible_identities(&nodes[index], log)).unwrap_or_else(|| {
+                renew_identity(scheduler, &mut nodes[index], log.get_newest_log());
+                nodes[index].identity.clone()
+            });
         scheduler.rng.shuffle(&mut members);
     }
-    let identities = members.iter().map(|index| nodes[*index].identity.clone()).collect();
-    Arc::new(Committee::new(identities).expect("generated identities are valid"))
+    Arc::new(Committee::new(members).expect("generated identities are valid"))
 }
 
-/// A former member makes another initial key, which it reads at its next start.
-fn renew_initial_key(scheduler: &mut Scheduler, nodes: &mut Nodes, index: usize) {
-    nodes[index].create_initial_key(&mut scheduler.entropy);
-    scheduler.schedule_process_event(nodes[index].id, Duration::ZERO, ProcessEvent::Restart);
+/// Returns a roster that must not follow the newest committee.
+pub(crate) fn draw_invalid_roster(
+    scheduler: &mut Scheduler,
+    nodes: &Nodes,
+    log: &ControlLog,
+) -> Option<Arc<Committee>> {
+    let (sealed, Scheduler { rng, entropy, .. }) = (log.get_newest_committee(), scheduler);
+    let (mut members, node) = (sealed.get_members().to_vec(), &nodes[rng.usize(..nodes.len())]);
+    let member_index = sealed.find_index(&node.get_peer()).map(usize::from);
+    let mut create_identity = |transport_key: Option<&X25519SecretKey>| {
+        let mut keys = IdentityKeys::generate(entropy);
+        if let Some(key) = transport_key {
+            keys.transport_key = X25519SecretKey::from_bytes(*key.to_bytes());
+        }
+        sign_identity(
+            &keys,
+            "stranger.invalid:1".into(),
+            &DecryptionKey::generate(entropy),
+            Validity::new(1, 0),
+        )
+    };
+    match rng.u8(..8) {
+        0 => members.push(create_identity(None)),
+        1 => members[..=usize::from(sealed.get_size()).div_ceil(10)].fill_with(|| create_identity(None)),
+        2 => members[member_index?] = create_identity(Some(&node.keys.transport_key)),
+        _ => {
+            let member = &mut members[member_index.unwrap_or(0)];
+            let is_invalid = |identity: &&PublicIdentity| {
+                identity.address != member.address
+                    && (!is_in_range(identity, log) || has_taken_effect(identity, log))
+            };
+            *member = rng.choice(Vec::from_iter(node.identities.iter().filter(is_invalid)))?.clone();
+        }
+    }
+    Some(Arc::new(Committee::new(members).expect("each identity is well-formed")))
 }
 
-/// Creates a node outside every committee, schedules its start within 2 s, and returns its index.
-pub(crate) fn add_joiner(scheduler: &mut Scheduler, nodes: &mut Nodes, anchor: Option<TrustAnchor>) -> usize {
-    let index = nodes.add_node(&mut scheduler.entropy);
-    nodes[index].anchor = anchor;
-    let delay = draw_duration(&mut scheduler.rng, Duration::from_secs(2));
-    scheduler.schedule_event(delay, Event::StartNode(index));
-    index
+/// Returns the identities of `node` that the roster of the first unsealed epoch can introduce.
+fn list_admissible_identities(node: &Node, log: &ControlLog) -> Vec<PublicIdentity> {
+    let is_unsealed = |identity: &&PublicIdentity| {
+        log.get_committees().iter().all(|committee| !committee.get_members().contains(identity))
+    };
+    node.identities
+        .iter()
+        .rev()
+        .take_while(is_unsealed)
+        .filter(|identity| is_in_range(identity, log))
+        .cloned()
+        .collect()
+}
+
+/// Returns whether the range of `identity` has the first unsealed epoch.
+fn is_in_range(identity: &PublicIdentity, log: &ControlLog) -> bool {
+    identity
+        .validity
+        .is_some_and(|validity| (validity.first_epoch..=validity.last_epoch).contains(&log.get_newest_log()))
+}
+
+/// Returns whether `identity` has made its owner a member, or has changed its address.
+fn has_taken_effect(identity: &PublicIdentity, log: &ControlLog) -> bool {
+    let committees = log.get_committees();
+    let first_index = committees.iter().position(|committee| committee.get_members().contains(identity));
+    first_index.is_some_and(|index| {
+        index == 0
+            || committees[index - 1].get_members().iter().all(|member| member.address != identity.address)
+    })
 }

@@ -94,6 +94,11 @@ impl Scheduler {
         self.schedule_event(delay, Event::Process(id, event));
     }
 
+    /// Returns `true` with `probability`, in every phase.
+    pub fn draw_event(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.rng.f64() < probability
+    }
+
     /// Returns `true` with `probability` in the fault phase, and `false` afterward.
     pub fn draw_fault(&mut self, parameters: &Parameters, probability: f64) -> bool {
         self.now < parameters.fault_duration && self.rng.f64() < probability

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input, JournalWrite,
-    Lane, RosterError, State, Submission,
+    Lane, RosterError, State, StatusReport, Submission,
 };
 
 use crate::adversary::Adversary;
@@ -17,9 +17,10 @@ use crate::disk::PublicFile;
 use crate::faults::{Fault, FaultInjector, draw_outage};
 use crate::network::{Network, describe_payload};
 use crate::node::Nodes;
+use crate::operators::{add_joiner, renew_identity};
 use crate::parameters::{Parameters, choose_item, draw_duration};
 use crate::plan::Placement;
-use crate::rosters::{Rosters, add_joiner};
+use crate::rosters::{Rosters, draw_invalid_roster};
 use crate::scheduler::{Envelope, Event, ProcessEvent, Scheduler};
 use crate::upgrades::Upgrades;
 
@@ -187,7 +188,8 @@ impl Simulation {
 
     /// Starts node `index` from its disk, unless it is running.
     pub fn start_node(&mut self, index: usize) {
-        if self.nodes[index].is_running() || (self.nodes[index].is_dishonest() && self.adversary.is_silent) {
+        let node = &self.nodes[index];
+        if node.is_running() || node.is_decommissioned || (node.is_dishonest() && self.adversary.is_silent) {
             return;
         }
         let coalition = self.adversary.build_coalition(&self.parameters, &self.nodes);
@@ -285,7 +287,11 @@ impl Simulation {
             Event::ProduceBlocks => {
                 self.scheduler.schedule_event(self.genesis.schedule.round_interval, Event::ProduceBlocks);
                 let certified = self.checker.get_ledger().get_highest_certified();
-                self.chain.produce_blocks(borrow_cluster!(self), &mut self.scheduler, certified);
+                if self.chain.produce_blocks(borrow_cluster!(self), &mut self.scheduler, certified)
+                    && self.scheduler.draw_event(self.parameters.roster_event_probability)
+                {
+                    self.inject_roster_event();
+                }
             }
             Event::InjectFault => {
                 self.schedule_fault();
@@ -346,8 +352,10 @@ impl Simulation {
                 process.call_validator(&mut self.scheduler, |validator, now| {
                     validator.handle_input(now, samples)
                 });
-                self.run_tick(index);
+                let status = process.get_status();
+                self.run_tick(index, &status);
                 self.poll_upgrade(index);
+                self.poll_retirement(index, status.state);
             }
             ProcessEvent::Restart => {
                 self.crash_node(index);
@@ -413,12 +421,12 @@ impl Simulation {
 
     /// Connects a recovering node to a seed, which is a member of the newest committee. Submits the roster of the
     /// first unsealed epoch, as a chain node does until the handoff opens.
-    fn run_tick(&mut self, index: usize) {
+    fn run_tick(&mut self, index: usize, status: &StatusReport) {
         let (node, scheduler, log) = (&mut self.nodes[index], &mut self.scheduler, self.checker.get_log());
         let delay = TICK_INTERVAL / 2 + draw_duration(&mut scheduler.rng, TICK_INTERVAL);
         scheduler.schedule_process_event(node.id, delay, ProcessEvent::Tick);
         node.get_process().schedule_poll(scheduler, Duration::ZERO);
-        let (status, epoch) = (node.get_process().get_status(), log.get_newest_log());
+        let epoch = log.get_newest_log();
         if status.state == State::Recovering {
             let seed = choose_item(&mut scheduler.rng, &self.nodes.list_members(log.get_newest_committee()));
             if seed != index {
@@ -436,6 +444,53 @@ impl Simulation {
                 ),
                 "roster: node {index} refused the valid roster of epoch {epoch}: {result:?}"
             );
+        }
+    }
+
+    /// Renews the identity of a random node, withdraws the roster, or submits an invalid one.
+    fn inject_roster_event(&mut self) {
+        let (scheduler, log) = (&mut self.scheduler, self.checker.get_log());
+        let (index, epoch) = (scheduler.rng.usize(..self.nodes.len()), log.get_newest_log());
+        match scheduler.rng.u8(..8) {
+            0 => self.rosters.withdraw_roster(epoch),
+            1..4 => {
+                let epoch = epoch + scheduler.rng.u64(..3);
+                renew_identity(scheduler, &mut self.nodes[index], epoch);
+                trace!(self, "the operator of node {index} signs {:?}", self.nodes[index].identity.validity);
+                borrow_cluster!(self).increment_counter("renewals");
+            }
+            _ if epoch > 0 && self.nodes[index].is_running() => {
+                let Some(roster) = draw_invalid_roster(scheduler, &self.nodes, log) else { return };
+                let process = self.nodes[index].get_process();
+                match process.call_validator(scheduler, |validator, now| {
+                    validator.submit_roster(now, epoch, roster.clone())
+                }) {
+                    Err(RosterError::Invalid(_)) => {
+                        borrow_cluster!(self).increment_counter("refused_rosters")
+                    }
+                    // A fixed roster is compared by its root, which does not cover the initial keys.
+                    Ok(())
+                        if log
+                            .get_running()
+                            .is_some_and(|open| open.header.receivers == roster.get_root()) => {}
+                    result => assert!(
+                        result.is_err(),
+                        "roster: node {index} accepted an invalid roster of epoch {epoch}"
+                    ),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Lets the operator stop node `index` once it has retired.
+    fn poll_retirement(&mut self, index: usize, state: State) {
+        self.checker.check_state(borrow_cluster!(self), index, state);
+        if state == State::Retired && self.scheduler.draw_event(self.parameters.shutdown_probability) {
+            trace!(self, "the operator of node {index} stops it");
+            borrow_cluster!(self).increment_counter("stopped_leavers");
+            self.crash_node(index);
+            self.nodes[index].is_decommissioned = true;
         }
     }
 

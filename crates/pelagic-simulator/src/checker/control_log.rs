@@ -7,6 +7,7 @@ use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
 use pelagic_protocol::types::entry::{Entry, Open};
 use pelagic_protocol::types::identifiers::{ControlLogId, LogPosition};
+use pelagic_protocol::types::identity_table::IdentityTable;
 use pelagic_protocol::types::object::{ObjectKind, Origin};
 use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::{Bytes, CeremonyKind, Committee, Genesis, Hash, SecretName};
@@ -17,6 +18,7 @@ use crate::cluster::{Cluster, trace};
 pub(crate) struct Activation {
     pub root: Hash,
     pub open: Open,
+    pub receivers: Arc<Committee>,
     pub sharing: Arc<Sharing>,
 }
 
@@ -34,9 +36,12 @@ pub(crate) struct ControlLog {
     activations: Vec<Activation>,
     /// The index of the newest activated sharing under which a height is final.
     final_activation_index: usize,
-    /// The Open entry of the running ceremony.
-    running: Option<Open>,
-    rosters: BTreeMap<Hash, Arc<Committee>>,
+    /// The Open entry of the running ceremony, and its receivers.
+    running: Option<(Open, Arc<Committee>)>,
+    /// The rosters that have been submitted for each epoch.
+    rosters: BTreeMap<u64, Vec<Arc<Committee>>>,
+    /// That of the newest activated sharing.
+    identity_table: IdentityTable,
     decisions: BTreeMap<LogPosition, Hash>,
 }
 
@@ -48,14 +53,24 @@ impl ControlLog {
             activations: Vec::new(),
             final_activation_index: 0,
             running: None,
-            rosters: BTreeMap::from([(genesis.committee.get_root(), genesis.committee.clone())]),
+            rosters: BTreeMap::new(),
+            identity_table: IdentityTable::default(),
             decisions: BTreeMap::new(),
         }
     }
 
     /// Returns whether `roster` is new.
-    pub fn register_roster(&mut self, roster: &Arc<Committee>) -> bool {
-        self.rosters.insert(roster.get_root(), roster.clone()).is_none()
+    pub fn register_roster(&mut self, epoch: u64, roster: &Arc<Committee>) -> bool {
+        let rosters = self.rosters.entry(epoch).or_default();
+        let is_new = rosters.iter().all(|known| known.get_members() != roster.get_members());
+        if is_new {
+            rosters.push(roster.clone());
+        }
+        is_new
+    }
+
+    pub fn get_rosters(&self, epoch: u64) -> &[Arc<Committee>] {
+        self.rosters.get(&epoch).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_newest_log(&self) -> u64 {
@@ -99,11 +114,7 @@ impl ControlLog {
     }
 
     pub fn get_running(&self) -> Option<&Open> {
-        self.running.as_ref()
-    }
-
-    pub fn get_receivers(&self, open: &Open) -> &Committee {
-        &self.rosters[&open.header.receivers]
+        self.running.as_ref().map(|(open, _)| open)
     }
 
     /// Returns the committee of each epoch, up to the one whose handoff or genesis led to the newest final sharing.
@@ -145,27 +156,43 @@ impl ControlLog {
         self.apply_entry(cluster, &entry);
     }
 
+    /// Returns the roster that `open` names. Only the identity table tells apart rosters that differ in initial keys.
+    fn find_receivers(&self, Open { header, .. }: &Open) -> Option<&Arc<Committee>> {
+        let epoch = self.get_newest_log();
+        self.committees.last().into_iter().chain(self.get_rosters(epoch)).find(|roster| {
+            roster.get_root() == header.receivers
+                && (header.kind == CeremonyKind::Refresh
+                    || header.identity_table
+                        == Some(self.identity_table.derive_successor(roster, epoch).compute_hash()))
+        })
+    }
+
     fn apply_entry(&mut self, cluster: Cluster<'_>, entry: &Entry) {
         let sharing =
             entry.get_activation().map(|activation| find_object(cluster, activation.transcript_root));
         match (entry, sharing) {
             (Entry::Open(open), _) => {
-                assert!(
-                    self.rosters.contains_key(&open.header.receivers),
-                    "log: Open names an unknown roster"
-                );
+                let receivers = self.find_receivers(open).expect("log: Open names an unknown roster").clone();
                 let source = self.activations.last().map_or(Hash::ZERO, |activation| activation.root);
                 assert_eq!(open.header.source, source, "log: Open does not name the last activated sharing");
-                self.running = Some(open.clone());
+                self.running = Some((open.clone(), receivers));
             }
             (Entry::Activate { activation, complaints, .. }, Some(sharing)) => {
                 self.check_group_key(activation.group_key.0, cluster.genesis);
-                let open = self.running.take().expect("log: Activate without a running ceremony");
+                let (open, receivers) =
+                    self.running.take().expect("log: Activate without a running ceremony");
                 let kind = open.header.kind;
                 if kind != CeremonyKind::Refresh {
-                    self.committees.push(self.rosters[&open.header.receivers].clone());
+                    self.identity_table =
+                        self.identity_table.derive_successor(&receivers, self.get_newest_log());
+                    self.committees.push(receivers.clone());
                 }
-                self.activations.push(Activation { root: activation.transcript_root, open, sharing });
+                self.activations.push(Activation {
+                    root: activation.transcript_root,
+                    open,
+                    receivers,
+                    sharing,
+                });
                 cluster.increment_counter(match kind {
                     CeremonyKind::Genesis => "genesis_ceremonies",
                     CeremonyKind::Handoff => "handoffs",
@@ -191,7 +218,8 @@ impl ControlLog {
         let Some(file) = cluster.nodes[index].disk.read_log_file(log) else { return };
         let expected = self.committees.get(log.0 as usize).map(|committee| committee.get_root());
         assert_eq!(Some(file.committee), expected, "P3: node {index} has another committee for log {log}");
-        if log.0 > 0
+        if index < cluster.parameters.committee_size
+            && log.0 > 0
             && file.decisions.is_empty()
             && cluster.nodes[index].disk.read_log_file(log - 1).is_none()
         {

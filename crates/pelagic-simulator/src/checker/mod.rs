@@ -18,13 +18,13 @@ use std::time::Duration;
 
 use certificates::Ledger;
 pub(crate) use control_log::ControlLog;
-use durability::check_durability;
+use durability::Durability;
 use endorsements::Endorsements;
 use events::check_event;
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
 use pelagic_protocol::types::record::Record;
-use pelagic_protocol::{Block, Committee, Effect, Event, Genesis, JournalWrite, Lane};
+use pelagic_protocol::{Block, Committee, Effect, Event, Genesis, JournalWrite, Lane, State};
 use publications::Publications;
 use restarts::Restarts;
 use secrets::Secrets;
@@ -40,6 +40,7 @@ const MAX_SHADOWED_MEMBER_COUNT: usize = 5;
 pub(crate) struct Checker {
     log: ControlLog,
     ledger: Ledger,
+    durability: Durability,
     publications: Publications,
     signatures: Signatures,
     endorsements: Endorsements,
@@ -53,6 +54,7 @@ impl Checker {
         Self {
             log: ControlLog::new(genesis),
             ledger: Ledger::default(),
+            durability: Durability::default(),
             publications: Publications::default(),
             signatures: Signatures::default(),
             endorsements: Endorsements::default(),
@@ -79,10 +81,11 @@ impl Checker {
     }
 
     pub fn record_roster(&mut self, cluster: Cluster<'_>, epoch: u64, roster: &Arc<Committee>) {
-        self.timing.record_roster(epoch);
-        if self.log.register_roster(roster) {
-            let peers: Vec<_> = roster.get_members().iter().map(|member| member.transport_key).collect();
-            trace!(cluster, "a roster of epoch {epoch} is {:?}", cluster.nodes.find_indices(&peers));
+        let peers: Vec<_> = roster.get_members().iter().map(|member| member.transport_key).collect();
+        let indices = cluster.nodes.find_indices(&peers);
+        indices.iter().for_each(|index| self.durability.record_listing(*index));
+        if self.log.register_roster(epoch, roster) {
+            trace!(cluster, "a roster of epoch {epoch} is {indices:?}");
         }
     }
 
@@ -159,9 +162,17 @@ impl Checker {
         }
     }
 
+    /// Checks the `state` that node `index` reports.
+    pub fn check_state(&mut self, cluster: Cluster<'_>, index: usize, state: State) {
+        if self.durability.record_state(index, state) {
+            trace!(cluster, "node {index} has retired");
+            self.check_history(cluster);
+        }
+    }
+
     /// Checks P4 for every final height.
     pub fn check_history(&self, cluster: Cluster<'_>) {
-        check_durability(cluster, &self.log, &self.ledger, cluster.parameters.first_height);
+        self.durability.check_copies(cluster, &self.log, &self.ledger, cluster.parameters.first_height);
     }
 
     /// Returns a secret of node `index` that can no longer yield a share of a live or future sharing.
@@ -224,7 +235,7 @@ impl Checker {
         self.log.check_certificate(cluster.genesis, &certificate);
         if certificate.receipt.is_some() {
             let first_height = cluster.genesis.schedule.compute_first_height(certificate.body.epoch);
-            check_durability(cluster, &self.log, &self.ledger, first_height);
+            self.durability.check_copies(cluster, &self.log, &self.ledger, first_height);
             self.timing.check_handoff_duration(cluster, &self.log, certificate.body.height);
         }
         true

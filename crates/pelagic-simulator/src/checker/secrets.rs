@@ -68,7 +68,7 @@ impl Secrets {
             _ => cluster.nodes[index].disk.ignore_corruption(),
         };
         for activation in log.get_live_activations() {
-            let members = cluster.nodes.list_members(log.get_receivers(&activation.open));
+            let members = cluster.nodes.list_members(&activation.receivers);
             let receivers: Vec<(u16, usize)> =
                 (0..).zip(members).filter(|(_, index)| !cluster.nodes[*index].is_faulty()).collect();
             if receivers.len() < cluster.genesis.committee.get_quorum() {

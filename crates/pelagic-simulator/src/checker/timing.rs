@@ -18,15 +18,9 @@ pub(super) struct Timing {
     late_heights: BTreeSet<u64>,
     /// The epoch whose handoff is due, and since when.
     due_handoff: Option<(u64, Duration)>,
-    /// The epochs for which the chain has supplied a roster.
-    roster_epochs: BTreeSet<u64>,
 }
 
 impl Timing {
-    pub fn record_roster(&mut self, epoch: u64) {
-        self.roster_epochs.insert(epoch);
-    }
-
     /// Returns, and forgets, the latency of each height at each correct member.
     pub fn take_latencies(&mut self) -> Vec<Duration> {
         std::mem::take(&mut self.latencies)
@@ -73,7 +67,7 @@ impl Timing {
     pub fn check_handoff_duration(&mut self, cluster: Cluster<'_>, log: &ControlLog, height: u64) {
         let (schedule, config) = (cluster.genesis.schedule, &cluster.parameters.config);
         let next_epoch = schedule.compute_epoch(height) + 1;
-        let lead = if self.roster_epochs.contains(&next_epoch) {
+        let lead = if !log.get_rosters(next_epoch).is_empty() {
             schedule.handoff_lead
         } else {
             schedule.handoff_lead * 3 / 4

@@ -32,6 +32,11 @@ fn fixed_seeds_pass_and_exercise_faults() {
         "carry_overs",
         "view_changes",
         "quarantines",
+        "shadow_recoveries",
+        "corrupt_files",
+        "renewals",
+        "refused_rosters",
+        "upgrades",
     ] {
         assert!(totals.iter().any(|statistics| statistics.contains_key(name)), "no seed has {name}");
     }
