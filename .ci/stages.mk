@@ -2,9 +2,10 @@
 
 # These run real networks, which must keep up with their blocks.
 NETWORK_STAGES = test_packages test_scenarios test_processes test_servers test_with_tools test_javascript
-# These only compute, so they get only the processor time that no other process uses.
-IDLE_STAGES = lint_rust lint_scripts lint_javascript test_computation test_mutations
-STAGES = install_tools build_rust build_javascript build_test_system $(NETWORK_STAGES) $(IDLE_STAGES)
+# These only compute, and stay off a quarter of the cores (journal/test-time.md).
+COMPUTE_STAGES = lint_rust lint_scripts lint_javascript test_computation test_mutations
+COMPUTE_CORES := $(shell python3 -c 'import os; cores = sorted(os.sched_getaffinity(0)); print(*cores[len(cores) // 4 :], sep=",")')
+STAGES = install_tools build_rust build_javascript build_test_system $(NETWORK_STAGES) $(COMPUTE_STAGES)
 
 .PHONY: all $(STAGES)
 all: $(STAGES)
@@ -15,9 +16,9 @@ $(NETWORK_STAGES) test_computation: install_tools build_rust
 test_javascript test_packages: build_javascript
 test_packages: build_test_system
 
-$(IDLE_STAGES): private LAUNCHER = chrt --idle 0
+$(COMPUTE_STAGES): private LAUNCHER = taskset --cpu-list $(COMPUTE_CORES) nice --adjustment 5
 # Each runs up to 12 networks, and many more can saturate one disk with their fsyncs. So they take turns.
-test_servers test_processes test_scenarios: private LAUNCHER = flock --close $(LOG_DIRECTORY)
+test_servers test_processes test_scenarios test_javascript: private LAUNCHER = flock --close $(LOG_DIRECTORY)
 
 # Cargo would take its job limit from MAKEFLAGS.
 $(STAGES):

@@ -55,3 +55,24 @@ The target is missed. On two idle cores without IFMA, with the parts timed separ
 | total | 1,241 | 1,852 |
 
 One whole run on two cores of the busy machine passed in 20 minutes. Two cores supply 1,200 core-seconds in 10 minutes, so no schedule reaches the target without removing tests.
+
+## Concurrent CI stages
+
+`.ci/run` ran its steps in sequence, in 13 minutes on 32 cores, although most tests wait for rounds. `make` now schedules
+them. One run from an empty `target`, while other builds kept the load average between 60 and 145:
+
+| stage | seconds | cores used |
+| --- | --- | --- |
+| Rust build | 128 | 8.9 |
+| process tests; server tests | 84; 48 | 3.7; 0.8 |
+| scenarios | 154 | not recorded |
+| JavaScript | 242 | 2.2 |
+| packages | 696 | 1.6 |
+
+Two guesses in that run were changed afterwards:
+
+- The stages that only compute had `SCHED_IDLE`, because a validator's ceremony threads run at nice 19 and would lose to any
+  nice value. On a busy machine they then made almost no progress: clippy was unfinished after 14 minutes. They are now kept
+  off a quarter of the cores instead.
+- The JavaScript networks ran beside the scenarios. Three scenarios failed, with 90 to 250 ms per step at a round of 100 ms.
+  The outside load may explain that, but the four stages with many networks now take turns.

@@ -232,7 +232,7 @@ fn client_commands_explain_a_missing_or_unreachable_server() {
         workspace.expect_failure(&format!("{command} --anchor anchor.json"), 2, "pass --url");
     }
     workspace.expect_failure("status", 2, "pass --url");
-    workspace.expect_failure("status --url nonsense", 2, "expected http://HOST");
+    workspace.expect_failure("status --url nonsense", 2, "expected http://[USER:PASSWORD@]HOST");
     workspace.expect_failure("get soon", 2, "expected a height or `latest`");
     workspace.expect_failure(&format!("get --anchor anchor.json --url {url}"), 1, &url);
     workspace.expect_failure(&format!("status --url {url}"), 1, &url);
