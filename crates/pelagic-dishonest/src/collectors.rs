@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
-use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, LeaderClaim, Message, Outcome, Subject};
 use pelagic_protocol::types::statement::{Statement, Vote};
 
 use crate::coalition::Signatures;
@@ -49,8 +49,11 @@ impl EquivocatingCollector {
             signatures.sort_by_cached_key(|_| context.rng.generate_u64());
             signatures.truncate(committee.get_quorum());
             let quorum = Signatures(signatures.into_iter().collect()).build_quorum(&committee, statement);
-            let message =
-                AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), hint: None, is_own: true };
+            let message = AgreementMessage::Outcome {
+                outcome: Outcome::Quorum(quorum),
+                hint: None,
+                claim: Some(LeaderClaim::default()),
+            };
             let recipients = selected.iter().skip(group).step_by(VARIANT_COUNT).copied().collect();
             context.forward_message(Outgoing { delay: self.delay, ..Outgoing::new(recipients, message) });
         }

@@ -137,8 +137,12 @@ impl Context {
         self.get_queueing_delay() > self.config.max_round_trip / 5
     }
 
+    /// Returns a lower bound on the queueing delay, which `f` peers practically never raise.
+    pub fn get_shared_queueing_delay(&self) -> Duration {
+        self.congestion.compute_shared_queueing_delay(self.now)
+    }
+
     /// Returns the `q`-th smallest base round trip to `members`, in which this validator counts as zero.
-    #[allow(dead_code, reason = "collectors do not use it yet")]
     pub fn find_quorum_round_trip(&self, members: impl IntoIterator<Item = PeerId>) -> Option<Duration> {
         let find_round_trip = |peer| match peer == self.own_peer {
             true => Some(Duration::ZERO),

@@ -36,6 +36,7 @@ mod io;
 mod job;
 mod migration;
 mod monitoring;
+mod overload;
 mod pacing;
 mod reconfiguration;
 mod safety;

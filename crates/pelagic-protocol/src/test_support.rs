@@ -152,6 +152,15 @@ pub fn run_jobs(context: &mut Context, store: &dyn SecretStore) -> Vec<JobResult
 }
 
 impl Fixture {
+    /// Lets a second pass, after which `delay` is added to the round trips to members 1 to `peer_count`.
+    pub fn record_queueing_delay(&self, context: &mut Context, peer_count: u16, delay: Duration) {
+        for (elapsed, delay) in [(Duration::ZERO, Duration::ZERO), (Duration::from_secs(1), delay)] {
+            context.now += elapsed;
+            let create_sample = |index| (self.get_peer(index), delay * u32::from(index <= peer_count));
+            context.record_round_trips(&Vec::from_iter((1..context.get_committee_size()).map(create_sample)));
+        }
+    }
+
     pub fn new(committee_size: usize) -> Self {
         let rng = &mut create_rng();
         let keys: Vec<_> = (0..committee_size).map(|_| Arc::new(IdentityKeys::generate(rng))).collect();

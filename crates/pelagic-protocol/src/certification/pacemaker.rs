@@ -1,33 +1,74 @@
-//! The retry timer of one position (C7). Its delays are constants, so no member can inflate them.
+//! The retry timer of one position (C7), and the backoff that positions share (C10).
 
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::overload::{is_overloaded, poll_scaled_delay};
 use crate::timer::Timer;
 
 /// From this many expiries, a position counts as stalled.
 const STALL_EXPIRY_COUNT: u32 = 2;
 
+/// The state that the retry timers of successive positions share.
+#[derive(Default)]
+pub(super) struct Backoff {
+    finalized_at: Duration,
+    /// The number of expiries under overload since a height became final without it.
+    expiry_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct Pacemaker {
-    /// Set when this validator first waits for the position.
-    retry_at: Option<Duration>,
+    /// When this validator first waited for the position, or last retried.
+    started_at: Option<Duration>,
     expiry_count: u32,
     attempt: u32,
 }
 
+impl Backoff {
+    pub fn record_finalization(&mut self, context: &Context) {
+        self.finalized_at = context.now;
+        if !is_overloaded(context) {
+            self.expiry_count = 0;
+        }
+    }
+}
+
+/// Returns `min_retry_interval`, doubled `count` times.
+fn compute_interval(context: &Context, count: u32) -> Duration {
+    (context.config.min_retry_interval * 2u32.saturating_pow(count)).min(context.config.max_retry_interval)
+}
+
 impl Pacemaker {
-    /// Returns whether a new attempt starts. The timer runs only if it is given its `earliest` expiry.
-    pub fn poll_expiry(&mut self, context: &mut Context, earliest: Option<Duration>) -> bool {
-        let retry_at = *self.retry_at.get_or_insert(context.now + context.config.retry_delay);
-        if !earliest.is_some_and(|earliest| context.poll_deadline(Timer::Agreement, retry_at.max(earliest))) {
+    /// Starts the timer, unless it is running. Returns whether it was not.
+    pub fn start_timer(&mut self, now: Duration) -> bool {
+        let is_new = self.started_at.is_none();
+        self.started_at.get_or_insert(now);
+        is_new
+    }
+
+    /// Returns whether a new attempt starts. `has_outcome` says whether any collector has completed a step.
+    pub fn poll_expiry(&mut self, context: &mut Context, backoff: &mut Backoff, has_outcome: bool) -> bool {
+        let Some(started_at) = self.started_at else { return false };
+        let delay = match self.expiry_count {
+            0 if has_outcome => context.config.retry_delay,
+            // One step, after blocks that arrive up to `vote_timeout` apart.
+            0 => context.config.retry_delay * 7 / 10,
+            count => compute_interval(context, (count - 1).max(backoff.expiry_count)),
+        };
+        let quiet_period = compute_interval(context, backoff.expiry_count);
+        if !poll_scaled_delay(context, Timer::Agreement, started_at, delay)
+            || !poll_scaled_delay(context, Timer::Agreement, backoff.finalized_at, quiet_period)
+        {
             return false;
         }
-        let interval = context.config.min_retry_interval * 2u32.saturating_pow(self.expiry_count);
-        let retry_at = context.now + interval.min(context.config.max_retry_interval);
-        context.timers.set_timer(Timer::Agreement, retry_at);
-        *self =
-            Self { retry_at: Some(retry_at), expiry_count: self.expiry_count + 1, attempt: self.attempt + 1 };
+        context.timers.set_timer(Timer::Agreement, context.now + context.config.min_retry_interval);
+        backoff.expiry_count += u32::from(is_overloaded(context));
+        *self = Self {
+            started_at: Some(context.now),
+            expiry_count: self.expiry_count + 1,
+            attempt: self.attempt + 1,
+        };
         true
     }
 
@@ -50,17 +91,48 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
+    /// Returns the times of the first `count` expiries of a new timer, from its start.
+    fn list_expiries(
+        context: &mut Context,
+        backoff: &mut Backoff,
+        has_outcome: bool,
+        count: usize,
+    ) -> Vec<u64> {
+        let (start, mut pacemaker) = (context.now, Pacemaker::default());
+        pacemaker.start_timer(start);
+        context.trigger_timer(Timer::Agreement);
+        let expiries = (0..).step_by(20).filter(|elapsed_ms| {
+            context.now = start + Duration::from_millis(*elapsed_ms);
+            context.timers.poll_expired_timer(context.now).is_some()
+                && pacemaker.poll_expiry(context, backoff, has_outcome)
+        });
+        expiries.take(count).collect()
+    }
+
     #[test]
     fn expires_after_the_later_deadline_and_backs_off() {
-        for (earliest_ms, expected) in
-            [(0, [800, 1300, 2300, 4300, 6300]), (900, [900, 1400, 2400, 4400, 6400])]
-        {
-            let (mut context, mut pacemaker) = (Fixture::new(4).create_context(0), Pacemaker::default());
-            let expiries = (0..7000).step_by(100).filter(|now_ms| {
-                context.now = Duration::from_millis(*now_ms);
-                pacemaker.poll_expiry(&mut context, Some(Duration::from_millis(earliest_ms)))
-            });
-            assert_eq!(expiries.collect::<Vec<_>>(), expected);
+        for (finalized_ms, has_outcome, expected) in [
+            (0, true, [800, 1300, 2300, 4300, 6300]),
+            (400, true, [900, 1400, 2400, 4400, 6400]),
+            (0, false, [560, 1060, 2060, 4060, 6060]),
+        ] {
+            let mut backoff = Backoff { finalized_at: Duration::from_millis(finalized_ms), expiry_count: 0 };
+            assert_eq!(
+                list_expiries(&mut Fixture::new(4).create_context(0), &mut backoff, has_outcome, 5),
+                expected
+            );
         }
+    }
+
+    #[test]
+    fn backoff_persists_across_heights_until_the_queue_drains() {
+        let fixture = Fixture::new(4);
+        let (mut context, mut backoff) = (fixture.create_context(0), Backoff::default());
+        let first_expiries = [250, 250, 250, 0].map(|queueing_ms| {
+            fixture.record_queueing_delay(&mut context, 3, Duration::from_millis(queueing_ms));
+            backoff.record_finalization(&context);
+            list_expiries(&mut context, &mut backoff, true, 1)[0]
+        });
+        assert_eq!(first_expiries, [1600, 2000, 4000, 800]);
     }
 }

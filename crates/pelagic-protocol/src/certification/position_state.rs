@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::pacemaker::Pacemaker;
+use super::pacemaker::{Backoff, Pacemaker};
 use super::replica::Replica;
 use super::variants::Variants;
 use crate::collector::{Collector, VerifiedOutcome};
@@ -13,6 +13,7 @@ use crate::consensus::{Consensus, Instance};
 use crate::context::Context;
 use crate::finality::Epoch;
 use crate::io::Event;
+use crate::overload::is_overloaded;
 use crate::safety::{Delivery, Signer, SigningRequest};
 use crate::types::bytes::Hash;
 use crate::types::identifiers::{InstanceId, PeerId, Position, View};
@@ -42,6 +43,12 @@ fn list_signing_sharings(epoch: &Epoch, signer: &Signer, is_stalled: bool) -> Ve
     newest.filter(|_| epoch.is_refresh_settled || is_stalled).into_iter().chain(oldest).collect()
 }
 
+fn broadcast_newest_outcomes(context: &mut Context, replica: &Replica, instance: &Instance<'_>) {
+    for outcome in replica.list_newest_outcomes(instance.id.get_position(), Some(instance.id)) {
+        context.send_message(instance.committee.iterate_peers(), outcome);
+    }
+}
+
 impl PositionState {
     pub fn get_instance(&self) -> Option<InstanceId> {
         self.instance
@@ -63,9 +70,42 @@ impl PositionState {
         })
     }
 
-    /// Returns whether the retry timer has expired. It runs only if it is given its `earliest` expiry.
-    pub fn poll_retry(&mut self, context: &mut Context, earliest: Option<Duration>) -> bool {
-        self.pacemaker.poll_expiry(context, earliest)
+    /// Follows `instance`. A position that starts in a backlog has fewer targets (C9).
+    pub fn open_position(
+        &mut self,
+        context: &mut Context,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+        is_in_backlog: bool,
+    ) {
+        let position = instance.id.get_position();
+        self.instance = Some(instance.id);
+        collector.open_position(context, position, instance.committee);
+        if self.pacemaker.start_timer(context.now) {
+            collector.set_reduced(context, position, is_in_backlog);
+        }
+    }
+
+    /// Returns whether the retry timer has expired.
+    pub fn poll_retry(&mut self, context: &mut Context, replica: &Replica, backoff: &mut Backoff) -> bool {
+        let has_outcome = self.instance.is_some_and(|instance| {
+            replica.find_certified(instance.get_position()).is_some()
+                || replica.signer.get_state(&instance).iterate_quorum_values().next().is_some()
+        });
+        self.pacemaker.poll_expiry(context, backoff, has_outcome)
+    }
+
+    /// Undoes the reduction of the targets. A member that becomes one broadcasts what it has not (C3).
+    pub fn restore_targets(
+        &self,
+        context: &mut Context,
+        replica: &Replica,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+    ) {
+        if collector.set_reduced(context, instance.id.get_position(), false) {
+            broadcast_newest_outcomes(context, replica, instance);
+        }
     }
 
     /// Sends the signatures of the newest step to the targets that lack them (C2), or to all again in a retry (C7).
@@ -79,9 +119,11 @@ impl PositionState {
     ) {
         let position = instance.id.get_position();
         let certificate = replica.find_certified(position).cloned().map(VerifiedOutcome::Certificate);
-        if is_retry {
-            self.start_retry(context, replica, collector, instance);
+        if is_retry || !self.timeout_values.is_empty() {
+            self.restore_targets(context, replica, collector, instance);
         }
+        let random_peers =
+            if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };
 
         let targets = collector.list_targets(context, position, instance.committee);
         let mut targets: Vec<PeerId> =
@@ -90,11 +132,7 @@ impl PositionState {
         let first = certificate.or_else(|| state.get_current_quorum().cloned().map(VerifiedOutcome::Quorum));
         let variants =
             first.as_ref().map(|first| self.variants.verify_variants(context, replica, first, &targets));
-        if is_retry {
-            targets.extend(
-                context.sample_peers(instance.committee.iterate_peers(), context.config.retry_fan_out),
-            );
-        }
+        targets.extend(random_peers);
         let mut requests = Vec::new();
         if let Some(first) = first {
             let variants = variants.into_iter().flatten().map(|(target, variant)| (variant, vec![target]));
@@ -132,7 +170,6 @@ impl PositionState {
         incumbent: &mut Option<PeerId>,
     ) {
         let (id, committee, position) = (instance.id, instance.committee, instance.id.get_position());
-        self.instance = Some(id);
         if replica.find_certified(position).is_some() {
             return;
         }
@@ -157,26 +194,27 @@ impl PositionState {
     }
 
     /// Starts over with the targets, which answer with their variants, and may make this validator a backup.
+    /// Returns the further recipients of the retry.
     fn start_retry(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         collector: &mut Collector,
         instance: &Instance<'_>,
-    ) {
+    ) -> Vec<PeerId> {
         self.pacemaker.join_retry();
         (self.sent, self.variants) = Default::default();
         let (position, attempt) = (instance.id.get_position(), self.pacemaker.get_attempt());
         context.report_event(Event::Retried { attempt });
         if self.pacemaker.is_stalled() {
             collector.clear_quarantine();
+        } else if is_overloaded(context) {
+            return Vec::new();
         }
-        if collector.start_attempt(context, (position, attempt), |claim| replica.signer.create_ticket(claim))
-        {
-            for outcome in replica.list_newest_outcomes(position, self.instance) {
-                context.send_message(instance.committee.iterate_peers(), outcome);
-            }
+        if collector.start_attempt(context, position, attempt, |claim| replica.signer.create_ticket(claim)) {
+            broadcast_newest_outcomes(context, replica, instance);
         }
+        context.sample_peers(instance.committee.iterate_peers(), context.config.retry_fan_out)
     }
 
     /// Returns the signatures that follow from a vote quorum or certificate.

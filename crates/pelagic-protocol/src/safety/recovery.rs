@@ -14,7 +14,7 @@ use crate::types::message::PeerStatus;
 use crate::types::statement::QuorumCertificate;
 
 /// Covers the pipeline and the head of the control log.
-pub(crate) const MAX_REPORTED_QUORUMS: usize = 8;
+pub(crate) const MAX_REPORTED_QUORUMS: usize = 18;
 
 struct Reply {
     log_position: LogPosition,

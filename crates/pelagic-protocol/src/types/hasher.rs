@@ -15,7 +15,7 @@ use super::statement::{QuorumCertificate, Statement};
 use super::verified::Verified;
 
 /// Covers the three digests of every height in flight.
-const CACHE_SIZE: usize = 64;
+const CACHE_SIZE: usize = 128;
 
 /// Each digest is first signed and then verified, so recent points are kept.
 pub(crate) struct Hasher {

@@ -177,7 +177,7 @@ impl Sender<'_> {
                 true
             }
             // A collector's own signature leaves only as part of its quorum.
-            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), is_own: true, .. } => {
+            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), claim: Some(_), .. } => {
                 let log = self.cluster.genesis.schedule.compute_log(message.get_position());
                 let committee = self.log.get_committees().get(log.0 as usize);
                 let member = committee.and_then(|committee| committee.find_index(&self.node.get_peer()));

@@ -14,9 +14,14 @@ fn each_combined_outcome_carries_a_hint_from_the_minimum_committee_size() {
         stop_chain_at(&mut simulation, 1);
         let traffic = record_traffic(&mut simulation, |_| true);
         stop_chain_at(&mut simulation, 2);
+        // The first broadcast of an outcome is that of a collector which has combined it.
+        let mut outcomes = Vec::new();
         let has_hints: Vec<bool> = (traffic.take().iter())
             .filter_map(|(_, message)| match get_agreement(message)? {
-                AgreementMessage::Outcome { hint, is_own: true, .. } => Some(hint.is_some()),
+                AgreementMessage::Outcome { outcome, hint, .. } if !outcomes.contains(outcome) => {
+                    outcomes.push(outcome.clone());
+                    Some(hint.is_some())
+                }
                 _ => None,
             })
             .collect();

@@ -127,3 +127,26 @@ fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
     simulation.set_message_filter(|_| true);
     wait_for_height(&mut simulation, 1);
 }
+
+/// With exactly `q` members, only region 0 is within 160 ms of all.
+#[test]
+fn lead_moves_to_the_region_that_is_nearest_to_a_quorum() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::new(Parameters {
+            committee_size: 7,
+            epoch_length: 1000,
+            regional_loss_probability: Some(0.0),
+            ..Parameters::new_fault_free(seed)
+        });
+        wait_for_height(&mut simulation, 1);
+        [5, 6].into_iter().for_each(|index| simulation.crash_node(index));
+        let leaders = [(); 2].map(|()| {
+            simulation.advance_time(Duration::from_secs(4));
+            (
+                simulation.nodes[1].get_status().unwrap().collector_index,
+                simulation.get_counter("leader_changes"),
+            )
+        });
+        assert!(leaders[0] == leaders[1] && leaders[0].0.is_multiple_of(3), "seed {seed}: {leaders:?}");
+    }
+}

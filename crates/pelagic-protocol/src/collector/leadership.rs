@@ -1,0 +1,103 @@
+//! Who leads the collectors, and when this validator claims the lead (C6).
+
+use std::time::Duration;
+
+use super::targets::Targets;
+use crate::context::Context;
+use crate::io::Event;
+use crate::types::committee::Committee;
+use crate::types::identifiers::PeerId;
+use crate::types::message::LeaderClaim;
+
+/// For how long a replaced leader makes no claim for its location. It may be near the quorum and still slow.
+const CLAIM_SUSPENSION: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Leadership {
+    /// The leader, with its newest claim.
+    leader: Option<(PeerId, LeaderClaim)>,
+    change_count: u64,
+    /// This validator's figure at the end of the last final height, when all present members had signed.
+    previous_claim: Option<LeaderClaim>,
+    suspended_until: Duration,
+}
+
+impl Leadership {
+    pub fn find_leader_index(&self, committee: &Committee) -> Option<u16> {
+        committee.find_index(&self.leader?.0)
+    }
+
+    pub fn get_change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    /// Returns the claim to announce at a position, given the one `measured` over its senders so far. A collector
+    /// claims the lead if it `has_claimed` at that position, or is clearly nearer to a quorum than the leader.
+    pub fn build_claim(
+        &self,
+        context: &Context,
+        measured: LeaderClaim,
+        has_claimed: bool,
+    ) -> Option<LeaderClaim> {
+        let is_nearer = self.leader.is_some_and(|(peer, claim)| {
+            let gain_ms = claim.quorum_round_trip_ms.saturating_sub(measured.quorum_round_trip_ms);
+            peer != context.own_peer
+                && Duration::from_millis(gain_ms.into()) > context.config.max_round_trip / 10
+        });
+        let claim = self.previous_claim.map_or(measured, |previous| previous.min(measured));
+        (has_claimed || is_nearer && context.now >= self.suspended_until).then_some(claim)
+    }
+
+    /// Applies the claims of a final height, at which this validator has `measured` its own if it collected.
+    /// Returns whether the leader has changed.
+    pub fn close_height(
+        &mut self,
+        context: &mut Context,
+        committee: &Committee,
+        targets: &Targets,
+        measured: Option<LeaderClaim>,
+    ) -> bool {
+        self.previous_claim = measured;
+        let leader_index = self.find_leader_index(committee);
+        let successor = targets.choose_leader(leader_index);
+        if successor.is_some() && self.leader.is_some_and(|(peer, _)| peer == context.own_peer) {
+            self.suspended_until = context.now + CLAIM_SUSPENSION;
+        }
+        if let Some(index) = successor.or(leader_index)
+            && let Some(claim) = targets.find_claim(index)
+        {
+            self.leader = Some((committee.get_peer(index), claim));
+        }
+        if let Some(index) = successor {
+            self.change_count += 1;
+            context.report_event(Event::LeaderChanged { leader: committee.get_peer(index) });
+        }
+        successor.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+    use crate::types::identifiers::{Height, Position};
+
+    #[test]
+    fn claims_the_lead_when_clearly_nearer_unless_it_was_just_replaced() {
+        let fixture = Fixture::new(4);
+        let (mut context, mut leadership) = (fixture.create_context(0), Leadership::default());
+        let [near, similar, far] =
+            [160, 200, 220].map(|quorum_round_trip_ms| LeaderClaim { quorum_round_trip_ms });
+        for (claimant, expected) in [(1, Some(near)), (0, None), (1, None)] {
+            let committee = &fixture.genesis.committee;
+            let mut targets = Targets::new(Position::Height(Height(1)), committee, 4);
+            targets.set_leader(leadership.find_leader_index(committee));
+            targets.record_claim(claimant, far);
+            assert!(leadership.close_height(&mut context, committee, &targets, None));
+            assert_eq!(
+                [near, similar].map(|claim| leadership.build_claim(&context, claim, false)),
+                [expected, None]
+            );
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Blocks that arrive faster than one height's three round trips.
+
+use std::time::Duration;
+
+use pelagic_dishonest::Behavior;
+use pelagic_protocol::Config;
+use pelagic_simulator::{LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
+
+use crate::support::{create_block, stop_chain_at, submit_to_all, wait_for_height, wait_until};
+
+/// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
+fn measure_burst(simulation: &mut Simulation, count: u64) -> (Duration, u64) {
+    let (started_at, message_count) = (simulation.now, simulation.get_counter("certification_messages"));
+    let final_height = simulation.get_final_height().unwrap();
+    let mut parent_hash = simulation.get_certified_hash(final_height).unwrap();
+    for height in final_height + 1..=final_height + count {
+        let block = create_block(height, 1000 + height, height as u8, parent_hash);
+        submit_to_all(simulation, block);
+        parent_hash = block.block_hash;
+    }
+    wait_until(simulation, |simulation| {
+        let mut running = simulation.nodes.iter().filter(|node| node.is_running());
+        running.all(|node| node.get_published_height() == Some(final_height + count))
+    });
+    (simulation.now - started_at, (simulation.get_counter("certification_messages") - message_count) / count)
+}
+
+#[test]
+fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_half_the_messages() {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 13,
+        epoch_length: 1000,
+        regional_loss_probability: Some(0.0),
+        ..Parameters::new_fault_free(1)
+    });
+    stop_chain_at(&mut simulation, 3);
+    let [(_, single_count), (duration, burst_count)] =
+        [1, 40].map(|count| measure_burst(&mut simulation, count));
+    println!(
+        "the burst takes {duration:?} and {burst_count} messages per height; one block takes {single_count}"
+    );
+    assert!(duration < LATENCY_LIMIT && 2 * burst_count < single_count);
+}
+
+#[test]
+fn long_round_trips_and_short_rounds_grow_no_backlog() {
+    for (round_trip_ms, round_interval_ms) in [(1000, 500), (200, 50)] {
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let mut simulation = Simulation::new(Parameters {
+            epoch_length: 100_000,
+            round_interval_ms,
+            phase_window_ms: 5000,
+            config: Config::new(round_trip.max(Config::default().max_round_trip)),
+            max_backlog: 1000,
+            max_latency: round_trip / 2,
+            is_synchronous: true,
+            latency_limit: Some(round_trip * 4),
+            plan: Some(Plan {
+                ordering: MessageOrdering::Slowest,
+                ..Plan::new(Placement::Random, Behavior::Silent, 0)
+            }),
+            ..Parameters::new_fault_free(1)
+        });
+        wait_for_height(&mut simulation, 80);
+        assert!(simulation.take_latencies().len() > 4 * 70);
+    }
+}
