@@ -1,4 +1,4 @@
-//! Runs a range of seeds, traces one, explores the agreement rules, or measures latency in three regions.
+//! Runs a range of seeds, traces one, explores the agreement rules, or measures latency or overload.
 
 use std::cell::Cell;
 use std::num::NonZeroUsize;
@@ -11,6 +11,7 @@ use std::{panic, thread};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use pelagic_protocol::Config;
 use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
+use pelagic_simulator::overload::Overload;
 use pelagic_simulator::{Attack, Parameters, Scenario, Statistics, run_seed};
 
 /// Runs seeded simulations of the Pelagic protocol, and prints each failing seed with its cause.
@@ -50,6 +51,27 @@ enum Command {
     Explore,
     /// Prints the latency of a committee in three regions, in virtual time. Computation takes no time.
     Latency(LatencyArguments),
+    /// Prints what happens when links or processors are overloaded, in virtual time.
+    Overload(OverloadArguments),
+}
+
+#[derive(Args)]
+struct OverloadArguments {
+    /// The inputs, which run one after another.
+    #[arg(required = true)]
+    inputs: Vec<Overload>,
+    /// The committee size [default: the input's].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1000))]
+    validators: Option<u16>,
+    /// Sends every message on a stream, as behind a firewall that drops UDP.
+    #[arg(long)]
+    no_datagrams: bool,
+    /// Prints every event.
+    #[arg(long)]
+    trace: bool,
+    /// Determines every random choice.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
 }
 
 #[derive(Args)]
@@ -99,6 +121,21 @@ fn print_latencies(arguments: &LatencyArguments) {
     });
 }
 
+fn print_overloads(arguments: &OverloadArguments) {
+    println!("| input | duration | p50 / p99 / maximum, ms | sent | dropped packets |");
+    println!("| --- | --- | --- | --- | --- |");
+    for (input, value) in
+        arguments.inputs.iter().zip(arguments.inputs.iter().filter_map(Overload::to_possible_value))
+    {
+        let mut parameters =
+            Parameters { is_tracing: arguments.trace, ..input.build_parameters(arguments.seed) };
+        parameters.committee_size = arguments.validators.map_or(parameters.committee_size, usize::from);
+        parameters.get_hardware().has_datagrams = !arguments.no_datagrams;
+        let report = input.measure_overload(parameters);
+        println!("| `{}` | {report} |", value.get_name());
+    }
+}
+
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
 }
@@ -108,6 +145,7 @@ fn main() -> ExitCode {
     match &arguments.command {
         None => return search_seeds(&arguments),
         Some(Command::Latency(arguments)) => print_latencies(arguments),
+        Some(Command::Overload(arguments)) => print_overloads(arguments),
         Some(Command::Explore) => {
             match CONFIGURATIONS.into_iter().map(explore_states).sum::<Result<usize, _>>() {
                 Ok(state_count) => println!("{state_count} states passed"),

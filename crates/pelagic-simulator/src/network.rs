@@ -7,15 +7,14 @@ use std::time::Duration;
 use fastrand::Rng;
 use pelagic_dishonest::MessageClass;
 use pelagic_protocol::types::message::Message;
-use pelagic_protocol::{Input, Lane};
+use pelagic_protocol::{Input, JobQueue, Lane};
 
 use crate::cluster::Cluster;
+use crate::hardware::{PacketEvent, PacketNetwork, StreamId, Usage};
 use crate::parameters::draw_duration;
 use crate::plan::MessageOrdering;
 use crate::scheduler::{Envelope, ProcessEvent, Scheduler};
 
-/// In milliseconds. Node `index` is in region `index % 3`.
-const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
 /// What Linux adds to the round trip for its retransmission timeout.
 const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) const MAX_REGIONAL_JITTER: Duration = Duration::from_millis(1);
@@ -42,6 +41,7 @@ pub(crate) struct Network {
     /// How many round trips each node has tried to sample.
     probe_counts: BTreeMap<usize, usize>,
     filter: Option<Filter>,
+    packets: PacketNetwork,
 }
 
 impl Network {
@@ -91,6 +91,7 @@ impl Network {
 
     pub fn close_connections(&mut self, index: usize) {
         self.connections.retain(|(lower, higher, _)| *lower != index && *higher != index);
+        self.packets.reset_node(index);
     }
 
     pub fn send_message(
@@ -132,11 +133,19 @@ impl Network {
     /// Schedules the arrival of `envelope`.
     pub fn deliver_message(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, envelope: Envelope) {
         let (&Envelope { sender, recipient, lane, .. }, parameters) = (&envelope, cluster.parameters);
+        if parameters.hardware.is_some() {
+            return self.packets.send_message(cluster, scheduler, envelope);
+        }
         let chosen_delay = choose_adversarial_delay(cluster, &mut scheduler.rng, [sender, recipient]);
         let mut delay = match (chosen_delay, parameters.regional_loss_probability) {
             (Some(delay), _) => delay,
             (None, Some(probability)) => {
-                draw_regional_delay(&mut scheduler.rng, sender, recipient, probability)
+                let probability = if sender % 3 == recipient % 3 { 0.0 } else { probability };
+                draw_regional_delay(
+                    &mut scheduler.rng,
+                    parameters.get_round_trip(sender, recipient),
+                    probability,
+                )
             }
             (None, None) => scheduler.draw_delay(parameters, parameters.max_latency),
         };
@@ -148,10 +157,11 @@ impl Network {
         scheduler.schedule_process_event(cluster.nodes[recipient].id, delay, ProcessEvent::Message(envelope));
     }
 
-    /// Returns the round trips from node `index` to the next of its peers in cyclic order.
+    /// Probes the next peers of node `index` in cyclic order. Returns the round trips, unless the probes are packets.
     pub fn sample_round_trips(
         &mut self,
-        cluster @ Cluster { nodes, .. }: Cluster<'_>,
+        cluster @ Cluster { nodes, parameters, .. }: Cluster<'_>,
+        scheduler: &mut Scheduler,
         index: usize,
     ) -> Input {
         let peers = nodes.list_indices(|peer| nodes[index].has_address(&peer.get_peer()));
@@ -159,19 +169,45 @@ impl Network {
         let offset = *probe_count % peers.len().max(1);
         *probe_count += PROBE_COUNT;
         let probed = peers.iter().cycle().skip(offset).take(PROBE_COUNT.min(peers.len()));
-        let sample_peer =
-            |peer: &usize| Some((nodes[*peer].get_peer(), self.measure_round_trip(cluster, index, *peer)?));
-        Input::RoundTrips(probed.filter_map(sample_peer).collect())
+        let mut samples = Vec::new();
+        for &peer in probed {
+            if !self.is_reachable(cluster, index, peer) || !self.is_reachable(cluster, peer, index) {
+                continue;
+            }
+            match parameters.hardware {
+                Some(_) => self.packets.send_probe(cluster, scheduler, index, peer),
+                None => samples.push((nodes[peer].get_peer(), parameters.get_round_trip(index, peer))),
+            }
+        }
+        Input::RoundTrips(samples)
     }
 
-    /// Returns the round trip of a probe from `sender`, if `recipient` answers. Random delays count with their mean.
-    fn measure_round_trip(&self, cluster: Cluster<'_>, sender: usize, recipient: usize) -> Option<Duration> {
-        let is_answered =
-            self.is_reachable(cluster, sender, recipient) && self.is_reachable(cluster, recipient, sender);
-        is_answered.then(|| match cluster.parameters.regional_loss_probability {
-            Some(_) => Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]),
-            None => cluster.parameters.max_latency,
-        })
+    pub fn handle_packet_event(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        event: PacketEvent,
+    ) {
+        if matches!(&event, PacketEvent::Receive(packet) if !self.is_reachable(cluster, packet.sender, packet.recipient))
+        {
+            return;
+        }
+        for StreamId { local, remote, lane } in self.packets.handle_event(cluster, scheduler, event) {
+            self.connections.remove(&(local.min(remote), local.max(remote), lane));
+            if lane == Lane::Certification {
+                self.connect_nodes(cluster, scheduler, local, remote, lane);
+            }
+        }
+    }
+
+    /// Returns for how long, at least, the job on `queue` of node `index` still needs its host's processor.
+    pub fn poll_job(&mut self, cluster: Cluster<'_>, index: usize, queue: JobQueue) -> Option<Duration> {
+        cluster.parameters.hardware.as_ref().and_then(|_| self.packets.poll_job(cluster, index, queue))
+    }
+
+    /// Returns, and forgets, the most that any host has used.
+    pub fn take_peak_usage(&mut self) -> Usage {
+        self.packets.take_peak_usage()
     }
 
     /// Establishes the connection if there is none. Returns whether `sender` reaches `recipient`.
@@ -210,11 +246,10 @@ fn choose_adversarial_delay(cluster: Cluster<'_>, rng: &mut Rng, ends: [usize; 2
     Some(cluster.parameters.max_latency * u32::from(is_delayed))
 }
 
-/// Returns the delay of a message, each transmission of which is lost between regions with `loss_probability`.
-fn draw_regional_delay(rng: &mut Rng, sender: usize, recipient: usize, loss_probability: f64) -> Duration {
-    let round_trip = Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]);
+/// Returns the delay of a message, each transmission of which is lost with `loss_probability`.
+fn draw_regional_delay(rng: &mut Rng, round_trip: Duration, loss_probability: f64) -> Duration {
     let (mut delay, mut timeout) = (round_trip / 2, round_trip + MIN_RETRANSMISSION_TIMEOUT);
-    while sender % 3 != recipient % 3 && rng.f64() < loss_probability {
+    while rng.f64() < loss_probability {
         (delay, timeout) = (delay + timeout, timeout * 2);
     }
     delay + draw_duration(rng, MAX_REGIONAL_JITTER)

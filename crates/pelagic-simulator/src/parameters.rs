@@ -6,7 +6,11 @@ use fastrand::Rng;
 use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_protocol::{Config, Limits};
 
+use crate::hardware::Hardware;
 use crate::plan::{Plan, Role};
+
+/// In milliseconds. Node `index` is in region `index % 3`.
+const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
 
 /// The size, timing and fault rates of one run. Probabilities apply during the fault phase only.
 #[derive(Debug, Clone)]
@@ -31,6 +35,9 @@ pub struct Parameters {
     pub max_latency: Duration,
     /// If set, the nodes are in three regions, with this packet loss between them, and `max_latency` does not apply.
     pub regional_loss_probability: Option<f64>,
+    /// If set, messages travel in packets, and links and processors are limited. Their queues and their packet loss
+    /// then replace the random and the adversary's delays.
+    pub hardware: Option<Hardware>,
     /// The maximum delay from a block's production to its submission.
     pub max_block_jitter: Duration,
     /// Whether connections keep their messages in order, the chain starts after the genesis, and latency is measured.
@@ -128,6 +135,14 @@ fn draw_config(rng: &mut Rng) -> Config {
 }
 
 impl Parameters {
+    /// Returns the round trip between two nodes without queues. Random delays count with their mean.
+    pub(crate) fn get_round_trip(&self, sender: usize, recipient: usize) -> Duration {
+        match self.regional_loss_probability {
+            Some(_) => Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]),
+            None => self.max_latency,
+        }
+    }
+
     /// Returns the parameters of four honest validators without faults, for directed tests.
     pub fn new_fault_free(seed: u64) -> Self {
         Self {
@@ -141,6 +156,7 @@ impl Parameters {
             max_backlog: 4,
             max_latency: Duration::from_millis(5),
             regional_loss_probability: None,
+            hardware: None,
             max_block_jitter: Duration::from_millis(40),
             is_synchronous: false,
             latency_limit: None,

@@ -8,6 +8,7 @@ use fastrand::Rng;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_protocol::{Block, Input, JobQueue, Lane};
 
+use crate::hardware::PacketEvent;
 use crate::parameters::{Parameters, draw_duration};
 
 const MAX_STALL: Duration = Duration::from_secs(2);
@@ -50,6 +51,7 @@ pub(crate) enum Event {
     StartNode(usize),
     ProduceBlocks,
     InjectFault,
+    Packet(PacketEvent),
 }
 
 pub(crate) struct Scheduler {

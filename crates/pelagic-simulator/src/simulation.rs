@@ -44,7 +44,7 @@ pub struct Simulation {
     pub(crate) network: Network,
     pub(crate) checker: Checker,
     pub(crate) adversary: Adversary,
-    chain: Chain,
+    pub(crate) chain: Chain,
     rosters: Rosters,
     upgrades: Upgrades,
     fault_injector: FaultInjector,
@@ -222,6 +222,18 @@ impl Simulation {
         self.nodes[index].disk.lock_contents().drop_unsynced_heights(lost_heights);
     }
 
+    /// Pauses the process of node `index` for good. Its kernel still acknowledges segments.
+    pub fn pause_node(&mut self, index: usize) {
+        self.apply_fault(Fault::Pause { index, until: Duration::MAX });
+    }
+
+    /// Runs for `round_count` rounds without submitting their blocks, and then submits them at once.
+    pub fn withhold_blocks(&mut self, round_count: u32) {
+        let duration = self.genesis.schedule.round_interval * round_count;
+        self.chain.withhold_blocks(self.now + duration);
+        self.advance_time(duration);
+    }
+
     /// Crashes node `index` and empties its disk. It counts toward `f` from then on.
     pub fn wipe_disk(&mut self, index: usize) {
         self.crash_node(index);
@@ -280,9 +292,17 @@ impl Simulation {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Process(id, event) if self.nodes[id.index].id == id => {
+                if let ProcessEvent::RunJob(queue) = event
+                    && let Some(delay) = self.network.poll_job(borrow_cluster!(self), id.index, queue)
+                {
+                    return self.scheduler.schedule_process_event(id, delay, event);
+                }
                 self.handle_process_event(id.index, event)
             }
             Event::Process(..) => {}
+            Event::Packet(event) => {
+                self.network.handle_packet_event(borrow_cluster!(self), &mut self.scheduler, event)
+            }
             Event::StartNode(index) => self.start_node(index),
             Event::ProduceBlocks => {
                 self.scheduler.schedule_event(self.genesis.schedule.round_interval, Event::ProduceBlocks);
@@ -305,6 +325,9 @@ impl Simulation {
     fn handle_process_event(&mut self, index: usize, event: ProcessEvent) {
         let (node, scheduler) = (&mut self.nodes[index], &mut self.scheduler);
         let Some(process) = &mut node.process else { return };
+        if process.paused_until == Duration::MAX {
+            return;
+        }
         if self.now < process.paused_until {
             return scheduler.schedule_process_event(node.id, process.paused_until - self.now, event);
         }
@@ -347,7 +370,8 @@ impl Simulation {
                 self.deliver_input(index, Input::JobCompleted(output));
             }
             ProcessEvent::Tick => {
-                let samples = self.network.sample_round_trips(borrow_cluster!(self), index);
+                let samples =
+                    self.network.sample_round_trips(borrow_cluster!(self), &mut self.scheduler, index);
                 let process = self.nodes[index].get_process();
                 process.call_validator(&mut self.scheduler, |validator, now| {
                     validator.handle_input(now, samples)

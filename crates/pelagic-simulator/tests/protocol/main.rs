@@ -10,6 +10,7 @@ mod fuzz;
 mod group_key;
 mod hints;
 mod latency;
+mod overload;
 mod refreshes;
 mod refusals;
 mod restarts;

@@ -1,0 +1,385 @@
+//! A network of limited capacity: messages become packets, which wait for links and processors.
+
+mod hosts;
+mod link;
+mod packet;
+mod processor;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::{Input, JobQueue, Lane};
+
+pub use self::hosts::Hardware;
+pub(crate) use self::hosts::Usage;
+use self::hosts::{Direction, Hosts};
+pub use self::link::Link;
+use self::packet::{Content, Delivery, Packet, SEGMENT_HEADER_SIZE, pack_message};
+use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST, SIGNATURE_COST};
+use self::stream::{Segment, Stalled, Stream};
+use crate::cluster::{Cluster, trace};
+use crate::scheduler::{Envelope, Event, ProcessEvent, ProcessId, Scheduler};
+
+/// The time from a datagram to its second copy.
+const COPY_DELAY: Duration = Duration::from_millis(5);
+/// For how long the stream carries every message too, after one that shows a late position.
+const FALLBACK_DURATION: Duration = Duration::from_secs(2);
+/// A node that is further behind drops datagrams as stale, and closes its receive windows.
+const MAX_INPUT_BACKLOG: Duration = Duration::from_secs(2);
+
+pub(crate) enum PacketEvent {
+    /// The protocol thread starts to encode what a batch of effects has sent.
+    EncodeBatch(ProcessId),
+    /// It has finished.
+    SendBatch(ProcessId, Vec<Envelope>),
+    Send(Packet),
+    /// The packet reaches the link of its recipient's host.
+    Arrive(Packet),
+    /// It has passed that link.
+    Receive(Packet),
+    PollStream(StreamId),
+}
+
+/// The end at node `local` of a connection.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct StreamId {
+    pub local: usize,
+    pub remote: usize,
+    pub lane: Lane,
+}
+
+impl StreamId {
+    fn get_other_end(self) -> Self {
+        Self { local: self.remote, remote: self.local, ..self }
+    }
+}
+
+struct Endpoint {
+    stream: Stream,
+    connection_id: u64,
+    fallback_until: Duration,
+    /// The earliest scheduled [`PacketEvent::PollStream`].
+    poll_at: Option<Duration>,
+}
+
+/// The transports of all nodes. Its methods require [`crate::Parameters::hardware`].
+#[derive(Default)]
+pub(crate) struct PacketNetwork {
+    hosts: Hosts,
+    endpoints: HashMap<StreamId, Endpoint>,
+    connection_count: u64,
+    /// The messages of each node's current batch of effects.
+    batches: BTreeMap<usize, Vec<Envelope>>,
+    running_jobs: BTreeMap<(usize, JobQueue), JobEnd>,
+    stalled_streams: Vec<StreamId>,
+}
+
+fn get_hardware(cluster: Cluster<'_>) -> &Hardware {
+    cluster.parameters.hardware.as_ref().expect("`hardware` stays set once a packet was sent")
+}
+
+impl PacketNetwork {
+    pub fn send_message(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, envelope: Envelope) {
+        let batch = self.batches.entry(envelope.sender).or_default();
+        if batch.is_empty() {
+            let event = PacketEvent::EncodeBatch(cluster.nodes[envelope.sender].id);
+            scheduler.schedule_event(Duration::ZERO, Event::Packet(event));
+        }
+        batch.push(envelope);
+    }
+
+    /// Sends a probe, whose answer becomes an [`Input::RoundTrips`].
+    pub fn send_probe(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        sender: usize,
+        recipient: usize,
+    ) {
+        let content = Content::Probe { sent_at: cluster.now };
+        self.send_packet(cluster, scheduler, Packet { sender, recipient, content });
+    }
+
+    /// Starts the job on `queue` of node `index` unless it runs. Returns when to poll again, or `None` once it is complete.
+    pub fn poll_job(&mut self, cluster: Cluster<'_>, index: usize, queue: JobQueue) -> Option<Duration> {
+        let hardware = get_hardware(cluster);
+        let processor = self.hosts.get_processor(hardware, index);
+        let end = self.running_jobs.remove(&(index, queue));
+        let end = end.unwrap_or_else(|| processor.start_job(hardware.core_count, cluster.now, index));
+        let delay = Some(processor.poll_job(hardware.core_count, cluster.now, end))
+            .filter(|delay| !delay.is_zero())?;
+        self.running_jobs.insert((index, queue), end);
+        Some(delay)
+    }
+
+    pub fn take_peak_usage(&mut self) -> Usage {
+        self.hosts.take_peak_usage()
+    }
+
+    /// Discards the connections, messages and jobs of node `index`.
+    pub fn reset_node(&mut self, index: usize) {
+        self.endpoints.retain(|id, _| id.local != index && id.remote != index);
+        self.running_jobs.retain(|(owner, _), _| *owner != index);
+        self.batches.remove(&index);
+    }
+
+    /// Returns the connections that have closed.
+    pub fn handle_event(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        event: PacketEvent,
+    ) -> Vec<StreamId> {
+        match event {
+            PacketEvent::EncodeBatch(id) | PacketEvent::SendBatch(id, _)
+                if cluster.nodes[id.index].id != id => {}
+            PacketEvent::EncodeBatch(id) => {
+                let batch = self.batches.remove(&id.index).unwrap_or_default();
+                let signature_count =
+                    group_by_payload(&batch).filter(|group| group[0].lane == Lane::Certification).count();
+                let cost = SIGNATURE_COST * signature_count as u32 + MESSAGE_COST * batch.len() as u32;
+                let delay = self.run_on_thread(cluster, id.index, cost);
+                scheduler.schedule_event(delay, Event::Packet(PacketEvent::SendBatch(id, batch)));
+            }
+            PacketEvent::SendBatch(id, batch) => self.send_batch(cluster, scheduler, id.index, &batch),
+            PacketEvent::Send(packet) => self.send_packet(cluster, scheduler, packet),
+            PacketEvent::Arrive(packet) => {
+                if let Some(delay) = self.push_packet(cluster, packet.recipient, Direction::Inbound, &packet)
+                {
+                    scheduler.schedule_event(delay, Event::Packet(PacketEvent::Receive(packet)));
+                }
+            }
+            PacketEvent::Receive(packet) => self.receive_packet(cluster, scheduler, packet),
+            PacketEvent::PollStream(id) => {
+                let poll_at = self.endpoints.get_mut(&id).map(|endpoint| &mut endpoint.poll_at);
+                if poll_at.and_then(|time| time.take_if(|time| *time <= cluster.now)).is_some() {
+                    self.poll_stream(cluster, scheduler, id);
+                }
+            }
+        }
+        std::mem::take(&mut self.stalled_streams)
+    }
+
+    fn run_on_thread(&mut self, cluster: Cluster<'_>, index: usize, cost: Duration) -> Duration {
+        let hardware = get_hardware(cluster);
+        self.hosts.get_processor(hardware, index).run_on_thread(hardware.core_count, cluster.now, index, cost)
+    }
+
+    /// Returns the endpoint `id`, which dials if there is no connection.
+    fn connect_stream(&mut self, cluster: Cluster<'_>, id: StreamId) -> &mut Endpoint {
+        if !self.endpoints.contains_key(&id) {
+            let (hardware, connection_id) = (get_hardware(cluster), self.connection_count);
+            self.connection_count += 1;
+            for end in [id.get_other_end(), id] {
+                let stream = Stream::new(id.lane, end == id);
+                self.endpoints.insert(
+                    end,
+                    Endpoint { stream, connection_id, fallback_until: Duration::ZERO, poll_at: None },
+                );
+                self.hosts.get_processor(hardware, end.local).charge_cost(
+                    hardware.core_count,
+                    cluster.now,
+                    HANDSHAKE_COST,
+                );
+            }
+        }
+        self.endpoints.get_mut(&id).expect("the connection exists")
+    }
+
+    fn send_batch(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        sender: usize,
+        batch: &[Envelope],
+    ) {
+        // The keys are the recipient and the number of copies.
+        let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
+        let mut written_streams = BTreeSet::new();
+        for group in group_by_payload(batch) {
+            let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
+            let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
+            for Envelope { recipient, lane, payload, .. } in group {
+                let id = StreamId { local: sender, remote: *recipient, lane: *lane };
+                if delivery.is_some_and(|delivery| delivery.starts_fallback) {
+                    for end in [id, id.get_other_end()] {
+                        self.connect_stream(cluster, end).fallback_until = cluster.now + FALLBACK_DURATION;
+                    }
+                }
+                let endpoint = self.connect_stream(cluster, id);
+                let is_in_fallback = cluster.now < endpoint.fallback_until;
+                let copy_count = delivery
+                    .filter(|_| endpoint.stream.is_established())
+                    .map_or(0, |delivery| delivery.datagram_count.saturating_sub(is_in_fallback.into()));
+                if copy_count > 0 {
+                    pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
+                }
+                if copy_count == 0 || is_in_fallback {
+                    if !endpoint.stream.push_message(payload.clone()) {
+                        cluster.increment_counter("dropped_messages");
+                    }
+                    written_streams.insert(id);
+                }
+            }
+        }
+        for ((recipient, copy_count), datagrams) in datagrams {
+            for messages in datagrams {
+                for copy_index in 0..u32::from(copy_count) {
+                    let packet = Packet { sender, recipient, content: Content::Messages(messages.clone()) };
+                    scheduler
+                        .schedule_event(COPY_DELAY * copy_index, Event::Packet(PacketEvent::Send(packet)));
+                }
+            }
+        }
+        written_streams.into_iter().for_each(|id| self.poll_stream(cluster, scheduler, id));
+    }
+
+    fn poll_stream(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, id: StreamId) {
+        while let Some(endpoint) = self.endpoints.get_mut(&id) {
+            match endpoint.stream.poll_segment(cluster.now, get_hardware(cluster).mtu - SEGMENT_HEADER_SIZE) {
+                Ok(Some(segment)) => {
+                    let content =
+                        Content::Segment { lane: id.lane, connection_id: endpoint.connection_id, segment };
+                    self.send_packet(
+                        cluster,
+                        scheduler,
+                        Packet { sender: id.local, recipient: id.remote, content },
+                    );
+                }
+                Ok(None) => {
+                    if let Some(deadline) = endpoint.stream.get_deadline()
+                        && endpoint.poll_at.is_none_or(|poll_at| deadline < poll_at)
+                    {
+                        endpoint.poll_at = Some(deadline);
+                        scheduler.schedule_event(
+                            deadline - cluster.now,
+                            Event::Packet(PacketEvent::PollStream(id)),
+                        );
+                    }
+                    return;
+                }
+                Err(Stalled) => {
+                    trace!(
+                        cluster,
+                        "node {} closes its stalled {:?} stream to {}", id.local, id.lane, id.remote
+                    );
+                    cluster.increment_counter("stalled_connections");
+                    self.endpoints.remove(&id);
+                    self.endpoints.remove(&id.get_other_end());
+                    self.stalled_streams.push(id);
+                }
+            }
+        }
+    }
+
+    fn push_packet(
+        &mut self,
+        cluster: Cluster<'_>,
+        index: usize,
+        direction: Direction,
+        packet: &Packet,
+    ) -> Option<Duration> {
+        let delay =
+            self.hosts.push_packet(get_hardware(cluster), cluster.now, index, direction, packet.get_size());
+        if delay.is_none() {
+            cluster.increment_counter("dropped_packets");
+        }
+        delay
+    }
+
+    fn send_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
+        let (hardware, ends) = (get_hardware(cluster), [packet.sender, packet.recipient]);
+        cluster.add_to_counter("sent_bytes", packet.get_size() as u64);
+        if hardware.find_host(packet.sender) == hardware.find_host(packet.recipient) {
+            scheduler.schedule_event(Duration::ZERO, Event::Packet(PacketEvent::Receive(packet)));
+        } else if let Some(delay) = self.push_packet(cluster, packet.sender, Direction::Outbound, &packet)
+            && !hardware.draw_loss(&mut scheduler.rng, cluster.parameters.seed, ends, cluster.now + delay)
+        {
+            let delay = delay + cluster.parameters.get_round_trip(packet.sender, packet.recipient) / 2;
+            scheduler.schedule_event(delay, Event::Packet(PacketEvent::Arrive(packet)));
+        }
+    }
+
+    fn receive_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
+        let Packet { sender, recipient, content } = packet;
+        let backlog =
+            self.hosts.get_processor(get_hardware(cluster), recipient).get_backlog(cluster.now, recipient);
+        let is_acknowledgement =
+            matches!(&content, Content::Segment { segment, .. } if segment.get_size() == 0);
+        if backlog > MAX_INPUT_BACKLOG && !is_acknowledgement {
+            return cluster.increment_counter("dropped_packets");
+        }
+        let build_id = |lane| StreamId { local: recipient, remote: sender, lane };
+        match content {
+            Content::Segment { lane, connection_id, segment } => {
+                self.receive_segment(cluster, scheduler, build_id(lane), connection_id, segment);
+            }
+            Content::Messages(messages) => {
+                self.deliver_messages(cluster, scheduler, build_id(Lane::Certification), messages);
+            }
+            Content::Probe { .. } if cluster.nodes[recipient].is_paused(cluster.now) => {}
+            Content::Probe { sent_at } => {
+                let answer =
+                    Packet { sender: recipient, recipient: sender, content: Content::Answer { sent_at } };
+                let delay = self.run_on_thread(cluster, recipient, MESSAGE_COST);
+                scheduler.schedule_event(delay, Event::Packet(PacketEvent::Send(answer)));
+            }
+            Content::Answer { sent_at } => {
+                let delay = self.run_on_thread(cluster, recipient, MESSAGE_COST);
+                let samples = vec![(cluster.nodes[sender].get_peer(), cluster.now + delay - sent_at)];
+                let event = ProcessEvent::Input(Input::RoundTrips(samples));
+                scheduler.schedule_process_event(cluster.nodes[recipient].id, delay, event);
+            }
+        }
+    }
+
+    fn receive_segment(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        id: StreamId,
+        connection_id: u64,
+        segment: Segment,
+    ) {
+        let endpoint = self.endpoints.get_mut(&id).filter(|endpoint| endpoint.connection_id == connection_id);
+        let Some(Endpoint { stream, .. }) = endpoint else { return };
+        let was_established = stream.is_established();
+        let messages = stream.handle_segment(cluster.now, segment);
+        if id.lane == Lane::Certification && !was_established && stream.is_established() {
+            self.send_probe(cluster, scheduler, id.local, id.remote);
+            self.send_probe(cluster, scheduler, id.remote, id.local);
+        }
+        self.deliver_messages(cluster, scheduler, id, messages);
+        self.poll_stream(cluster, scheduler, id);
+    }
+
+    fn deliver_messages(
+        &mut self,
+        cluster: Cluster<'_>,
+        scheduler: &mut Scheduler,
+        id: StreamId,
+        messages: Vec<Arc<[u8]>>,
+    ) {
+        for payload in messages {
+            if id.lane == Lane::Background {
+                self.hosts
+                    .get_processor(get_hardware(cluster), id.local)
+                    .record_download(id.local, payload.len());
+            }
+            let delay = self.run_on_thread(cluster, id.local, MESSAGE_COST);
+            let envelope = Envelope { sender: id.remote, recipient: id.local, lane: id.lane, payload };
+            scheduler.schedule_process_event(
+                cluster.nodes[id.local].id,
+                delay,
+                ProcessEvent::Message(envelope),
+            );
+        }
+    }
+}
+
+/// Returns the envelopes of each effect in `batch`.
+fn group_by_payload(batch: &[Envelope]) -> impl Iterator<Item = &[Envelope]> {
+    batch.chunk_by(|first, second| Arc::ptr_eq(&first.payload, &second.payload) && first.lane == second.lane)
+}

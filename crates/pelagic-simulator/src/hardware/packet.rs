@@ -1,0 +1,78 @@
+//! What travels between two nodes, and in which medium.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::Lane;
+use pelagic_protocol::types::message::{AgreementMessage, Message};
+
+use super::stream::Segment;
+
+const ETHERNET_HEADER_SIZE: usize = 14;
+/// IPv4, and TCP with timestamps.
+pub(super) const SEGMENT_HEADER_SIZE: usize = 52;
+/// IPv4, UDP, the session, the nonce and the authentication tag.
+const DATAGRAM_HEADER_SIZE: usize = 60;
+const MAX_DATAGRAM_CONTENT_SIZE: usize = 1168;
+const MESSAGE_HEADER_SIZE: usize = 2;
+const PROBE_SIZE: usize = 11;
+
+pub(crate) struct Packet {
+    pub sender: usize,
+    pub recipient: usize,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    Segment { lane: Lane, connection_id: u64, segment: Segment },
+    Messages(Vec<Arc<[u8]>>),
+    Probe { sent_at: Duration },
+    Answer { sent_at: Duration },
+}
+
+impl Packet {
+    /// Returns its size on a link.
+    pub(super) fn get_size(&self) -> usize {
+        ETHERNET_HEADER_SIZE
+            + match &self.content {
+                Content::Segment { segment, .. } => SEGMENT_HEADER_SIZE + segment.get_size(),
+                Content::Messages(messages) => DATAGRAM_HEADER_SIZE + compute_content_size(messages),
+                Content::Probe { .. } | Content::Answer { .. } => DATAGRAM_HEADER_SIZE + PROBE_SIZE,
+            }
+    }
+}
+
+fn compute_content_size(messages: &[Arc<[u8]>]) -> usize {
+    messages.iter().map(|message| MESSAGE_HEADER_SIZE + message.len()).sum()
+}
+
+/// Appends `message` to the last of `datagrams`, or to a new one if it does not fit.
+pub(super) fn pack_message(datagrams: &mut Vec<Vec<Arc<[u8]>>>, message: Arc<[u8]>) {
+    let size = MESSAGE_HEADER_SIZE + message.len();
+    match datagrams.last_mut() {
+        Some(last) if compute_content_size(last) + size <= MAX_DATAGRAM_CONTENT_SIZE => last.push(message),
+        _ => datagrams.push(vec![message]),
+    }
+}
+
+/// How the node's transport sends a message of the Certification lane.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Delivery {
+    /// With 0, it uses the stream. In a fallback, the stream replaces one datagram.
+    pub datagram_count: u8,
+    pub starts_fallback: bool,
+}
+
+impl Delivery {
+    pub fn classify_message(payload: &[u8]) -> Self {
+        let Ok(Message::Agreement(message)) = Message::decode(payload) else { return Self::default() };
+        let (datagram_count, starts_fallback) = match *message {
+            AgreementMessage::Signature { is_retry: true, .. } => (0, true),
+            AgreementMessage::Backup { .. } | AgreementMessage::Proposal { .. } => (2, true),
+            AgreementMessage::Outcome { .. } => (1, false),
+            _ => (2, false),
+        };
+        let is_small = MESSAGE_HEADER_SIZE + payload.len() <= MAX_DATAGRAM_CONTENT_SIZE;
+        Self { datagram_count: datagram_count * u8::from(is_small), starts_fallback }
+    }
+}

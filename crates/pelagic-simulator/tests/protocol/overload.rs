@@ -1,0 +1,39 @@
+//! Limited links and processors. `pelagic-simulator overload` runs the same inputs at full size.
+
+use std::time::Duration;
+
+use pelagic_simulator::overload::{Overload, measure_catch_up, measure_handoff};
+use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Simulation};
+
+fn assert_backlog_drains(overload: Overload) {
+    let report = overload.measure_overload(overload.build_parameters(0));
+    assert!(report.duration.is_some_and(|duration| duration < Duration::from_secs(20)), "{report}");
+}
+
+#[test]
+#[ignore = "known failure: retries sustain the overload"]
+fn backlog_drains_on_a_busy_link() {
+    assert_backlog_drains(Overload::LinkBurst);
+}
+
+#[test]
+#[ignore = "known failure: retries sustain the overload"]
+fn backlog_drains_on_a_busy_processor() {
+    assert_backlog_drains(Overload::ProcessorBurst);
+}
+
+#[test]
+#[ignore = "known failure: the ceremony delays finality"]
+fn handoff_on_slow_links_keeps_finality_within_its_limit() {
+    let parameters =
+        Parameters { epoch_length: 120, phase_window_ms: 1875, ..Parameters::new_with_hardware(0, 13) };
+    let report = measure_handoff(parameters, Link::new(900_000), Simulation::crash_node);
+    assert!(report.latencies.last().is_some_and(|latency| *latency <= LATENCY_LIMIT), "{report}");
+}
+
+/// One copy takes 6 s.
+#[test]
+fn member_on_a_slow_link_downloads_its_history_once() {
+    let report = measure_catch_up(Parameters::new_with_hardware(0, 4), Link::new(100_000), 300);
+    assert!(report.duration.is_some() && report.copy_count < Some(2.0), "{report}");
+}
