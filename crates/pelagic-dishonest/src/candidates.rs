@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use pelagic_crypto::bls::sign_message;
 use pelagic_protocol::types::entry::{Draft, Entry, OpenHeader, ReceiverKey};
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
-use pelagic_protocol::types::message::{CeremonyMessage, Message, Outcome, Request};
+use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::sharing::Sharing;
-use pelagic_protocol::types::statement::Statement;
-use pelagic_protocol::{Bytes, CeremonyKind, Committee, Hash, PeerId};
+use pelagic_protocol::types::statement::{Claim, Statement, Ticket};
+use pelagic_protocol::{Bytes, CeremonyKind, Committee, Hash, IdentityKeys, PeerId};
 
 use crate::coalition::Signatures;
 use crate::context::{Context, trim_map};
@@ -21,6 +22,32 @@ pub(crate) struct RivalProposer {
     positions: BTreeMap<Hash, LogPosition>,
     proposed_position: Option<LogPosition>,
     endorsements: BTreeMap<(LogPosition, Hash), Signatures>,
+}
+
+/// Returns the valid announcement of `draft` by the member of `committee` that has `keys`.
+pub fn create_candidate(
+    keys: &IdentityKeys,
+    genesis_hash: &Hash,
+    committee: &Committee,
+    position: LogPosition,
+    draft: &Draft,
+) -> CeremonyMessage {
+    let kind = match draft {
+        Draft::Open(open) => DraftKind::Open(open.header),
+        Draft::Activate { .. } => DraftKind::Activate(create_ticket(keys, genesis_hash, committee, position)),
+    };
+    CeremonyMessage::Candidate { position, draft: draft.compute_hash(), kind }
+}
+
+/// Returns the ticket that ranks that member's drafts of an Activate at `position`.
+pub fn create_ticket(
+    keys: &IdentityKeys,
+    genesis_hash: &Hash,
+    committee: &Committee,
+    position: LogPosition,
+) -> Ticket {
+    let claim = Claim::Candidate { committee_root: committee.get_root(), position };
+    Ticket(Bytes(sign_message(&keys.vote_key, &claim.hash_to_curve(genesis_hash)).to_bytes()))
 }
 
 /// Returns the key that each receiver of the source sharing inherits.
@@ -90,7 +117,7 @@ impl RivalProposer {
                 .insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).ok()?);
             context.send_message(
                 recipients,
-                CeremonyMessage::Candidate { position, draft: draft.compute_hash() },
+                create_candidate(&context.keys, &context.genesis.hash, &committee, position, &draft),
             );
         }
         Some(())
@@ -119,7 +146,7 @@ impl RivalProposer {
 impl Strategy for RivalProposer {
     fn inspect_input(&mut self, context: &mut Context, peer: PeerId, message: &Message) {
         match *message {
-            Message::Ceremony(CeremonyMessage::Candidate { position, draft }) => {
+            Message::Ceremony(CeremonyMessage::Candidate { position, draft, .. }) => {
                 self.positions.insert(draft, position);
                 trim_map(&mut self.positions);
             }
@@ -133,7 +160,7 @@ impl Strategy for RivalProposer {
         }
     }
 
-    /// Drops the wrapped validator's candidates, because an endorser considers one draft per proposer.
+    /// Drops the wrapped validator's candidates, because an endorser considers only two drafts per proposer.
     fn alter_message(&mut self, context: &mut Context, outgoing: Outgoing) {
         if !matches!(outgoing.message, Message::Ceremony(CeremonyMessage::Candidate { .. })) {
             context.forward_message(outgoing);

@@ -13,6 +13,7 @@ use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, R
 use pelagic_protocol::types::statement::Claim;
 use pelagic_protocol::{Bytes, Hash, PeerId, SecretName};
 
+use crate::candidates::create_candidate;
 use crate::coalition::Signatures;
 use crate::context::{Context, compute_portion};
 use crate::strategy::{Outgoing, Strategy};
@@ -192,7 +193,7 @@ impl Forgery {
         let position = CeremonyId { index: ceremony.index + 1, ..ceremony };
         context.send_message(
             context.list_other_members(dealers),
-            CeremonyMessage::Candidate { position, draft: draft.compute_hash() },
+            create_candidate(&context.keys, &context.genesis.hash, dealers, position, &draft),
         );
         Some(())
     }
@@ -275,7 +276,7 @@ impl Strategy for DishonestDealer {
         if let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = &mut outgoing.message
             && contribution.dealing.take().is_some()
         {
-            contribution.completion = None;
+            (contribution.completion, contribution.encoded_completion) = (None, None);
             match self.find_forgery(contribution.ceremony) {
                 Some(forgery) => forgery.announce_progress(context, outgoing.recipients.clone()),
                 None => self.pending_ceremony = Some(contribution.ceremony),

@@ -19,6 +19,7 @@ mod validator;
 mod views;
 
 pub use behavior::{Behavior, list_behaviors};
+pub use candidates::{create_candidate, create_ticket};
 pub use coalition::Coalition;
 pub use delivery::MessageClass;
 pub use validator::DishonestValidator;

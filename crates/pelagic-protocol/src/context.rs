@@ -83,9 +83,9 @@ impl Context {
     }
 
     /// Returns the interval at which ceremony messages are repeated.
-    pub fn get_reminder_interval(&self) -> Duration {
-        let (minimum, maximum) = self.config.reminder_interval;
-        (self.get_phase_window() / 2).clamp(minimum, maximum)
+    pub fn get_repeat_interval(&self) -> Duration {
+        (self.get_phase_window() / 2)
+            .clamp(self.config.max_round_trip * 6 / 5, self.config.max_round_trip * 8)
     }
 
     /// Replaces [`Self::admitted_peers`] by the ascending `peers`.

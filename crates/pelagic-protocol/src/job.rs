@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, CertificateError, FinalCertificate};
-use pelagic_dkg::{Complaint, Dealing, DealingError};
+use pelagic_dkg::{Complaint, Dealing};
 
 use crate::safety::{
     Acknowledgement, CheckedCompletion, CheckedEntry, SecretAccess, SecretName, StoredSecret,
@@ -98,10 +98,10 @@ pub(crate) enum SessionResult {
     /// The completion, or the receivers whose acknowledgements are invalid.
     Completed(Result<CheckedCompletion, Vec<u16>>),
     SubSharesChecked(Vec<Acknowledgement>, Vec<Complaint>),
-    DealingsVerified(Vec<(Hash, Result<Dealing, DealingError>)>),
+    DealingsVerified(Vec<(Hash, Option<Arc<Dealing>>)>),
     /// Each hash with the completion, if that is valid.
     CompletionsVerified(Vec<(Hash, Option<CheckedCompletion>)>),
-    ComplaintsJudged {
+    ComplaintsVerified {
         valid: Vec<Complaint>,
         false_accusers: BTreeMap<PeerId, Misbehavior>,
     },

@@ -19,11 +19,12 @@ use crate::finality::{Epochs, Ledger};
 use crate::job::JobResult;
 use crate::reconfiguration::ControlLog;
 use crate::safety::{RecoveryProof, Signer};
+use crate::sync::Downloader;
 use crate::types::entry::{Activation, Entry, KeyRegistration, Open, OpenHeader, ReceiverKey};
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, View};
 use crate::types::log_file::LogFile;
-use crate::types::message::{MemberSignature, Message};
+use crate::types::message::{MemberSignature, Message, Request};
 use crate::types::object::{Object, ObjectId};
 use crate::types::record::Record;
 use crate::types::sharing::{Sharing, Transcript, VersionedTranscript};
@@ -142,6 +143,19 @@ pub fn take_messages(context: &mut Context) -> Vec<(Vec<PeerId>, Message)> {
         _ => None,
     };
     std::iter::from_fn(|| context.poll_effect()).filter_map(decode_send).collect()
+}
+
+/// Runs `require_items` in the first pass of a downloader, and returns the requests that it sends.
+pub fn list_requests(
+    context: &mut Context,
+    require_items: impl FnOnce(&mut Context, &mut Downloader),
+) -> Vec<Request> {
+    let mut downloader = Downloader::default();
+    require_items(context, &mut downloader);
+    downloader.start_transfers(context);
+    let find_request =
+        |(_, message)| if let Message::Request(request) = message { Some(request) } else { None };
+    take_messages(context).into_iter().filter_map(find_request).collect()
 }
 
 /// Drains the effects, and runs the jobs among them.

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use pelagic_dishonest::Coalition;
-use pelagic_protocol::Committee;
+use pelagic_protocol::{Committee, Genesis};
 
 use crate::node::Nodes;
 use crate::parameters::Parameters;
@@ -15,10 +15,11 @@ pub(crate) struct Adversary {
 }
 
 impl Adversary {
-    /// Assigns the faulty roles among the genesis `committee`, and chooses the first victims.
-    pub fn new(parameters: &Parameters, committee: &Committee, nodes: &mut Nodes, rng: &mut Rng) -> Self {
+    /// Assigns the faulty roles among the members of `genesis`, and chooses the first victims.
+    pub fn new(parameters: &Parameters, genesis: &Genesis, nodes: &mut Nodes, rng: &mut Rng) -> Self {
+        let committee = &genesis.committee;
         let placement = parameters.plan.as_ref().map_or(Placement::Random, |plan| plan.placement);
-        let indices = placement.rank_members(committee, &parameters.config, rng);
+        let indices = placement.rank_members(genesis, nodes, &parameters.config, rng);
         let roles = parameters.plan.iter().flat_map(|plan| plan.behaviors.clone()).map(Role::Dishonest);
         for (index, role) in indices.into_iter().zip(roles.chain(parameters.faulty_roles.clone())) {
             nodes[index].role = role;

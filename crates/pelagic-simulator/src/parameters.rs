@@ -115,7 +115,7 @@ fn draw_config(rng: &mut Rng) -> Config {
             history_batch_size: draw_limit(rng, 1, 8, limits.history_batch_size),
             inline_history_batch_size: draw_limit(rng, 1, 2, limits.inline_history_batch_size),
             verification_batch_size: draw_limit(rng, 1, 3, limits.verification_batch_size),
-            max_downloading_drafts: draw_limit(rng, 1, 2, limits.max_downloading_drafts),
+            max_unverified_items: draw_limit(rng, 1, 2, limits.max_unverified_items),
             max_asked_peers: draw_limit(rng, 1, 6, limits.max_asked_peers),
             max_contacts: draw_limit(rng, 1, 3, limits.max_contacts),
             max_fetch_fan_out: draw_limit(rng, 1, 2, limits.max_fetch_fan_out),
@@ -129,7 +129,6 @@ fn draw_config(rng: &mut Rng) -> Config {
         backup_count: choose_item(rng, &[2, 8]),
         pipeline_depth: draw_limit(rng, 1, 3, config.pipeline_depth),
         retry_fan_out: draw_limit(rng, 1, 2, config.retry_fan_out),
-        reminder_count: draw_limit(rng, 1, 2, config.reminder_count),
         ..config
     }
 }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use pelagic_dishonest::{Behavior, MessageClass};
+use pelagic_dishonest::{Behavior, MessageClass, create_ticket};
 use pelagic_protocol::types::identifiers::{ControlLogId, Height, LogPosition, Position};
-use pelagic_protocol::{Committee, Config, rank_members};
+use pelagic_protocol::{Config, Genesis, rank_members};
+
+use crate::node::Nodes;
 
 /// Which faults a node may have besides crashes. At most `f` nodes are not `Correct`.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,7 +40,7 @@ pub enum Placement {
     Random,
     /// The collectors of this height, then those of the next ones.
     Collectors(u64),
-    /// The best-ranked proposers of this entry of the log of epoch 0.
+    /// The best-ranked proposers of this entry of the log of epoch 0: an Open if it is even, else an Activate.
     Proposers(u32),
 }
 
@@ -97,8 +99,15 @@ impl Plan {
 }
 
 impl Placement {
-    /// Returns the members of the genesis `committee` in the order in which the adversary takes them.
-    pub(crate) fn rank_members(self, committee: &Committee, config: &Config, rng: &mut Rng) -> Vec<usize> {
+    /// Returns the members of `genesis` in the order in which the adversary takes them.
+    pub(crate) fn rank_members(
+        self,
+        genesis: &Genesis,
+        nodes: &Nodes,
+        config: &Config,
+        rng: &mut Rng,
+    ) -> Vec<usize> {
+        let committee = &genesis.committee;
         let rank = |position| rank_members(&committee.get_root(), position, committee.get_size()).into_iter();
         let preferred: Vec<u16> = match self {
             Self::Random => Vec::new(),
@@ -106,7 +115,15 @@ impl Placement {
                 .flat_map(|height| rank(Position::Height(Height(height))).take(config.collector_count))
                 .collect(),
             Self::Proposers(index) => {
-                rank(Position::Entry(LogPosition { log: ControlLogId(1), index })).collect()
+                let position = LogPosition { log: ControlLogId(1), index };
+                let mut members: Vec<u16> = rank(Position::Entry(position)).collect();
+                if index % 2 == 1 {
+                    members.sort_by_cached_key(|member| {
+                        create_ticket(&nodes[usize::from(*member)].keys, &genesis.hash, committee, position)
+                            .compute_priority()
+                    });
+                }
+                members
             }
         };
         let mut indices: Vec<usize> = (0..committee.get_members().len()).collect();

@@ -82,7 +82,7 @@ impl Simulation {
             members: nodes.iter().map(|node| node.identity.clone()).collect(),
         };
         let genesis = Arc::new(Genesis::new(file).expect("`parameters` form a valid genesis"));
-        let adversary = Adversary::new(&parameters, &genesis.committee, &mut nodes, &mut scheduler.rng);
+        let adversary = Adversary::new(&parameters, &genesis, &mut nodes, &mut scheduler.rng);
         for index in 0..nodes.len() {
             let delay = scheduler.draw_delay(&parameters, parameters.max_latency);
             scheduler.schedule_event(delay, Event::StartNode(index));
@@ -163,7 +163,7 @@ impl Simulation {
 
     /// Returns the genesis members in the order in which `placement` takes them.
     pub fn rank_placement(&mut self, placement: Placement) -> Vec<usize> {
-        placement.rank_members(&self.genesis.committee, &self.parameters.config, &mut self.scheduler.rng)
+        placement.rank_members(&self.genesis, &self.nodes, &self.parameters.config, &mut self.scheduler.rng)
     }
 
     /// Returns, and forgets, the latency of each height at each correct member.

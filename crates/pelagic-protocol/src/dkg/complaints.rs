@@ -1,4 +1,4 @@
-//! Judges the complaints of one ceremony. No promise depends on their arrival.
+//! Verifies the complaints of one ceremony (K3). No promise depends on their arrival.
 //!
 //! One valid complaint settles a dealer and one false complaint settles its sender, so the cost is linear in `n`.
 
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pelagic_dkg::Complaint;
 
-use super::board::Board;
+use super::item_store::ItemStore;
 use crate::context::Context;
 use crate::job::{JobQueue, SessionResult};
 use crate::types::bytes::encode_value;
@@ -20,10 +20,10 @@ use crate::types::store::{Store, read_intact_blob};
 pub(super) struct Complaints {
     parameters: Arc<CeremonyParameters>,
     /// By accused dealer and sender.
-    unjudged: BTreeMap<u16, BTreeMap<PeerId, Complaint>>,
+    unverified: BTreeMap<u16, BTreeMap<PeerId, Complaint>>,
     valid: BTreeMap<u16, Complaint>,
     invalid_complaint_senders: BTreeSet<PeerId>,
-    is_judging: bool,
+    is_verifying: bool,
 }
 
 fn format_blob_name(ceremony: CeremonyId) -> String {
@@ -40,10 +40,10 @@ impl Complaints {
     pub fn new(parameters: Arc<CeremonyParameters>) -> Self {
         Self {
             parameters,
-            unjudged: BTreeMap::new(),
+            unverified: BTreeMap::new(),
             valid: BTreeMap::new(),
             invalid_complaint_senders: BTreeSet::new(),
-            is_judging: false,
+            is_verifying: false,
         }
     }
 
@@ -51,7 +51,7 @@ impl Complaints {
         if complaint.dealer < self.parameters.dealers.get_size()
             && !self.invalid_complaint_senders.contains(&sender)
         {
-            self.unjudged.entry(complaint.dealer).or_default().insert(sender, complaint);
+            self.unverified.entry(complaint.dealer).or_default().insert(sender, complaint);
         }
     }
 
@@ -60,14 +60,14 @@ impl Complaints {
         &self.valid
     }
 
-    /// Starts the job that judges the complaints against the announced dealings of `board`.
-    pub fn judge_complaints(&mut self, context: &mut Context, board: &Board) {
-        if self.is_judging {
+    /// Starts the job that verifies the complaints against the announced dealings of `items`.
+    pub fn verify_complaints(&mut self, context: &mut Context, items: &ItemStore) {
+        if self.is_verifying {
             return;
         }
         let mut cases = Vec::new();
-        self.unjudged.retain(|dealer, complaints| {
-            let Some(dealing) = board.find_announced_dealing(*dealer) else { return true };
+        self.unverified.retain(|dealer, complaints| {
+            let Some(dealing) = items.find_announced_dealing(*dealer) else { return true };
             let is_open = |(sender, complaint): &(PeerId, Complaint)| {
                 complaint.dealing_hash == dealing.get_hash()
                     && !self.valid.contains_key(dealer)
@@ -78,8 +78,8 @@ impl Complaints {
             );
             false
         });
-        self.is_judging = !cases.is_empty();
-        if !self.is_judging {
+        self.is_verifying = !cases.is_empty();
+        if !self.is_verifying {
             return;
         }
         context.spawn_session_job(&self.parameters, move |parameters, _| {
@@ -98,17 +98,17 @@ impl Complaints {
                     }
                 }
             }
-            SessionResult::ComplaintsJudged { valid, false_accusers }
+            SessionResult::ComplaintsVerified { valid, false_accusers }
         });
     }
 
-    pub fn handle_judged(
+    pub fn handle_verified(
         &mut self,
         context: &mut Context,
         valid: Vec<Complaint>,
         false_accusers: BTreeMap<PeerId, Misbehavior>,
     ) {
-        self.is_judging = false;
+        self.is_verifying = false;
         for (sender, misbehavior) in false_accusers {
             self.invalid_complaint_senders.insert(sender);
             context.report_misbehavior(sender, misbehavior);

@@ -1,19 +1,21 @@
 //! This validator as a dealer: deals, gathers acknowledgements, and completes its dealing (K2, K4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use pelagic_dkg::Dealing;
 
-use super::board::Board;
+use super::item_store::{Announcement, ItemStore};
 use super::window::Window;
 use crate::context::Context;
 use crate::job::SessionResult;
 use crate::safety::{CheckedCompletion, DealerKey, SecretName, Signer};
-use crate::types::bytes::{Bytes, Hash};
+use crate::types::bytes::Bytes;
 use crate::types::combiner::{Combiner, Keys};
-use crate::types::completion::CeremonyParameters;
-use crate::types::message::{Contribution, MemberSignature};
+use crate::types::completion::{CeremonyParameters, HashedCompletion};
+use crate::types::entry::ReceiverKey;
+use crate::types::identifiers::Height;
+use crate::types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
 use crate::types::report::CeremonyKind;
 use crate::types::statement::Claim;
 
@@ -23,10 +25,8 @@ enum Phase {
     Dealing,
     Gathering(Arc<Dealing>),
     Completing(Arc<Dealing>),
-    Complete {
-        dealing: Hash,
-        completion: Hash,
-    },
+    /// With the announcement.
+    Complete(Box<Contribution>),
 }
 
 pub(super) struct Dealer {
@@ -35,12 +35,18 @@ pub(super) struct Dealer {
     phase: Phase,
     /// By receiver: its unverified acknowledgement, or `None` if that has turned out to be invalid.
     acknowledgements: BTreeMap<u16, Option<Bytes<96>>>,
+    /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
+    absent: BTreeSet<u16>,
     window: Window,
 }
 
 impl Dealer {
     pub fn new(parameters: Arc<CeremonyParameters>, index: u16) -> Self {
+        let is_inherited = |receiver: &u16| {
+            matches!(parameters.open.keys[usize::from(*receiver)], ReceiverKey::Inherited(_))
+        };
         Self {
+            absent: parameters.iterate_keyed_receivers().filter(is_inherited).collect(),
             parameters,
             index,
             phase: Phase::AwaitingSecret,
@@ -49,27 +55,38 @@ impl Dealer {
         }
     }
 
-    pub fn handle_acknowledgement(&mut self, receiver: u16, signature: Bytes<96>) {
-        self.acknowledgements.entry(receiver).or_insert(Some(signature));
+    pub fn handle_contribution(&mut self, receiver: u16, acknowledgement: Option<Bytes<96>>) {
+        self.absent.remove(&receiver);
+        if acknowledgement.is_some() {
+            self.acknowledgements.entry(receiver).or_insert(acknowledgement);
+        }
+    }
+
+    pub fn has_acknowledgement(&self) -> bool {
+        !self.acknowledgements.is_empty()
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.phase, Phase::Gathering(_))
     }
 
     pub fn build_announcement(&self) -> Contribution {
-        let (dealing, completion) = match &self.phase {
-            Phase::AwaitingSecret | Phase::Dealing => (None, None),
-            Phase::Gathering(dealing) | Phase::Completing(dealing) => (Some(Bytes(dealing.get_hash())), None),
-            Phase::Complete { dealing, completion } => (Some(*dealing), Some(*completion)),
+        let dealing = match &self.phase {
+            Phase::AwaitingSecret | Phase::Dealing => None,
+            Phase::Gathering(dealing) | Phase::Completing(dealing) => Some(Bytes(dealing.get_hash())),
+            Phase::Complete(announcement) => return (**announcement).clone(),
         };
-        Contribution { ceremony: self.parameters.get_id(), dealing, completion, ..Contribution::default() }
+        Contribution { ceremony: self.parameters.get_id(), dealing, ..Contribution::default() }
     }
 
-    /// Returns the receivers whose acknowledgements are awaited.
+    /// Returns the receivers whose acknowledgements would still count.
     pub fn iterate_missing(&self) -> impl Iterator<Item = u16> {
-        let is_gathering = matches!(self.phase, Phase::Gathering(_));
         let receivers = self.parameters.iterate_keyed_receivers();
-        receivers.filter(move |receiver| is_gathering && !self.acknowledgements.contains_key(receiver))
+        receivers.filter(|receiver| self.is_gathering() && !self.acknowledgements.contains_key(receiver))
     }
 
-    pub fn advance_phase(&mut self, context: &mut Context, signer: &mut Signer) {
+    /// K2: derives the dealing from the durable share or seed. Then it completes the dealing.
+    pub fn advance_phase(&mut self, context: &mut Context, signer: &mut Signer, next_height: Height) {
         let (header, index) = (self.parameters.open.header, self.index);
         match (&self.phase, signer.get_keys().find_dealer_key(&header)) {
             (Phase::AwaitingSecret, None) if header.kind == CeremonyKind::Genesis => {
@@ -81,30 +98,31 @@ impl Dealer {
                     SessionResult::Dealt(Arc::new(key.derive_dealing(parameters, index)))
                 });
             }
-            (Phase::Gathering(dealing), Some(key)) => self.complete_dealing(context, key, dealing.clone()),
+            (Phase::Gathering(dealing), Some(key)) => {
+                self.complete_dealing(context, next_height, key, dealing.clone())
+            }
             _ => {}
         }
     }
 
-    pub fn handle_dealt(&mut self, context: &mut Context, board: &mut Board, dealing: Arc<Dealing>) {
-        board.insert_dealing(dealing.clone());
+    pub fn handle_dealt(&mut self, context: &mut Context, items: &mut ItemStore, dealing: Arc<Dealing>) {
+        items.set_dealing(Bytes(dealing.get_hash()), Some(dealing.clone()));
         self.phase = Phase::Gathering(dealing);
-        self.announce_progress(context, board);
+        self.announce_progress(context, items);
     }
 
     pub fn handle_completed(
         &mut self,
         context: &mut Context,
-        board: &mut Board,
+        items: &mut ItemStore,
         result: Result<CheckedCompletion, Vec<u16>>,
     ) {
         let Phase::Completing(dealing) = &self.phase else { return };
         match result {
             Ok(completion) => {
-                let name = completion.get_name();
-                self.phase = Phase::Complete { dealing: name.dealing_hash, completion: name.completion_hash };
-                board.insert_completion(completion);
-                self.announce_progress(context, board);
+                self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
+                items.set_completion(completion.get_name().completion_hash, Some(completion));
+                self.announce_progress(context, items);
             }
             Err(invalid_senders) => {
                 self.phase = Phase::Gathering(dealing.clone());
@@ -113,13 +131,23 @@ impl Dealer {
         }
     }
 
-    /// Starts the completion once all receivers have answered, or a quorum has for a phase window.
-    fn complete_dealing(&mut self, context: &mut Context, key: DealerKey, dealing: Arc<Dealing>) {
-        if self.acknowledgements.values().flatten().count() < context.get_quorum() {
-            return;
-        }
-        let missing_count = self.iterate_missing().count();
-        if !self.window.poll_close(context, missing_count, context.get_phase_window()) {
+    /// K4: starts the completion once all present receivers have answered, or a quorum has for a phase window.
+    fn complete_dealing(
+        &mut self,
+        context: &mut Context,
+        next_height: Height,
+        key: DealerKey,
+        dealing: Arc<Dealing>,
+    ) {
+        let arrived_count = self.acknowledgements.values().flatten().count();
+        let missing_count = self.iterate_missing().filter(|receiver| !self.absent.contains(receiver)).count();
+        if !self.window.poll_close(
+            context,
+            next_height,
+            arrived_count,
+            missing_count,
+            context.get_phase_window(),
+        ) {
             return;
         }
         let signatures = self.acknowledgements.iter().filter_map(|(receiver, point)| {
@@ -139,9 +167,20 @@ impl Dealer {
         });
     }
 
-    fn announce_progress(&self, context: &mut Context, board: &mut Board) {
+    fn describe_completion(&self, completion: &HashedCompletion) -> Contribution {
+        let encoded = completion.encode();
+        Contribution {
+            completion: Some(completion.get_hash()),
+            completion_size: Some(encoded.len() as u32),
+            encoded_completion: (encoded.len() <= MAX_INLINE_COMPLETION_SIZE).then_some(encoded),
+            ..self.build_announcement()
+        }
+    }
+
+    fn announce_progress(&self, context: &mut Context, items: &mut ItemStore) {
         let announcement = self.build_announcement();
-        board.handle_announcement(self.index, announcement.dealing, announcement.completion);
+        let Contribution { dealing, completion, completion_size, .. } = announcement;
+        items.handle_announcement(self.index, Announcement { dealing, completion, completion_size });
         context.send_paced(context.admitted_peers.to_vec(), announcement);
     }
 }

@@ -1,62 +1,113 @@
-//! Builds and checks drafts of an Open, and passes those of an Activate to the session.
+//! Builds and checks the drafts of an Open (K1) and of an Activate (K5).
 
+use std::collections::BTreeMap;
+
+use pelagic_dkg::Complaint;
+
+use super::board::{Board, Evidence};
 use super::registry::Registry;
-use super::session::Session;
+use super::selection::DealerSelection;
 use crate::context::Context;
-use crate::reconfiguration::{DraftChecker, OpenPlan, Preparation};
+use crate::reconfiguration::{DraftSource, OpenPlan, Preparation};
 use crate::safety::{CheckedEntry, OpenInputs};
 use crate::sync::Downloader;
-use crate::types::entry::{Draft, Open, ReceiverKey};
-use crate::types::identifiers::PeerId;
+use crate::types::entry::{CompleteDealing, Draft, Open, ReceiverKey};
+use crate::types::identifiers::Height;
 use crate::types::identity::PublicIdentity;
 
-/// The state from which drafts for the head follow.
-pub(super) struct Drafts<'a> {
-    /// The header of the valid Open, with what it names.
-    pub opening: Option<(&'a OpenPlan, OpenInputs)>,
+pub(super) struct OpenDrafts<'a> {
+    pub plan: &'a OpenPlan,
+    /// What the header of `plan` names.
+    pub inputs: OpenInputs,
+    /// Whether this validator knows a reason for the Open. It endorses one that carries its own reason either way.
+    pub is_due: bool,
     pub registry: &'a mut Registry,
-    /// The session of the running ceremony.
-    pub session: Option<&'a mut Session>,
+    pub next_height: Height,
 }
 
-impl Drafts<'_> {
-    /// Returns the Open with every verified registration.
-    pub fn build_open(&self) -> Option<Draft> {
-        let (plan, inputs) = self.opening.as_ref()?;
+pub(super) struct ActivateDrafts<'a> {
+    pub board: &'a mut Board,
+    pub selection: &'a mut DealerSelection,
+    /// The valid complaints, by dealer.
+    pub complaints: &'a BTreeMap<u16, Complaint>,
+}
+
+impl DraftSource for OpenDrafts<'_> {
+    fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
+        self.is_due && self.registry.poll_registrations(context, downloader, self.plan, self.next_height)
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
         let choose_key =
             |member: &PublicIdentity| match self.registry.find_registration(&member.transport_key) {
                 Some(registration) => ReceiverKey::Fresh(registration.clone()),
-                None => inputs.find_inherited_key(member),
+                None => self.inputs.find_inherited_key(member),
             };
-        let keys = inputs.receivers.get_members().iter().map(choose_key).collect();
-        Some(Draft::Open(Open { header: plan.header, keys }))
+        let open = Open {
+            header: self.plan.header,
+            keys: self.plan.receivers.get_members().iter().map(choose_key).collect(),
+        };
+        self.plan.is_due(open.iterate_requesters()).then_some(Draft::Open(open))
     }
 
-    fn prepare_open_check(&mut self, context: &mut Context, inputs: OpenInputs, open: &Open) -> Preparation {
-        if !self.registry.poll_acceptance(context, open, &inputs.receivers) {
-            return Preparation::Waiting(0);
+    fn poll_validity(&mut self, _: &Draft) -> Preparation<()> {
+        Preparation::Ready(())
+    }
+
+    fn prepare_check(
+        &mut self,
+        context: &mut Context,
+        _: &mut Downloader,
+        draft: &Draft,
+        _: u16,
+    ) -> Preparation {
+        let Draft::Open(open) = draft else { return Preparation::Invalid };
+        if open.header != self.plan.header || !self.plan.is_due(open.iterate_requesters()) {
+            return Preparation::Invalid;
         }
-        if !self.opening.as_ref().is_some_and(|(plan, _)| plan.is_due(open.iterate_requesters())) {
-            return Preparation::Ready(Box::new(|_| Ok(None)));
+        if !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height) {
+            return Preparation::Waiting;
         }
-        let known: Vec<_> = inputs
+        let known: Vec<_> = self
+            .plan
             .receivers
             .iterate_peers()
             .map(|peer| self.registry.find_verified(&peer).cloned())
             .collect();
-        let (open, genesis_hash, mut rng) = (open.clone(), context.genesis.hash, context.rng.fork());
+        let (open, inputs) = (open.clone(), self.inputs.clone());
+        let (genesis_hash, mut rng) = (context.genesis.hash, context.rng.fork());
         Preparation::Ready(Box::new(move |store| {
             CheckedEntry::check_open(store, &genesis_hash, open, &inputs, &known, &mut rng)
         }))
     }
 }
 
-impl DraftChecker for Drafts<'_> {
-    fn is_expected(&self, draft: &Draft) -> bool {
-        match draft {
-            Draft::Open(open) => self.opening.as_ref().is_some_and(|(plan, _)| plan.header == open.header),
-            Draft::Activate { .. } => self.session.is_some(),
-        }
+/// Returns whether `names` has `quorum` dealers, and `complaints` others, both ascending.
+fn is_well_formed(names: &[CompleteDealing], complaints: &[Complaint], quorum: usize) -> bool {
+    names.len() == quorum
+        && names.is_sorted_by(|left, right| left.dealer < right.dealer)
+        && complaints.is_sorted_by(|left, right| left.dealer < right.dealer)
+        && complaints
+            .iter()
+            .all(|complaint| names.binary_search_by_key(&complaint.dealer, |named| named.dealer).is_err())
+}
+
+impl DraftSource for ActivateDrafts<'_> {
+    fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
+        let is_qualified = |dealer| !self.complaints.contains_key(&dealer);
+        self.selection.poll_dealings(context, downloader, self.board, is_qualified)
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
+        let dealings = self
+            .selection
+            .find_dealings(&self.board.items, |dealer| !self.complaints.contains_key(&dealer))?;
+        Some(Draft::Activate { dealings, complaints: self.complaints.values().cloned().collect() })
+    }
+
+    fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
+        let Draft::Activate { dealings, .. } = draft else { return Preparation::Invalid };
+        self.board.require_all_proofs(dealings)
     }
 
     fn prepare_check(
@@ -64,14 +115,28 @@ impl DraftChecker for Drafts<'_> {
         context: &mut Context,
         downloader: &mut Downloader,
         draft: &Draft,
-        holder: Option<PeerId>,
+        proposer: u16,
     ) -> Preparation {
-        match (draft, self.opening.as_ref().map(|(_, inputs)| inputs.clone()), &mut self.session) {
-            (Draft::Open(open), Some(inputs), _) => self.prepare_open_check(context, inputs, open),
-            (Draft::Activate { dealings, complaints }, _, Some(session)) => {
-                session.prepare_check(context, downloader, (dealings, complaints), holder)
-            }
-            _ => unreachable!("`draft` is expected"),
+        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        if !is_well_formed(dealings, complaints, context.get_quorum()) {
+            return Preparation::Invalid;
         }
+        let Evidence { complete, mut accused } =
+            match self.board.require_evidence(context, downloader, dealings, complaints, Some(proposer)) {
+                Preparation::Ready(evidence) => evidence,
+                Preparation::Waiting => return Preparation::Waiting,
+                Preparation::Invalid => return Preparation::Invalid,
+            };
+        accused.retain(|(_, complaint)| self.complaints.get(&complaint.dealer) != Some(complaint));
+        let (parameters, complaints) = (self.board.items.get_parameters().clone(), complaints.clone());
+        Preparation::Ready(Box::new(move |store| {
+            if accused
+                .iter()
+                .any(|(dealing, complaint)| parameters.ceremony.verify_complaint(complaint, dealing).is_err())
+            {
+                return Ok(None);
+            }
+            CheckedEntry::check_activation(store, &parameters, &complete, complaints)
+        }))
     }
 }

@@ -1,4 +1,4 @@
-//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol.md` has the rules K1 to K7.
+//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol.md` has the rules K1 to K9.
 //!
 //! ```text
 //! register -> Open -> deal -> acknowledge or complain -> complete -> Activate -> derive the share
@@ -11,68 +11,56 @@ mod board;
 mod complaints;
 mod dealer;
 mod drafts;
+mod item_store;
+mod overdue;
 mod participation;
 mod receiver;
 mod registry;
-mod reminders;
+mod selection;
 mod session;
 mod shares;
+#[cfg(test)]
+mod test_ceremony;
 mod transcript;
+mod verifier;
 mod window;
 
 pub(crate) use complaints::read_complaints;
-use drafts::Drafts;
+use drafts::OpenDrafts;
 use participation::Participation;
-use registry::Registry;
-use reminders::Reminders;
+use registry::{KeyDemand, Registry};
 pub(crate) use session::DealerObservations;
 use shares::Shares;
 pub(crate) use transcript::read_archive;
 
-use crate::collector::rank_members;
 use crate::context::Context;
 use crate::io::Event;
-use crate::job::{CeremonyResult, JobQueue};
-use crate::reconfiguration::{
-    CandidateProposer, ControlLog, DraftChecker, Endorser, OpenPlan, poll_open_plan,
-};
-use crate::safety::{CheckedEntry, OpenInputs, Signer};
+use crate::job::CeremonyResult;
+use crate::reconfiguration::{Candidates, ControlLog, EntryKind, OpenPlan, poll_open_plan};
+use crate::safety::{OpenInputs, Signer};
 use crate::sync::{Downloader, Objects};
 use crate::timer::Timer;
 use crate::types::bytes::Hash;
 use crate::types::committee::Committee;
-use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
+use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::{CeremonyMessage, Request};
 use crate::types::misbehavior::Misbehavior;
-use crate::types::object::ObjectId;
 use crate::types::report::CeremonyKind;
 
-/// This validator as a member of the committee that decides the head of the control log.
-struct Membership {
-    ranked_members: Vec<PeerId>,
-    proposer: CandidateProposer,
-}
-
 pub(crate) struct Ceremonies {
-    head: Option<LogPosition>,
     registry: Registry,
     participation: Participation,
     shares: Shares,
-    endorser: Endorser,
-    membership: Option<Membership>,
-    reminders: Option<Reminders>,
+    candidates: Candidates,
 }
 
 impl Ceremonies {
     pub fn new(retain_transcripts: bool) -> Self {
         Self {
-            head: None,
             registry: Registry::default(),
             participation: Participation::new(retain_transcripts),
             shares: Shares::default(),
-            endorser: Endorser::default(),
-            membership: None,
-            reminders: None,
+            candidates: Candidates::default(),
         }
     }
 
@@ -80,41 +68,45 @@ impl Ceremonies {
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        signer: &mut Signer,
         log: &ControlLog,
-        (sender, message): (PeerId, CeremonyMessage),
+        sender: PeerId,
+        message: CeremonyMessage,
     ) -> Result<(), Misbehavior> {
         match message {
             CeremonyMessage::Registration { position, registration } => {
                 self.registry.handle_registration(sender, position, registration);
             }
             CeremonyMessage::Contribution(contribution) => {
-                let limit = context.get_committee_size().into();
-                Misbehavior::check_count("complaints", contribution.complaints.len(), limit)?;
-                self.participation.handle_contribution(context, sender, contribution);
+                self.participation.handle_contribution(context, sender, contribution)?;
             }
-            CeremonyMessage::Reminder(ceremony) => {
-                // A former member would keep the key, and so never retire.
-                let is_member = log.get_current_epoch().own_index.is_some();
-                let is_outsider = log.iterate_epochs().all(|(_, epoch)| epoch.own_index.is_none());
-                let table = log.succession.get_sealed_table();
-                let may_join = table.is_some_and(|table| signer.get_keys().has_unspent_initial_key(table));
-                if is_member || (is_outsider && may_join) {
-                    self.registry.handle_invitation(ceremony);
-                }
-                self.repeat_messages(context, signer, sender);
-            }
-            CeremonyMessage::Candidate { position, draft } => {
-                self.endorser.handle_candidate(sender, position, draft)
+            CeremonyMessage::Candidate { position, draft, kind } => {
+                self.candidates.handle_candidate(sender, position, kind, draft)
             }
             CeremonyMessage::Endorsement { position, entry, signature } => {
-                let index = log.get_current_epoch().committee.find_index(&sender);
-                if let Some((membership, index)) = self.membership.as_mut().zip(index) {
-                    membership.proposer.handle_endorsement(index, position, entry, signature);
+                if let Some(index) = log.get_current_epoch().committee.find_index(&sender) {
+                    self.candidates.handle_endorsement(index, position, entry, signature);
                 }
             }
         }
         Ok(())
+    }
+
+    /// K9: answers the peer-specific `request` of a member or joiner.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        signer: &mut Signer,
+        log: &ControlLog,
+        sender: PeerId,
+        request: Request,
+    ) {
+        if let Request::Registration(position) = request
+            && may_receive_share(signer, log)
+        {
+            self.registry.handle_invitation(position);
+            context.schedule_control();
+        }
+        self.repeat_messages(context, signer, sender);
     }
 
     /// Sends `peer` again this validator's registration and contribution.
@@ -133,7 +125,7 @@ impl Ceremonies {
         payload: Vec<u8>,
     ) -> Result<(), Misbehavior> {
         match request {
-            Request::Draft(hash) => self.endorser.handle_response(context, hash, &payload),
+            Request::Draft(hash) => self.candidates.handle_response(context, hash, &payload),
             _ => self
                 .participation
                 .get_session()
@@ -144,7 +136,7 @@ impl Ceremonies {
     /// Returns the payload for `request` if it names a dealing, completion or draft that is held.
     pub fn encode_item(&mut self, request: &Request) -> Option<Vec<u8>> {
         match request {
-            Request::Draft(hash) => self.endorser.encode_draft(hash),
+            Request::Draft(hash) => self.candidates.encode_draft(hash),
             _ => self.participation.get_session()?.encode_item(request),
         }
     }
@@ -155,7 +147,7 @@ impl Ceremonies {
 
     /// Returns the root of the roster that each member of `committee` proposes for a handoff, if it does.
     pub fn iterate_proposed_rosters(&self, committee: &Committee) -> impl Iterator<Item = Hash> {
-        self.endorser.iterate_proposed_opens().filter_map(|(proposer, header)| {
+        self.candidates.iterate_proposed_opens().filter_map(|(proposer, header)| {
             committee
                 .find_index(proposer)
                 .filter(|_| header.kind == CeremonyKind::Handoff)
@@ -179,7 +171,7 @@ impl Ceremonies {
                 }
             }
             CeremonyResult::DraftChecked { position, draft, checked } => {
-                self.endorser.handle_verdict(position, draft, checked);
+                self.candidates.handle_verdict(context, position, draft, checked);
             }
             CeremonyResult::BundlesSwept(corrupt) => self.shares.handle_swept(corrupt),
             CeremonyResult::ShareRecovered { root, secrets } => {
@@ -200,110 +192,79 @@ impl Ceremonies {
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
-        (log, next_height): (&ControlLog, Height),
-        (objects, downloader): (&mut Objects, &mut Downloader),
+        log: &ControlLog,
+        next_height: Height,
+        objects: &mut Objects,
+        downloader: &mut Downloader,
     ) {
-        self.follow_head(context, log);
+        self.registry.set_position(log.get_head());
+        self.candidates.follow_head(context, log);
         self.shares.advance_shares(context, signer, log, objects);
         if !signer.can_sign() {
             return;
         }
-        self.participation.advance_stage(context, signer, log, (objects, downloader));
+        self.participation.advance_stage(context, log, objects);
 
         let current = log.get_current_epoch();
         let source =
             current.get_live_sharings().last().and_then(|root| objects.request_sharing(context, *root));
-        let is_carried = source.is_some_and(|source| source.is_carried_into(log.get_head().log));
+        let is_carried = source.as_ref().is_some_and(|source| source.is_carried_into(log.get_head().log));
         let plan = poll_open_plan(context, log, next_height, is_carried);
-        if let Some(session) = self.participation.get_running_session() {
-            session.set_superseded(plan.is_some());
-        }
-        let due_plan = plan.as_ref().filter(|plan| self.registry.poll_demand(context, plan));
-        let is_receiver =
-            due_plan.is_some_and(|plan| plan.receivers.find_member(&context.own_keys).is_some());
-        let needs_share = plan.as_ref().is_some_and(|OpenPlan { header, .. }| {
-            header.kind == CeremonyKind::Refresh && self.shares.is_unobtainable(&header.source)
-        });
-        self.registry.register_key(context, signer, &current.committee, (is_receiver, needs_share));
-        self.send_reminders(context, due_plan.filter(|_| self.membership.is_some()));
+        let is_due = plan.as_ref().is_some_and(|plan| self.registry.poll_demand(context, plan));
+        let demand =
+            plan.as_ref().map_or(KeyDemand::None, |plan| self.find_key_demand(context, plan, is_due));
+        self.registry.register_key(context, signer, &current.committee, demand);
 
-        let has_no_endorsed_entry = log.get_endorsements().is_some_and(<[_]>::is_empty);
-        let Some(Membership { ranked_members, proposer }) =
-            self.membership.as_mut().filter(|_| has_no_endorsed_entry)
-        else {
-            return;
-        };
-        let opening =
-            plan.as_ref().and_then(|plan @ OpenPlan { header, receivers, identity_table, .. }| {
-                let source = match header.kind {
-                    CeremonyKind::Genesis => None,
-                    _ => Some(objects.request_sharing(context, header.source)?),
-                };
-                let (receivers, identity_table) = (receivers.clone(), identity_table.clone());
-                Some((
-                    plan,
-                    OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table },
-                ))
-            });
-        let can_open =
-            opening.is_some() && due_plan.is_some_and(|plan| self.registry.poll_readiness(context, plan));
-        let session = self.participation.get_running_session();
-        let can_activate = session.as_ref().is_some_and(|session| session.can_build_draft());
-        let mut drafts = Drafts { opening, registry: &mut self.registry, session };
-        proposer.retain_draft(|draft| drafts.is_expected(draft));
-        if proposer.poll_turn(context, can_open || can_activate, &self.endorser)
-            && let Some(draft) = drafts
-                .session
-                .as_mut()
-                .and_then(|session| session.poll_draft(context))
-                .or_else(|| drafts.build_open().filter(|_| can_open))
-        {
-            proposer.propose_draft(context, draft, &mut self.endorser);
-        }
-        proposer.collect_endorsements(context, &current.committee);
-        self.endorser.advance_candidates(context, downloader, ranked_members, &mut drafts);
-        self.endorser.answer_candidates(context, signer, log.get_epochs());
-    }
-
-    /// Resets the state that belongs to one log position, and deletes the candidates that lost the previous one.
-    fn follow_head(&mut self, context: &mut Context, log: &ControlLog) {
-        let (head, current) = (log.get_head(), log.get_current_epoch());
-        if self.head.replace(head) == Some(head) {
-            return;
-        }
-        self.registry.set_position(head);
-        let ranking =
-            rank_members(&current.committee.get_root(), Position::Entry(head), current.committee.get_size());
-        self.membership =
-            ranking.iter().position(|index| Some(*index) == current.own_index).map(|rank| Membership {
-                ranked_members: ranking.iter().map(|index| current.committee.get_peer(*index)).collect(),
-                proposer: CandidateProposer::new(head, rank as u16),
-            });
-        let (previous, endorsed) = self.endorser.set_position(head);
-        if let Some((_, winner)) =
-            log.find_recent_decision(previous).and_then(|decision| decision.get_decision())
-        {
-            let winners = [ObjectId::Entry(winner), ObjectId::Sharing(current.get_newest_sharing())];
-            let objects = endorsed.iter().flat_map(CheckedEntry::iterate_objects);
-            for id in objects.filter(|id| !winners.contains(id)) {
-                context.spawn_job(JobQueue::Storage, move |store| store.delete_blob(&id.get_blob_name()));
+        // R1: an Open that is valid supersedes the running ceremony.
+        match (&plan, self.participation.get_running_session()) {
+            (Some(plan), _) if plan.header.get_source().is_some() == source.is_some() => {
+                let (receivers, identity_table) = (plan.receivers.clone(), plan.identity_table.clone());
+                let inputs =
+                    OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table };
+                let mut drafts =
+                    OpenDrafts { plan, inputs, is_due, registry: &mut self.registry, next_height };
+                self.candidates.advance_roles(
+                    context,
+                    signer,
+                    downloader,
+                    log,
+                    EntryKind::Open(plan.header),
+                    &mut drafts,
+                );
             }
+            (None, Some(session)) => {
+                session.advance_roles(context, signer, downloader, next_height);
+                let mut drafts = session.borrow_drafts();
+                self.candidates.advance_roles(
+                    context,
+                    signer,
+                    downloader,
+                    log,
+                    EntryKind::Activate,
+                    &mut drafts,
+                );
+            }
+            _ => {}
         }
+        self.participation.finish_pass(context, log, objects, downloader);
     }
 
-    /// Asks some of the peers from which a registration for `plan`, or a contribution, is overdue.
-    fn send_reminders(&mut self, context: &mut Context, plan: Option<&OpenPlan>) {
-        let session = self.participation.get_running_session();
-        if session.is_none() && plan.is_none() {
-            self.reminders = None;
-            return;
+    /// K1, K6: a receiver registers for an Open that `is_due`, and asks for a refresh if it cannot derive its share.
+    fn find_key_demand(&self, context: &Context, plan: &OpenPlan, is_due: bool) -> KeyDemand {
+        let lacks_share =
+            plan.header.kind == CeremonyKind::Refresh && self.shares.is_unobtainable(&plan.header.source);
+        match plan.receivers.find_member(&context.own_keys) {
+            Some(index) if lacks_share && plan.is_due([index]) => KeyDemand::Refresh,
+            Some(_) if is_due => KeyDemand::Receiver,
+            _ => KeyDemand::None,
         }
-        self.reminders.get_or_insert_with(|| Reminders::new(context)).send_reminders(context, || {
-            let unregistered =
-                plan.map(|plan| (plan.header.ceremony, self.registry.list_unregistered(&plan.receivers)));
-            let silent = session.map(|session| (session.get_id(), session.list_missing_senders()));
-            let groups = unregistered.into_iter().chain(silent);
-            groups.flat_map(|(ceremony, peers)| peers.into_iter().map(move |peer| (ceremony, peer))).collect()
-        });
     }
+}
+
+/// Returns whether this validator is a member or may join. A former member would keep a key, and so never retire.
+fn may_receive_share(signer: &Signer, log: &ControlLog) -> bool {
+    let is_outsider = log.iterate_epochs().all(|(_, epoch)| epoch.own_index.is_none());
+    let table = log.succession.get_sealed_table();
+    log.get_current_epoch().own_index.is_some()
+        || (is_outsider && table.is_some_and(|table| signer.get_keys().has_unspent_initial_key(table)))
 }

@@ -10,10 +10,10 @@ use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::{ControlLog, RunningCeremony};
 use crate::safety::Signer;
 use crate::sync::{Downloader, Objects};
-use crate::types::bytes::Hash;
 use crate::types::completion::CeremonyParameters;
 use crate::types::identifiers::{CeremonyId, PeerId};
-use crate::types::message::Contribution;
+use crate::types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE};
+use crate::types::misbehavior::Misbehavior;
 use crate::types::sharing::Sharing;
 
 /// About this many members keep the dealings for `verify-transcript` without being configured to. No promise needs them.
@@ -58,7 +58,19 @@ impl Participation {
         if let Stage::Running(session) = &mut self.stage { Some(session) } else { None }
     }
 
-    pub fn handle_contribution(&mut self, context: &Context, sender: PeerId, mut contribution: Contribution) {
+    pub fn handle_contribution(
+        &mut self,
+        context: &Context,
+        sender: PeerId,
+        mut contribution: Contribution,
+    ) -> Result<(), Misbehavior> {
+        Misbehavior::check_count(
+            "complaints",
+            contribution.complaints.len(),
+            context.get_committee_size().into(),
+        )?;
+        let inline_size = contribution.encoded_completion.as_ref().map_or(0, Vec::len);
+        Misbehavior::check_count("encoded_completion", inline_size, MAX_INLINE_COMPLETION_SIZE)?;
         if let Some(session) = self.get_session().filter(|session| session.get_id() == contribution.ceremony)
         {
             return session.handle_contribution(sender, contribution);
@@ -67,17 +79,22 @@ impl Participation {
             self.mailbox.remove(&sender).filter(|earlier| earlier.ceremony == contribution.ceremony)
         {
             contribution.dealing = contribution.dealing.or(earlier.dealing);
-            contribution.completion = contribution.completion.or(earlier.completion);
+            if contribution.completion.is_none() {
+                contribution.completion = earlier.completion;
+                contribution.completion_size = earlier.completion_size;
+                contribution.encoded_completion = earlier.encoded_completion;
+            }
             contribution.acknowledgement = contribution.acknowledgement.or(earlier.acknowledgement);
             contribution.complaints.extend(earlier.complaints);
             contribution.complaints.truncate(context.get_committee_size().into());
         }
         self.mailbox.insert(sender, contribution);
+        Ok(())
     }
 
     pub fn handle_prepared(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         signer: &Signer,
         parameters: Arc<CeremonyParameters>,
     ) {
@@ -88,20 +105,16 @@ impl Participation {
                 signer.create_exemption(),
             )));
             for (sender, contribution) in std::mem::take(&mut self.mailbox) {
-                if context.admitted_peers.binary_search(&sender).is_ok() {
-                    self.handle_contribution(context, sender, contribution);
+                if context.admitted_peers.binary_search(&sender).is_ok()
+                    && let Err(misbehavior) = self.handle_contribution(context, sender, contribution)
+                {
+                    context.report_misbehavior(sender, misbehavior);
                 }
             }
         }
     }
 
-    pub fn advance_stage(
-        &mut self,
-        context: &mut Context,
-        signer: &mut Signer,
-        log: &ControlLog,
-        (objects, downloader): (&mut Objects, &mut Downloader),
-    ) {
+    pub fn advance_stage(&mut self, context: &mut Context, log: &ControlLog, objects: &mut Objects) {
         let running = log.get_running();
         let is_running = |ceremony| running.is_some_and(|running| running.open.header.ceremony == ceremony);
         self.stage = match (std::mem::take(&mut self.stage), running) {
@@ -122,10 +135,16 @@ impl Participation {
             (Stage::Preparing(_), None) => Stage::Idle,
             (stage, None) => stage,
         };
-        let is_running = running.is_some();
-        if let Some(session) = self.get_session() {
-            session.advance_session(context, signer, downloader, is_running);
-        }
+    }
+
+    /// Starts the session's downloads and jobs that are due.
+    pub fn finish_pass(
+        &mut self,
+        context: &mut Context,
+        log: &ControlLog,
+        objects: &Objects,
+        downloader: &mut Downloader,
+    ) {
         if let Stage::Lingering { session, needs_archive: needs_archive @ true, .. } = &mut self.stage
             && let Some(sharing) =
                 objects.find_object::<Sharing>(log.get_current_epoch().get_newest_sharing())
@@ -133,6 +152,9 @@ impl Participation {
             && let Some(transcript) = sharing.get_transcript()
         {
             *needs_archive = !session.archive_dealings(context, downloader, &transcript.dealings);
+        }
+        if let Some(session) = self.get_session() {
+            session.finish_pass(context, downloader);
         }
     }
 }
@@ -146,9 +168,9 @@ fn prepare_session(
 ) -> Option<CeremonyId> {
     let (dealers, receivers) = (log.get_current_epoch().committee.clone(), running.receivers.clone());
     dealers.find_member(&context.own_keys).or(receivers.find_member(&context.own_keys))?;
-    let source = match running.open.header.source {
-        Hash::ZERO => None,
-        root => Some(objects.request_object::<Sharing>(context, root, None)?.public.clone()),
+    let source = match running.open.header.get_source() {
+        Some(root) => Some(objects.request_object::<Sharing>(context, root, None)?.public.clone()),
+        None => None,
     };
     let (open, genesis_hash) = (running.open.clone(), context.genesis.hash);
     context.spawn_job(JobQueue::Arithmetic, move |_| {

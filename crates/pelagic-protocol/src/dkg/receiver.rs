@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pelagic_dkg::Dealing;
 
-use super::board::Board;
+use super::item_store::ItemStore;
 use crate::context::Context;
 use crate::job::SessionResult;
 use crate::safety::{Acknowledgement, Signer};
@@ -24,8 +24,8 @@ impl Receiver {
         Self { parameters, index, acknowledgements: BTreeMap::new(), is_checking: false }
     }
 
-    /// Starts the job that checks the new dealings of `board`, if this validator has the key that the Open names.
-    pub fn check_dealings(&mut self, context: &mut Context, signer: &Signer, board: &Board) {
+    /// K3: starts the job that checks the new dealings of `items`, if this validator has the key that the Open names.
+    pub fn check_dealings(&mut self, context: &mut Context, signer: &Signer, items: &ItemStore) {
         let (index, named_key) =
             (self.index, self.parameters.open.keys[usize::from(self.index)].get_encryption_key());
         let key =
@@ -34,7 +34,7 @@ impl Receiver {
         let dealers = (0..self.parameters.dealers.get_size())
             .filter(|dealer| !self.acknowledgements.contains_key(dealer));
         let dealings: Vec<Arc<Dealing>> =
-            dealers.filter_map(|dealer| board.find_announced_dealing(dealer)).cloned().collect();
+            dealers.filter_map(|dealer| items.find_announced_dealing(dealer)).cloned().collect();
         if dealings.is_empty() {
             return;
         }

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::window::Window;
+use super::overdue::OverdueMessages;
+use super::window::{Timestamp, Window};
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::OpenPlan;
 use crate::safety::{SecretName, Signer, VerifiedRegistration};
+use crate::sync::Downloader;
 use crate::timer::Timer;
 use crate::types::committee::Committee;
 use crate::types::entry::{KeyRegistration, Open, OpenHeader, ReceiverKey};
-use crate::types::identifiers::{LogPosition, PeerId};
-use crate::types::message::CeremonyMessage;
+use crate::types::identifiers::{Height, LogPosition, PeerId};
+use crate::types::message::{CeremonyMessage, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::report::CeremonyKind;
 
@@ -30,7 +32,21 @@ pub(super) struct Registry {
     refresh_requested_at: Option<Duration>,
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
-    first_draft_at: Option<Duration>,
+    first_draft_at: Option<Timestamp>,
+    overdue: OverdueMessages,
+    /// When the own request for a refresh is sent again.
+    repeat_at: Duration,
+}
+
+/// Why this validator would register a key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum KeyDemand {
+    /// Only if a member asks.
+    None,
+    /// It is a receiver of the Open that is due.
+    Receiver,
+    /// It asks for a refresh.
+    Refresh,
 }
 
 fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
@@ -40,6 +56,9 @@ fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
 
 impl Registry {
     pub fn set_position(&mut self, position: LogPosition) {
+        if position == self.position {
+            return;
+        }
         *self = Self { position, inbox: std::mem::take(&mut self.inbox), ..Self::default() };
         self.inbox.retain(|_, (registered_for, _)| *registered_for >= position);
     }
@@ -136,18 +155,28 @@ impl Registry {
         self.refresh_requested_at.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
     }
 
-    /// Sends `members` a key once that is durable, if one is needed.
+    /// K1: sends `members` a key once that is durable, if one is needed.
     pub fn register_key(
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
         members: &Committee,
-        (is_needed, needs_share): (bool, bool),
+        demand: KeyDemand,
     ) {
-        let is_registered = self.own.as_ref().is_some_and(|own| own.needs_share >= needs_share);
-        if is_registered || !(is_needed || needs_share || self.is_invited) {
+        let needs_share = demand == KeyDemand::Refresh;
+        let interval =
+            context.get_phase_window() + context.get_repeat_interval() + context.get_broadcast_duration();
+        if self.own.as_ref().is_some_and(|own| own.needs_share >= needs_share) {
+            // Nobody asks for a request that it has missed.
+            if needs_share && context.poll_interval(Timer::Control, &mut self.repeat_at, interval) {
+                self.repeat_registration(context, members.iterate_peers());
+            }
             return;
         }
+        if demand == KeyDemand::None && !self.is_invited {
+            return;
+        }
+        self.repeat_at = context.now + interval;
         match signer.get_keys().find_fresh_key(self.position) {
             None => context.generate_secret(signer, SecretName::FreshKey(self.position)),
             Some(key) => {
@@ -158,46 +187,59 @@ impl Registry {
         }
     }
 
-    pub fn list_unregistered(&self, receivers: &Committee) -> Vec<PeerId> {
-        receivers.iterate_peers().filter(|peer| !self.verified.contains_key(peer)).collect()
-    }
-
-    /// Returns whether all receivers of `plan` have registered, or a quorum has for a window.
-    pub fn poll_readiness(&mut self, context: &mut Context, plan: &OpenPlan) -> bool {
-        let missing_count = self.list_unregistered(&plan.receivers).len();
-        if missing_count >= plan.receivers.get_weak_quorum() {
-            return false;
-        }
+    /// K1: returns whether all receivers of `plan` have registered, or a quorum has for a window.
+    pub fn poll_registrations(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        plan: &OpenPlan,
+        next_height: Height,
+    ) -> bool {
+        let missing: Vec<PeerId> =
+            plan.receivers.iterate_peers().filter(|peer| !self.verified.contains_key(peer)).collect();
+        let (arrived_count, missing_count) =
+            (plan.receivers.get_members().len() - missing.len(), missing.len());
+        let (request, interval) = (Request::Registration(self.position), context.get_repeat_interval());
+        self.overdue.require_messages(context, downloader, request, missing, interval);
         self.window.take_if(|(header, _)| *header != plan.header);
         let (_, window) = self.window.get_or_insert((plan.header, Window::default()));
-        window.poll_close(context, missing_count, compute_window(context, &plan.header))
+        window.poll_close(
+            context,
+            next_height,
+            arrived_count,
+            missing_count,
+            compute_window(context, &plan.header),
+        )
     }
 
-    /// Returns whether to check `open` now. One that omits a timely registration waits a window longer than a correct
+    /// K1: returns whether to check `open` now. One that omits a timely registration waits a window longer than a correct
     /// proposer does, and is never refused.
-    pub fn poll_acceptance(&mut self, context: &mut Context, open: &Open, receivers: &Committee) -> bool {
-        let first_draft_at = *self.first_draft_at.get_or_insert(context.now);
+    pub fn poll_acceptance(
+        &mut self,
+        context: &mut Context,
+        open: &Open,
+        receivers: &Committee,
+        next_height: Height,
+    ) -> bool {
+        let first_draft_at = *self.first_draft_at.get_or_insert(Timestamp::new(context, next_height));
         let (start, window) = (
             self.window.as_ref().and_then(|(_, window)| window.get_start()).unwrap_or(first_draft_at),
             compute_window(context, &open.header),
         );
         let is_omitted = |(owner, key): (PeerId, &ReceiverKey)| {
             matches!(key, ReceiverKey::Inherited(_))
-                && self.verified.get(&owner).is_some_and(|(_, time)| *time <= start + window / 2)
+                && self.verified.get(&owner).is_some_and(|(_, time)| *time <= start.time + window / 2)
         };
         !receivers.iterate_peers().zip(&open.keys).any(is_omitted)
-            || context.poll_deadline(Timer::Control, start + window + context.get_phase_window())
+            || start.poll_elapsed(context, next_height, window + context.get_phase_window())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pelagic_dkg::Registration;
-
     use super::*;
     use crate::reconfiguration::poll_open_plan;
-    use crate::test_support::{Fixture, MemoryStore};
-    use crate::types::identifiers::Height;
+    use crate::test_support::{Fixture, MemoryStore, create_fake_registration};
 
     #[test]
     fn delays_but_never_refuses_an_open_that_omits_a_registration() {
@@ -206,8 +248,7 @@ mod tests {
         let log = fixture.create_log(&context, &MemoryStore::default());
         let (plan, window) =
             (poll_open_plan(&mut context, &log, Height(70), false).unwrap(), context.get_phase_window());
-        let proof = Registration { encryption_key: [0; 48], possession_proof: [0; 80], signature: [0; 80] };
-        let registration = KeyRegistration { needs_share: false, proof };
+        let registration = create_fake_registration(false);
         let registrations = (0..3).map(|index| {
             (
                 fixture.get_peer(index),
@@ -227,9 +268,11 @@ mod tests {
         };
         let verdicts = [0, 1, 2].map(|window_count| {
             context.now = window * window_count;
-            let is_ready = registry.poll_readiness(&mut context, &plan);
-            let is_accepted =
-                |omitted| registry.poll_acceptance(&mut context, &create_open(omitted), &plan.receivers);
+            let is_ready =
+                registry.poll_registrations(&mut context, &mut Downloader::default(), &plan, Height(70));
+            let is_accepted = |omitted| {
+                registry.poll_acceptance(&mut context, &create_open(omitted), &plan.receivers, Height(70))
+            };
             (is_ready, [3, 2].map(is_accepted))
         });
         assert_eq!(verdicts, [(false, [true, false]), (true, [true, false]), (true, [true, true])]);

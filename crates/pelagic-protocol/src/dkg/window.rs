@@ -1,41 +1,80 @@
-//! The wait for the remaining participants of a phase, once a quorum has been heard.
-//!
-//! A window is extended, by a bounded time, while participants keep arriving. On overloaded machines they are all
-//! late, and each one that is left out costs everyone more arithmetic, which would make others late in turn.
+//! The wait for the remaining participants of a phase, once a quorum has arrived (K8).
 
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::timer::Timer;
+use crate::types::identifiers::Height;
+
+/// The last third of the participants gets this multiple of the time that the middle third took.
+const GROWTH_FACTOR: u32 = 2;
+/// A window grows to at most this multiple of its duration, and by at most this time.
+const GROWTH_LIMITS: (u32, Duration) = (8, Duration::from_secs(60));
+
+/// A point on the local clock and on the chain.
+#[derive(Clone, Copy)]
+pub(super) struct Timestamp {
+    pub time: Duration,
+    height: Height,
+}
 
 #[derive(Default)]
 pub(super) struct Window {
-    opened_at: Option<Duration>,
-    /// The lowest number of missing participants so far, and since when.
-    progress: Option<(usize, Duration)>,
+    /// When `f + 1` participants, and so a correct one, had arrived.
+    weak_quorum_at: Option<Duration>,
+    quorum_at: Option<Timestamp>,
     is_closed: bool,
 }
 
+impl Timestamp {
+    pub fn new(context: &Context, next_height: Height) -> Self {
+        Self { time: context.now, height: next_height }
+    }
+
+    /// Returns whether `duration` has passed. A backlog consumes the handoff lead faster than the clock runs, so the
+    /// heights that have become final count as a round each, down to a wait of `endorsement_delay`.
+    pub fn poll_elapsed(&self, context: &mut Context, next_height: Height, duration: Duration) -> bool {
+        let height_count = u32::try_from((next_height - self.height.0).0).unwrap_or(u32::MAX);
+        let duration =
+            match context.genesis.schedule.round_interval.saturating_mul(height_count.saturating_sub(1))
+                >= duration
+            {
+                true => duration.min(context.config.endorsement_delay),
+                false => duration,
+            };
+        context.poll_deadline(Timer::Control, self.time + duration)
+    }
+}
+
 impl Window {
-    pub fn get_start(&self) -> Option<Duration> {
-        self.opened_at
+    pub fn get_start(&self) -> Option<Timestamp> {
+        self.quorum_at
     }
 
-    /// Returns how long a window of `duration` can last.
-    fn compute_limit(context: &Context, duration: Duration) -> Duration {
-        duration + duration.min(context.config.straggler_delay) * context.config.max_straggler_delay_count
-    }
-
-    /// Opens the window if necessary, and returns whether it has closed.
-    pub fn poll_close(&mut self, context: &mut Context, missing_count: usize, duration: Duration) -> bool {
-        let opened_at = *self.opened_at.get_or_insert(context.now);
-        self.progress.take_if(|(lowest_count, _)| missing_count < *lowest_count);
-        let (_, progressed_at) = *self.progress.get_or_insert((missing_count, context.now));
-        let idle_at = progressed_at + duration.min(context.config.straggler_delay);
-        let deadline =
-            idle_at.clamp(opened_at + duration, opened_at + Self::compute_limit(context, duration));
-        self.is_closed =
-            self.is_closed || missing_count == 0 || context.poll_deadline(Timer::Control, deadline);
+    /// K8: returns whether `q` participants have arrived, and the `missing_count` others have had their time. That is
+    /// `duration`, or longer if the quorum was slow: each one that is left out costs everyone more arithmetic.
+    pub fn poll_close(
+        &mut self,
+        context: &mut Context,
+        next_height: Height,
+        arrived_count: usize,
+        missing_count: usize,
+        duration: Duration,
+    ) -> bool {
+        if arrived_count < context.genesis.committee.get_weak_quorum() {
+            return false;
+        }
+        let weak_quorum_at = *self.weak_quorum_at.get_or_insert(context.now);
+        if arrived_count < context.get_quorum() {
+            return false;
+        }
+        let start = *self.quorum_at.get_or_insert(Timestamp::new(context, next_height));
+        let limit = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
+        let grown_duration = ((start.time - weak_quorum_at) * GROWTH_FACTOR).min(limit);
+        self.is_closed = self.is_closed
+            || missing_count == 0
+            || (start.poll_elapsed(context, next_height, duration)
+                && context.poll_deadline(Timer::Control, start.time + grown_duration));
         self.is_closed
     }
 }
@@ -45,19 +84,26 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
+    /// Returns after how many seconds a window of four members closes, whose second and third arrive at 0 and `quorum_s`.
+    fn measure_window(duration_s: u64, quorum_s: u64, heights_per_second: u64) -> Option<u64> {
+        let (mut context, mut window) = (Fixture::new(4).create_context(0), Window::default());
+        let closed_at = (0..1000).find(|now_s: &u64| {
+            context.now = Duration::from_secs(*now_s);
+            let (height, count) = (Height(now_s * heights_per_second), 2 + usize::from(*now_s >= quorum_s));
+            window.poll_close(&mut context, height, count, 4 - count, Duration::from_secs(duration_s))
+        });
+        Some(closed_at? - quorum_s)
+    }
+
     #[test]
-    fn is_extended_by_arrivals_up_to_a_limit() {
-        for (last_arrival_ms, expected_ms) in [(0, 1000), (1500, 2500), (9000, 7000)] {
-            let (mut context, mut window) = (Fixture::new(4).create_context(0), Window::default());
-            let closed_at_ms = (0..10_000).step_by(500).find(|now_ms: &u64| {
-                context.now = Duration::from_millis(*now_ms);
-                window.poll_close(
-                    &mut context,
-                    10_000 - last_arrival_ms.min(*now_ms as usize),
-                    Duration::from_secs(1),
-                )
-            });
-            assert_eq!(closed_at_ms, Some(expected_ms));
-        }
+    fn grows_with_the_time_that_its_quorum_took_up_to_a_limit() {
+        let cases = [(2, 0), (2, 3), (2, 100), (120, 70), (120, 500)];
+        let durations = cases.map(|(duration_s, quorum_s)| measure_window(duration_s, quorum_s, 2));
+        assert_eq!(durations, [2, 6, 16, 140, 180].map(Some));
+    }
+
+    #[test]
+    fn shrinks_while_a_backlog_drains() {
+        assert_eq!([0, 2, 20, 1000].map(|rate| measure_window(120, 0, rate)), [120, 120, 13, 5].map(Some));
     }
 }

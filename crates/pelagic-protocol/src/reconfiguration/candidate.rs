@@ -1,8 +1,10 @@
-//! This validator's own candidate for the head of the control log, and its endorsements (R2).
+//! This validator's own drafts of one Open or Activate, and their endorsements (R2).
 
 use std::time::Duration;
 
+use super::draft_source::{DraftSource, Preparation};
 use super::endorsement::Endorser;
+use super::rank::{Rank, compute_endorsement_delay};
 use crate::collector::Pool;
 use crate::context::Context;
 use crate::timer::Timer;
@@ -11,86 +13,88 @@ use crate::types::combiner::{Combiner, Keys};
 use crate::types::committee::Committee;
 use crate::types::entry::Draft;
 use crate::types::identifiers::LogPosition;
-use crate::types::message::{CeremonyMessage, MemberSignature, Outcome};
+use crate::types::message::{CeremonyMessage, DraftKind, MemberSignature, Outcome};
 use crate::types::misbehavior::Misbehavior;
-use crate::types::statement::{QuorumCertificate, Statement, compute_tier};
+use crate::types::statement::{QuorumCertificate, Statement};
+
+/// After this many endorsement delays without a quorum, a proposer verifies the proofs that it has skipped.
+const UNVERIFIED_DELAY_COUNT: u32 = 2;
 
 enum State {
-    Idle,
-    /// It was first able to propose at this time.
-    Waiting(Duration),
-    Proposed {
-        draft: Box<Draft>,
-        hash: Hash,
-        announce_at: Duration,
+    AwaitingTurn,
+    /// The first draft may name skipped proofs, which a quorum of endorsers verifies anyway.
+    Unverified {
+        draft: Draft,
+        verify_at: Duration,
     },
+    /// This draft is announced once it is known to be valid, since endorsers consider no third one.
+    Verifying(Draft),
+    Verified,
 }
 
-pub(crate) struct CandidateProposer {
+pub(super) struct CandidateProposer {
     position: LogPosition,
-    tier: u32,
+    kind: DraftKind,
+    rank: Rank,
     state: State,
+    /// The hash of the newest announced draft, and when to repeat the announcement.
+    announcement: Option<(Hash, Duration)>,
     /// By entry hash.
     endorsements: Pool<Hash>,
 }
 
 impl CandidateProposer {
-    pub fn new(position: LogPosition, rank: u16) -> Self {
-        Self { position, tier: compute_tier(rank), state: State::Idle, endorsements: Pool::default() }
-    }
-
-    pub fn handle_endorsement(&mut self, sender: u16, position: LogPosition, entry: Hash, point: Bytes<96>) {
-        if position == self.position {
-            self.endorsements.add_signature(entry, sender, MemberSignature { point, share_key: None });
+    pub fn new(position: LogPosition, kind: DraftKind, rank: Rank) -> Self {
+        Self {
+            position,
+            kind,
+            rank,
+            state: State::AwaitingTurn,
+            announcement: None,
+            endorsements: Pool::default(),
         }
     }
 
-    /// Withdraws a draft that is no longer expected.
-    pub fn retain_draft(&mut self, is_expected: impl Fn(&Draft) -> bool) {
-        if matches!(&self.state, State::Proposed { draft, .. } if !is_expected(draft)) {
-            self.state = State::Idle;
+    pub fn handle_endorsement(&mut self, sender: u16, entry: Hash, point: Bytes<96>) {
+        self.endorsements.add_signature(entry, sender, MemberSignature { point, share_key: None });
+    }
+
+    /// R2: proposes a draft in this validator's turn, and a fully verified one if that is invalid.
+    pub fn advance_turn(
+        &mut self,
+        context: &mut Context,
+        endorser: &mut Endorser,
+        source: &mut impl DraftSource,
+    ) {
+        match &self.state {
+            State::AwaitingTurn => {
+                let delay = self.rank.compute_turn_start(context, endorser.is_contested());
+                if endorser
+                    .get_ready_time()
+                    .is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
+                    && let Some(draft) = source.build_draft()
+                {
+                    self.propose_draft(context, endorser, draft.clone());
+                    let verify_at = context.now + compute_endorsement_delay(context) * UNVERIFIED_DELAY_COUNT;
+                    self.state = State::Unverified { draft, verify_at };
+                }
+            }
+            State::Unverified { draft, verify_at } => {
+                if context.poll_deadline(Timer::Control, *verify_at) {
+                    self.verify_draft(context, endorser, source, draft.clone());
+                }
+            }
+            State::Verifying(draft) => self.verify_draft(context, endorser, source, draft.clone()),
+            State::Verified => {}
         }
     }
 
-    /// Returns whether to propose now. The tiers start one after another, so there is normally one candidate.
-    pub fn poll_turn(&mut self, context: &mut Context, can_propose: bool, endorser: &Endorser) -> bool {
-        let ready_at = match self.state {
-            State::Proposed { .. } => return false,
-            State::Waiting(ready_at) => ready_at,
-            State::Idle => context.now,
-        };
-        // A late complaint can interrupt the readiness, but must not restart the wait.
-        if can_propose {
-            self.state = State::Waiting(ready_at);
-        }
-        let config = &context.config;
-        let delay = if endorser.has_viable_candidate() {
-            config.contested_candidate_delay
-        } else {
-            config.candidate_delay
-        };
-        can_propose
-            && context
-                .poll_deadline(Timer::Control, ready_at + delay.min(context.get_phase_window()) * self.tier)
-    }
-
-    pub fn propose_draft(&mut self, context: &Context, draft: Draft, endorser: &mut Endorser) {
-        let hash = draft.compute_hash();
-        endorser.handle_candidate(context.own_peer, self.position, hash);
-        endorser.insert_draft(hash, draft.clone());
-        self.state = State::Proposed { draft: Box::new(draft), hash, announce_at: context.now };
-    }
-
-    /// Announces the candidate at intervals, and sends everyone its endorsement quorum.
+    /// R2: announces the draft at intervals, and sends everyone its endorsement quorum.
     pub fn collect_endorsements(&mut self, context: &mut Context, committee: &Committee) {
-        let (State::Proposed { hash, announce_at, .. }, position) = (&mut self.state, self.position) else {
-            return;
-        };
-        if context.poll_interval(Timer::Control, announce_at, context.get_reminder_interval()) {
-            context.send_message(
-                committee.iterate_peers(),
-                CeremonyMessage::Candidate { position, draft: *hash },
-            );
+        let (Some((draft, announce_at)), position) = (&mut self.announcement, self.position) else { return };
+        if context.poll_interval(Timer::Control, announce_at, context.get_repeat_interval()) {
+            let candidate = CeremonyMessage::Candidate { position, draft: *draft, kind: self.kind };
+            context.send_message(committee.iterate_peers(), candidate);
         }
         let mut groups = self.endorsements.iterate_groups();
         let Some(group) = groups.find(|group| group.signatures.len() >= committee.get_quorum()) else {
@@ -111,5 +115,29 @@ impl CandidateProposer {
                 QuorumCertificate { statement, bitmap: combination.bitmap, signature: combination.signature };
             context.send_message(committee.iterate_peers(), Outcome::Quorum(quorum));
         }
+    }
+
+    fn verify_draft(
+        &mut self,
+        context: &mut Context,
+        endorser: &mut Endorser,
+        source: &mut impl DraftSource,
+        draft: Draft,
+    ) {
+        self.state = match source.poll_validity(&draft) {
+            Preparation::Waiting => State::Verifying(draft),
+            Preparation::Invalid => State::Verifying(
+                source.build_draft().inspect(|_| context.schedule_control()).unwrap_or(draft),
+            ),
+            Preparation::Ready(()) => {
+                self.propose_draft(context, endorser, draft);
+                State::Verified
+            }
+        };
+    }
+
+    fn propose_draft(&mut self, context: &Context, endorser: &mut Endorser, draft: Draft) {
+        self.announcement = Some((draft.compute_hash(), context.now));
+        endorser.insert_own_draft(context, self.kind, draft);
     }
 }

@@ -1,282 +1,259 @@
-//! Checks the candidates for the head of the control log, and endorses the valid ones (R3).
+//! Checks the drafts of one Open or Activate, and endorses the valid ones (R3, R4).
 //!
 //! All of this happens outside agreement, so no view waits for arithmetic, a download or a phase window.
 
-use std::collections::BTreeMap;
-use std::io;
+#[cfg(test)]
+mod tests;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::draft_source::{DraftSource, Preparation};
+use super::rank::{Rank, compute_endorsement_delay};
+use crate::collector::rank_members;
 use crate::context::Context;
 use crate::finality::Epochs;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::safety::{CheckedEntry, Signer};
-use crate::sync::{Download, Downloader};
+use crate::sync::{Download, Downloader, Progress};
+use crate::timer::Timer;
 use crate::types::bytes::{Hash, encode_value};
-use crate::types::entry::{Draft, OpenHeader};
-use crate::types::identifiers::{LogPosition, PeerId};
-use crate::types::message::Request;
+use crate::types::committee::Committee;
+use crate::types::entry::Draft;
+use crate::types::identifiers::{LogPosition, Position};
+use crate::types::message::{DraftKind, Request};
 use crate::types::misbehavior::Misbehavior;
-use crate::types::store::Store;
+use crate::types::statement::{Claim, Ticket, compute_tier};
 
-/// No valid draft has more bytes per member.
-const MAX_DRAFT_SIZE_PER_MEMBER: usize = 256;
+/// How many drafts of one proposer are considered.
+const MAX_DRAFT_COUNT: usize = 2;
 
-/// Validates a draft and stores its entry, or returns `None`.
-pub(crate) type Check = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<CheckedEntry>> + Send>;
-
-pub(crate) enum Preparation {
-    Ready(Check),
-    /// With the highest number of timeouts among the downloads that the draft needs.
-    Waiting(u32),
+/// What one proposer has used. Nothing that it sends resets this.
+struct Account {
+    rank: Rank,
+    ticket: TicketStatus,
+    /// Oldest first. Only the last one causes work.
+    drafts: Vec<Hash>,
+    /// The draft of the newest announcement, until it is endorsed.
+    unanswered: Option<Hash>,
 }
 
-/// The ceremony state against which drafts are checked.
-pub(crate) trait DraftChecker {
-    /// Returns whether an entry of this kind, for this roster, may come next.
-    fn is_expected(&self, draft: &Draft) -> bool;
-    /// Gathers what the check of an expected `draft` needs. It downloads only if it is given the `holder`.
-    fn prepare_check(
-        &mut self,
-        context: &mut Context,
-        downloader: &mut Downloader,
-        draft: &Draft,
-        holder: Option<PeerId>,
-    ) -> Preparation;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TicketStatus {
+    Unverified(Ticket),
+    /// The ticket is valid, or the rank needs none.
+    Accepted,
+    Invalid,
 }
 
-/// A proposer's newest announcement.
-struct Candidate {
+enum Verdict {
+    Pending,
+    Valid(Box<CheckedEntry>),
+    Invalid,
+}
+
+pub(super) struct Endorser {
     position: LogPosition,
-    draft: Hash,
-    is_answered: bool,
-}
-
-#[derive(Default)]
-struct ProposerState {
-    /// The one draft that is considered for each Open header, and for an Activate.
-    accepted: Vec<(Option<OpenHeader>, Hash)>,
-    timeout_count: u32,
-}
-
-#[derive(Default)]
-pub(crate) struct Endorser {
-    position: LogPosition,
-    candidates: BTreeMap<PeerId, Candidate>,
-    proposers: BTreeMap<PeerId, ProposerState>,
+    committee: Arc<Committee>,
+    /// The members in the order of their ranks for an Open.
+    ranking: Vec<u16>,
+    /// By member index.
+    accounts: BTreeMap<u16, Account>,
     drafts: BTreeMap<Hash, Draft>,
-    /// By draft: its entry, or `None` if it is invalid.
-    verdicts: BTreeMap<Hash, Option<CheckedEntry>>,
-    is_checking: bool,
-}
-
-impl ProposerState {
-    fn accept_draft(&mut self, hash: Hash, draft: &Draft) -> bool {
-        let header = if let Draft::Open(open) = draft { Some(open.header) } else { None };
-        if self.accepted.iter().all(|(other, _)| *other != header) {
-            self.accepted.push((header, hash));
-        }
-        self.accepted.contains(&(header, hash))
-    }
+    verdicts: BTreeMap<Hash, Verdict>,
+    /// When this validator could first have built a draft itself.
+    ready_at: Option<Duration>,
+    first_endorsed_at: Option<Duration>,
+    is_contested: bool,
 }
 
 impl Endorser {
-    /// Moves on to `position`. Returns the previous one, and the entries that were endorsed there.
-    pub fn set_position(&mut self, position: LogPosition) -> (LogPosition, Vec<CheckedEntry>) {
-        let previous = std::mem::take(self);
-        *self = Self { position, candidates: previous.candidates, ..Self::default() };
-        self.candidates.retain(|_, candidate| candidate.position >= position);
-        (previous.position, previous.verdicts.into_values().flatten().collect())
-    }
-
-    /// Returns whether a candidate is being checked or has been endorsed.
-    pub fn has_viable_candidate(&self) -> bool {
-        self.is_checking || self.verdicts.values().any(Option::is_some)
-    }
-
-    pub fn handle_candidate(&mut self, proposer: PeerId, position: LogPosition, draft: Hash) {
-        self.candidates.insert(proposer, Candidate { position, draft, is_answered: false });
-    }
-
-    /// Returns each proposer of an Open, with its header.
-    pub fn iterate_proposed_opens(&self) -> impl Iterator<Item = (&PeerId, &OpenHeader)> {
-        self.candidates.iter().filter_map(|(proposer, candidate)| {
-            match self.drafts.get(&candidate.draft)? {
-                Draft::Open(open) => Some((proposer, &open.header)),
-                Draft::Activate { .. } => None,
-            }
-        })
-    }
-
-    pub fn insert_draft(&mut self, hash: Hash, draft: Draft) {
-        self.drafts.insert(hash, draft);
-    }
-
-    pub fn handle_response(
-        &mut self,
-        context: &Context,
-        hash: Hash,
-        payload: &[u8],
-    ) -> Result<(), Misbehavior> {
-        let size_limit = MAX_DRAFT_SIZE_PER_MEMBER * usize::from(context.get_committee_size());
-        Misbehavior::check_count("draft", payload.len(), size_limit)?;
-        let draft: Draft = borsh::from_slice(payload)?;
-        if draft.compute_hash() != hash {
-            return Err(Misbehavior::MismatchedResponse(Request::Draft(hash)));
+    pub fn new(position: LogPosition, committee: Arc<Committee>) -> Self {
+        Self {
+            position,
+            ranking: rank_members(&committee.get_root(), Position::Entry(position), committee.get_size()),
+            committee,
+            accounts: BTreeMap::new(),
+            drafts: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+            ready_at: None,
+            first_endorsed_at: None,
+            is_contested: false,
         }
+    }
+
+    /// Starts the tiers. A late complaint can interrupt the readiness, but does not restart them.
+    pub fn record_readiness(&mut self, now: Duration) {
+        self.ready_at.get_or_insert(now);
+    }
+
+    pub fn get_ready_time(&self) -> Option<Duration> {
+        self.ready_at
+    }
+
+    /// Returns whether a draft that is not known to be invalid is being considered.
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
+    }
+
+    pub fn compute_rank(&self, context: &Context, proposer: u16, kind: &DraftKind) -> Rank {
+        match kind {
+            DraftKind::Open(_) => {
+                let index = self.ranking.iter().position(|member| *member == proposer);
+                Rank::from_ranking(context, index.expect("`proposer` is a member") as u16)
+            }
+            DraftKind::Activate(ticket) => Rank::from_ticket(context, ticket),
+        }
+    }
+
+    /// R4: charges the announced `draft` to the member `proposer`.
+    pub fn handle_candidate(&mut self, context: &Context, proposer: u16, kind: DraftKind, draft: Hash) {
+        let rank = self.compute_rank(context, proposer, &kind);
+        let ticket = match kind {
+            DraftKind::Open(_) => TicketStatus::Accepted,
+            DraftKind::Activate(ticket) => TicketStatus::Unverified(ticket),
+        };
+        let account = self.accounts.entry(proposer).or_insert(Account {
+            rank,
+            ticket,
+            drafts: Vec::new(),
+            unanswered: None,
+        });
+        if !account.drafts.contains(&draft) && account.drafts.len() < MAX_DRAFT_COUNT {
+            account.drafts.push(draft);
+        }
+        account.unanswered = Some(draft);
+    }
+
+    pub fn insert_own_draft(&mut self, context: &Context, kind: DraftKind, draft: Draft) {
+        let own_index = self.committee.find_index(&context.own_peer).expect("an endorser is a member");
+        let hash = draft.compute_hash();
+        self.handle_candidate(context, own_index, kind, hash);
         self.insert_draft(hash, draft);
-        Ok(())
+    }
+
+    /// Keeps `draft`, whose hash is `hash`, if it is charged to a proposer.
+    pub fn insert_draft(&mut self, hash: Hash, draft: Draft) {
+        if self.accounts.values().any(|account| account.drafts.contains(&hash)) {
+            self.drafts.insert(hash, draft);
+        }
     }
 
     pub fn encode_draft(&self, hash: &Hash) -> Option<Vec<u8>> {
         self.drafts.get(hash).map(encode_value)
     }
 
-    pub fn handle_verdict(&mut self, position: LogPosition, draft: Hash, checked: Option<CheckedEntry>) {
-        if position == self.position {
-            self.verdicts.insert(draft, checked);
-            self.is_checking = false;
+    pub fn handle_verdict(&mut self, now: Duration, draft: Hash, checked: Option<CheckedEntry>) {
+        let Some(verdict) = self.verdicts.get_mut(&draft) else { return };
+        if checked.is_some() {
+            self.first_endorsed_at.get_or_insert(now);
         }
+        *verdict = checked.map_or(Verdict::Invalid, |checked| Verdict::Valid(Box::new(checked)));
     }
 
-    /// Endorses the checked drafts of the members whose newest announcement is unanswered.
+    /// R3: endorses each valid draft whose newest announcement is unanswered.
     pub fn answer_candidates(&mut self, context: &mut Context, signer: &mut Signer, epochs: &Epochs) {
-        for (proposer, candidate) in &mut self.candidates {
-            if candidate.position == self.position
-                && !candidate.is_answered
-                && let Some(Some(checked)) = self.verdicts.get(&candidate.draft)
+        for (proposer, account) in &mut self.accounts {
+            if let Some(Verdict::Valid(checked)) =
+                account.unanswered.and_then(|draft| self.verdicts.get(&draft))
+                && signer.request_endorsement(
+                    &mut context.hasher,
+                    epochs,
+                    checked,
+                    self.committee.get_peer(*proposer),
+                )
             {
-                candidate.is_answered =
-                    signer.request_endorsement(&mut context.hasher, epochs, checked, *proposer);
+                account.unanswered = None;
             }
         }
     }
 
-    /// Downloads and checks the candidates of `ranked_members`, in that order.
-    pub fn advance_candidates(
+    /// Downloads and checks the drafts whose time has come, best rank first.
+    pub fn advance_drafts(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
-        ranked_members: &[PeerId],
-        checker: &mut impl DraftChecker,
+        source: &mut impl DraftSource,
     ) {
-        let position = self.position;
-        if self.candidates.is_empty() {
-            return;
-        }
-        self.drafts.retain(|hash, _| self.candidates.values().any(|candidate| candidate.draft == *hash));
-        let mut unchecked = Vec::new();
-        for &peer in ranked_members {
-            let Some(candidate) =
-                self.candidates.get(&peer).filter(|candidate| candidate.position == position)
-            else {
-                continue;
-            };
-            match (self.verdicts.get(&candidate.draft), self.drafts.get(&candidate.draft)) {
-                (Some(_), _) => {}
-                (None, None) => {
-                    downloader.require_item(Download::from_announcement(
-                        context,
-                        Request::Draft(candidate.draft),
-                        peer,
-                    ));
-                }
-                (None, Some(draft)) => {
-                    let proposer = self.proposers.entry(peer).or_default();
-                    if checker.is_expected(draft) && proposer.accept_draft(candidate.draft, draft) {
-                        unchecked.push((proposer.timeout_count, peer, candidate.draft, draft));
-                    }
-                }
-            }
-        }
-        unchecked.sort_by_key(|(timeout_count, ..)| *timeout_count);
-        for (order, (previous_count, peer, hash, draft)) in unchecked.into_iter().enumerate() {
-            if self.is_checking {
+        let ranked = self.accounts.iter().filter_map(|(proposer, Account { rank, drafts, .. })| {
+            let (hash, earlier) = drafts.split_last()?;
+            Some((rank.add_tiers(earlier.len()), *proposer, *hash))
+        });
+        let (mut endorsed, mut downloading) = (BTreeSet::new(), BTreeSet::new());
+        self.is_contested = false;
+        for (rank, proposer, hash) in ranked.collect::<BTreeSet<_>>() {
+            if !self.poll_admission(context, rank, endorsed.len()) {
                 break;
             }
-            match checker.prepare_check(
-                context,
-                downloader,
-                draft,
-                (order < context.config.limits.max_downloading_drafts).then_some(peer),
-            ) {
-                Preparation::Waiting(count) => {
-                    self.proposers.entry(peer).or_default().timeout_count = count.max(previous_count);
+            if !self.verify_ticket(context, proposer) {
+                continue;
+            }
+            match self.verdicts.get(&hash) {
+                Some(Verdict::Invalid) => continue,
+                Some(Verdict::Valid(_)) => drop(endorsed.insert(hash)),
+                None if self.drafts.contains_key(&hash) => {
+                    self.check_draft(context, downloader, source, proposer, hash)
                 }
-                Preparation::Ready(check) => {
-                    self.is_checking = true;
-                    context.spawn_job(JobQueue::Arithmetic, move |store| {
-                        Ok(CeremonyResult::DraftChecked { position, draft: hash, checked: check(store)? })
-                    });
+                None if !downloading.contains(&hash) => {
+                    let peer = self.committee.get_peer(proposer);
+                    let download = Download::from_announcement(context, Request::Draft(hash), peer);
+                    if downloader.require_item(download) == Progress::Pending {
+                        downloading.insert(hash);
+                    }
                 }
+                Some(Verdict::Pending) | None => {}
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::job::JobResult;
-    use crate::test_support::{Fixture, MemoryStore, run_jobs};
-    use crate::types::entry::CompleteDealing;
-
-    /// Accepts every draft but that of dealer 0, whose downloads never finish.
-    struct Checker;
-
-    impl DraftChecker for Checker {
-        fn is_expected(&self, _: &Draft) -> bool {
-            true
-        }
-
-        fn prepare_check(
-            &mut self,
-            _: &mut Context,
-            _: &mut Downloader,
-            draft: &Draft,
-            _: Option<PeerId>,
-        ) -> Preparation {
-            if *draft == create_draft(0) {
-                return Preparation::Waiting(0);
-            }
-            let checked = CheckedEntry::new_unchecked(draft.compute_hash(), &Fixture::new(4).create_epochs());
-            Preparation::Ready(Box::new(|_| Ok(Some(checked))))
+            self.is_contested = true;
         }
     }
 
-    fn create_draft(dealer: u16) -> Draft {
-        let dealings =
-            vec![CompleteDealing { dealer, dealing_hash: Hash::ZERO, completion_hash: Hash::ZERO }];
-        Draft::Activate { dealings, complaints: Vec::new() }
+    /// R4: a draft causes no work before its tier, nor while the `endorsed_count` better ones may get their quorum.
+    fn poll_admission(&self, context: &mut Context, rank: Rank, endorsed_count: usize) -> bool {
+        let quorum_delay = compute_endorsement_delay(context) * compute_tier(endorsed_count as u16);
+        [(self.ready_at, rank.compute_tier_start()), (self.first_endorsed_at, quorum_delay)].into_iter().all(
+            |(start, delay)| {
+                delay.is_zero()
+                    || start.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
+            },
+        )
     }
 
-    #[test]
-    fn endorses_one_candidate_per_proposer_without_waiting_for_a_withheld_one() {
-        let (fixture, store, mut endorser) = (Fixture::new(4), MemoryStore::default(), Endorser::default());
-        let (mut context, mut signer) = (fixture.create_context(0), fixture.create_signer(0, &[]));
-        let epochs = fixture.create_epochs();
-        endorser.set_position(epochs.get_head());
-        signer.advance_checkpoint(&fixture.create_ledger(), &epochs, None);
-        let write = signer.poll_journal_write(usize::MAX, std::iter::empty()).unwrap();
-        signer.handle_persisted(write.sequence);
-        let mut list_answered = |proposer, dealer| {
-            let (draft, members) = (create_draft(dealer), [1, 2].map(|index| fixture.get_peer(index)));
-            endorser.handle_candidate(fixture.get_peer(proposer), epochs.get_head(), draft.compute_hash());
-            endorser.insert_draft(draft.compute_hash(), draft);
-            endorser.advance_candidates(&mut context, &mut Downloader::default(), &members, &mut Checker);
-            for result in run_jobs(&mut context, &store) {
-                let JobResult::Ceremony(CeremonyResult::DraftChecked { position, draft, checked }) = result
-                else {
-                    panic!("unexpected job result")
-                };
-                endorser.handle_verdict(position, draft, checked);
+    fn verify_ticket(&mut self, context: &mut Context, proposer: u16) -> bool {
+        let account = self.accounts.get_mut(&proposer).expect("`proposer` has announced a draft");
+        if let TicketStatus::Unverified(ticket) = account.ticket {
+            let claim =
+                Claim::Candidate { committee_root: self.committee.get_root(), position: self.position };
+            account.ticket = TicketStatus::Accepted;
+            if !ticket.verify_claim(&claim, &context.genesis.hash, &self.committee, proposer) {
+                account.ticket = TicketStatus::Invalid;
+                let misbehavior = Misbehavior::InvalidTicket(Position::Entry(self.position));
+                context.report_misbehavior(self.committee.get_peer(proposer), misbehavior);
             }
-            endorser.advance_candidates(&mut context, &mut Downloader::default(), &members, &mut Checker);
-            endorser.answer_candidates(&mut context, &mut signer, &epochs);
-            std::iter::from_fn(|| signer.poll_message())
-                .flat_map(|(recipients, _)| recipients)
-                .collect::<Vec<_>>()
-        };
-        assert_eq!(list_answered(1, 0), []);
-        assert_eq!(list_answered(2, 1), [fixture.get_peer(2)]);
-        assert_eq!(list_answered(2, 2), []);
+        }
+        account.ticket == TicketStatus::Accepted
+    }
+
+    /// R3: starts the job that validates and stores the draft `hash`, once it can and no other runs.
+    fn check_draft(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        source: &mut impl DraftSource,
+        proposer: u16,
+        hash: Hash,
+    ) {
+        let (position, is_idle) =
+            (self.position, !self.verdicts.values().any(|verdict| matches!(verdict, Verdict::Pending)));
+        match source.prepare_check(context, downloader, &self.drafts[&hash], proposer) {
+            Preparation::Ready(check) if is_idle => {
+                self.verdicts.insert(hash, Verdict::Pending);
+                context.spawn_job(JobQueue::Arithmetic, move |store| {
+                    Ok(CeremonyResult::DraftChecked { position, draft: hash, checked: check(store)? })
+                });
+            }
+            Preparation::Invalid => drop(self.verdicts.insert(hash, Verdict::Invalid)),
+            Preparation::Ready(_) | Preparation::Waiting => {}
+        }
     }
 }

@@ -2,12 +2,15 @@
 
 mod agenda;
 mod candidate;
+mod candidates;
+mod draft_source;
 mod endorsement;
 mod log;
+mod rank;
 mod refreshes;
 mod succession;
 
 pub(crate) use agenda::{OpenPlan, list_entry_candidates, poll_open_plan};
-pub(crate) use candidate::CandidateProposer;
-pub(crate) use endorsement::{DraftChecker, Endorser, Preparation};
+pub(crate) use candidates::{Candidates, EntryKind};
+pub(crate) use draft_source::{DraftSource, Preparation};
 pub(crate) use log::{AppliedChange, ControlLog, RunningCeremony};

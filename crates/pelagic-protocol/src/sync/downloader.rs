@@ -23,6 +23,8 @@ const IDLE_LIFETIME: Duration = Duration::from_secs(10);
 /// What a request costs beside its response, in bytes.
 const REQUEST_COST: usize = 512;
 const MAX_BACKOFF_MULTIPLE: u32 = 4;
+/// Everyone asks the slowest peers for their own messages, so that backs off to about this many requests per timeout.
+const MAX_RECEIVED_COUNT: u16 = 16;
 /// After how many attempts the least time between them grows by its base value.
 const ATTEMPTS_PER_BACKOFF: u32 = 4;
 /// The bytes in flight and awaiting verification are at most those of this many `max_round_trip` at the current rate.
@@ -189,11 +191,6 @@ impl Downloader {
         item.progress
     }
 
-    /// Returns the progress of a sponsored download from `holder`, without requiring it.
-    pub fn get_progress(&self, request: Request, holder: PeerId) -> Progress {
-        self.items.get(&(request, Some(holder))).map_or(Progress::Pending, |item| item.progress)
-    }
-
     /// Counts `size` downloaded bytes that await verification as in flight, for this pass.
     pub fn add_backlog(&mut self, size: usize) {
         self.backlog_size += size;
@@ -270,8 +267,11 @@ impl Downloader {
         let item = self.items.get_mut(&key).expect("a due item exists");
         let (now, download) = (context.now, item.download);
         let peers = self.sources.select_peers(context, &download, item.attempt_count);
-        let timeout =
-            download.compute_timeout(context, &peers) * (item.timeout_count + 1).min(MAX_BACKOFF_MULTIPLE);
+        let max_multiple = match download.request.is_peer_specific() {
+            true => MAX_BACKOFF_MULTIPLE.max((context.get_committee_size() / MAX_RECEIVED_COUNT).into()),
+            false => MAX_BACKOFF_MULTIPLE,
+        };
+        let timeout = download.compute_timeout(context, &peers) * (item.timeout_count + 1).min(max_multiple);
         let backoff_multiple = (item.attempt_count / ATTEMPTS_PER_BACKOFF + 1).min(MAX_BACKOFF_MULTIPLE);
         item.retry_at = now + context.config.fetch_timeout * backoff_multiple;
         item.overdue_at.get_or_insert(now + timeout);

@@ -76,7 +76,11 @@ fn read_item(store: &dyn Store, request: Request, history_batch_size: u16) -> io
         Request::Decision(position) => LogFile::read_from(store, position.log)?
             .and_then(|file| file.decisions.get(position.index as usize).map(encode_value)),
         Request::Object(id) => EncodedObject::read_from(store, id)?.map(EncodedObject::into_bytes),
-        Request::Dealing(_) | Request::Completion(_) | Request::Draft(_) => None,
+        Request::Dealing(_)
+        | Request::Completion(_)
+        | Request::Draft(_)
+        | Request::Registration(_)
+        | Request::Contribution(_) => None,
     })
 }
 

@@ -26,6 +26,9 @@ impl Sources {
         attempt: u32,
     ) -> Vec<PeerId> {
         let holder = download.holder.filter(|holder| *holder != context.own_peer);
+        if download.request.is_peer_specific() {
+            return Vec::from_iter(holder);
+        }
         let mut peers = Vec::from_iter(if attempt.is_multiple_of(2) { holder } else { None });
         let random_count =
             (attempt as usize + usize::from(holder.is_none())).min(context.config.limits.max_fetch_fan_out);

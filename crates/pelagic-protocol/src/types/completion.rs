@@ -79,6 +79,10 @@ impl HashedCompletion {
         })
     }
 
+    pub fn encode(&self) -> Vec<u8> {
+        encode_value(&*self.completion)
+    }
+
     pub fn get_hash(&self) -> Hash {
         self.hash
     }

@@ -179,6 +179,13 @@ impl BorshDeserialize for Entry {
     }
 }
 
+impl OpenHeader {
+    /// Returns the root of the source sharing, which a genesis lacks.
+    pub fn get_source(&self) -> Option<Hash> {
+        (self.kind != CeremonyKind::Genesis).then_some(self.source)
+    }
+}
+
 impl BorshSerialize for OpenHeader {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         if let Some(hash) = self.identity_table {

@@ -33,9 +33,7 @@ use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::{Committee, collect_addresses};
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
-use crate::types::message::{
-    AgreementMessage, CeremonyMessage, Inventory, Lane, Message, Outcome, PeerStatus, Request,
-};
+use crate::types::message::{AgreementMessage, Inventory, Lane, Message, Outcome, PeerStatus, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::object::ObjectId;
 use crate::types::record::{JournalWrite, Record};
@@ -137,6 +135,11 @@ impl Validator {
                 }
             }
             Message::Status(status) => self.handle_status(peer, *status)?,
+            Message::Request(request) if request.is_peer_specific() => {
+                if self.peers.is_admitted(&peer) && self.server.admit_request(context, peer) {
+                    ceremonies.handle_request(context, &mut replica.signer, &replica.log, peer, request);
+                }
+            }
             Message::Request(request) => {
                 self.server.queue_request(context, peer, request);
                 self.server.serve_requests(context, |request| ceremonies.encode_item(request));
@@ -158,10 +161,7 @@ impl Validator {
                 context.schedule_control();
                 self.record_inventory(peer, &inventory);
             }
-            Message::Ceremony(CeremonyMessage::Reminder(_)) if !self.server.admit_request(context, peer) => {}
-            Message::Ceremony(message) => {
-                ceremonies.handle_message(context, &mut replica.signer, &replica.log, (peer, message))?
-            }
+            Message::Ceremony(message) => ceremonies.handle_message(context, &replica.log, peer, message)?,
         }
         Ok(())
     }
@@ -239,6 +239,9 @@ impl Validator {
                 None,
             ),
             Request::Object(id) => replica.objects.handle_response(context, id, payload),
+            Request::Registration(_) | Request::Contribution(_) => {
+                Err(Misbehavior::MismatchedResponse(request))
+            }
             Request::Dealing(_) | Request::Completion(_) | Request::Draft(_) => {
                 self.ceremonies.handle_response(context, request, payload)
             }
@@ -431,12 +434,14 @@ impl Validator {
         catch_up.publish_height(context, replica);
         if is_log_current {
             replica.log.succession.load_table(context, &mut replica.objects);
-            let log = (&replica.log, replica.ledger.get_final_height() + 1);
+            let Replica { signer, log, ledger, objects, .. } = replica;
             self.ceremonies.advance_ceremonies(
                 context,
-                &mut replica.signer,
+                signer,
                 log,
-                (&mut replica.objects, downloader),
+                ledger.get_final_height() + 1,
+                objects,
+                downloader,
             );
         }
         if !self.has_been_member && self.membership_search.poll_membership(context, replica) {

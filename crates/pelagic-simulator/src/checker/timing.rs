@@ -78,12 +78,9 @@ impl Timing {
         }
         self.due_handoff.take_if(|(epoch, _)| *epoch < next_epoch);
         let duration = cluster.now - self.due_handoff.get_or_insert((next_epoch, cluster.now)).1;
-        let (window, fault_bound) =
-            (schedule.phase_window, cluster.genesis.committee.get_weak_quorum() as u32 - 1);
-        let limit = 4 * window
-            + 2 * (fault_bound + 1).ilog2() * config.contested_candidate_delay.min(window)
-            + 3 * fault_bound.min(config.max_straggler_delay_count) * config.straggler_delay.min(window)
-            + HANDOFF_ALLOWANCE;
+        let (window, committee) = (schedule.phase_window, &cluster.genesis.committee);
+        let tier_count = committee.get_weak_quorum().ilog2() + committee.get_size().div_ceil(4).ilog2();
+        let limit = 4 * window + (tier_count + 3) * config.endorsement_delay.min(window) + HANDOFF_ALLOWANCE;
         assert!(
             duration <= limit,
             "P8: the handoff to epoch {next_epoch} has taken {duration:?}; the limit is {limit:?}"

@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_crypto::g1::{G1Affine, G1Projective};
-use pelagic_dishonest::Behavior;
+use pelagic_dishonest::{Behavior, create_ticket};
 use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
-use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Outcome, Request};
+use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, Config, IdentityTable, rank_members};
+use pelagic_protocol::{Bytes, CeremonyKind, IdentityTable, rank_members};
 use pelagic_simulator::{Parameters, Role, Simulation};
 
 use crate::script::{CEREMONY, Script, get_contribution};
 
-/// The coalition has rank 0, and each of its dealers cheats one receiver. The complaints are held back, as those of
+/// That of an Activate, under a phase window of one second.
+const TIER_DELAY: Duration = Duration::from_secs(1);
+
+/// No correct member is in tier 0, and each dishonest dealer cheats one receiver. The complaints are held back, as those of
 /// colluders would be, and each is revealed just before the turn of the correct proposers of tier 1.
 #[test]
 fn late_complaints_do_not_restart_the_candidate_delay() {
@@ -26,16 +29,17 @@ fn late_complaints_do_not_restart_the_candidate_delay() {
         ..Parameters::new_fault_free(seed)
     });
     let matching = candidates.filter(|parameters| {
-        let root = Simulation::new(parameters.clone()).genesis.committee.get_root();
-        let ranking = rank_members(&root, Position::Entry(position), 7);
-        // From index `q` on, a member's own completion replaces a disqualified one without a download.
-        ranking[0] < 2 && ranking[1..3].iter().all(|index| *index < 5)
+        let Simulation { nodes, genesis, .. } = Simulation::new(parameters.clone());
+        let mut tickets = nodes[2..]
+            .iter()
+            .map(|node| create_ticket(&node.keys, &genesis.hash, &genesis.committee, position));
+        tickets.all(|ticket| ticket.compute_rank(7) >= 4)
     });
     for parameters in matching.take(4) {
-        let (wait, delay) = (measure_first_proposal(parameters, position), Config::default().candidate_delay);
+        let (wait, delay) = (measure_first_proposal(parameters, position), TIER_DELAY);
         assert!(
             wait < delay * 3 / 2,
-            "the first correct proposer waited {wait:?}; candidate_delay is {delay:?}"
+            "the first correct proposer waited {wait:?}; the tier delay is {delay:?}"
         );
     }
 }
@@ -47,8 +51,10 @@ fn measure_first_proposal(parameters: Parameters, position: LogPosition) -> Dura
     script.drop_messages(|envelope, message| match get_contribution(message) {
         Some(Contribution { acknowledgement: Some(_), .. }) => envelope.sender < 2 && envelope.recipient >= 5,
         Some(contribution) => !contribution.complaints.is_empty(),
+        // From index `q` on, a member's own completion replaces a disqualified one without a download.
         None => {
-            envelope.sender < 2 && matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }))
+            !(2..5).contains(&envelope.sender)
+                && matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }))
         }
     });
     for index in script.dishonest.clone() {
@@ -56,7 +62,7 @@ fn measure_first_proposal(parameters: Parameters, position: LogPosition) -> Dura
         script.simulation.crash_node(index);
         script.simulation.start_node(index);
     }
-    let delay = Config::default().candidate_delay;
+    let delay = TIER_DELAY;
     let (mut complaints, mut completed_at) = (BTreeMap::new(), BTreeMap::new());
     let (mut revealed_count, mut proposed_at) = (0u16, None);
     script.assert_handoff(|script, traffic| {
@@ -89,7 +95,7 @@ fn measure_first_proposal(parameters: Parameters, position: LogPosition) -> Dura
 /// Has member 0 of four obtain the endorsements of a refresh that no correct member knows a request for.
 fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
     let mut keys = BTreeMap::from([(0, ReceiverKey::Fresh(script.create_registration(0, true)))]);
-    script.broadcast_message(0, CeremonyMessage::Reminder(CEREMONY));
+    script.broadcast_message(0, Message::Request(Request::Registration(CEREMONY)));
     script.run_to_height(3, |script, traffic| {
         for (envelope, message) in
             traffic.iter().filter(|(envelope, _)| script.correct.contains(&envelope.sender))
@@ -113,8 +119,14 @@ fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
         ),
     };
     let draft = Draft::Open(Open { header, keys: keys.into_values().collect() });
-    script
-        .broadcast_message(0, CeremonyMessage::Candidate { position: CEREMONY, draft: draft.compute_hash() });
+    script.broadcast_message(
+        0,
+        CeremonyMessage::Candidate {
+            position: CEREMONY,
+            draft: draft.compute_hash(),
+            kind: DraftKind::Open(header),
+        },
+    );
     let (mut points, mut statement) = (BTreeMap::new(), None);
     script.run_to_height(5, |script, traffic| {
         for (envelope, message) in traffic {
@@ -145,7 +157,14 @@ fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
 /// The handoff is due at height 33, and the quorum is revealed in the middle of its wait for registrations.
 #[test]
 fn withheld_refresh_endorsements_do_not_prevent_a_handoff() {
-    let parameters = Parameters { epoch_length: 64, phase_window_ms: 1000, ..Parameters::new_fault_free(1) };
+    // Endorsers that know no request consider only the draft of rank 0.
+    let has_first_rank = |parameters: &Parameters| {
+        let root = Simulation::new(parameters.clone()).genesis.committee.get_root();
+        rank_members(&root, Position::Entry(CEREMONY), 4)[0] == 0
+    };
+    let create_parameters =
+        |seed| Parameters { epoch_length: 64, phase_window_ms: 1000, ..Parameters::new_fault_free(seed) };
+    let parameters = (1..).map(create_parameters).find(has_first_rank).unwrap();
     let mut script = Script::new(parameters, 1, |message| matches!(message, Message::Ceremony(_)));
     script.submit_roster();
     script.run_to_height(1, |_, _| {});

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use pelagic_protocol::Config;
-use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message};
 use pelagic_simulator::Parameters;
 
-use crate::script::{CEREMONY, Script, get_contribution};
+use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
 
 /// Returns a cluster whose coalition takes no part in ceremonies. A handoff has 8 s until the CarryOver.
 fn create_script(committee_size: usize) -> Script {
@@ -27,14 +26,14 @@ fn create_script(committee_size: usize) -> Script {
 fn assert_handoff_under_broadcasts<T: Into<Message> + Clone>(
     mut script: Script,
     interval: Duration,
-    create_message: impl Fn(&mut Script) -> T,
+    create_message: impl Fn(&mut Script, usize) -> T,
 ) {
     let mut send_at = Duration::ZERO;
     script.assert_handoff(|script, _| {
         if script.simulation.now >= send_at {
             send_at = script.simulation.now + interval;
             for sender in script.dishonest.clone() {
-                let message = create_message(script);
+                let message = create_message(script, sender);
                 script.broadcast_message(sender, message);
             }
         }
@@ -48,7 +47,9 @@ fn create_random_announcement(script: &mut Script) -> Contribution {
 
 #[test]
 fn unserved_announcements_do_not_prevent_a_handoff() {
-    assert_handoff_under_broadcasts(create_script(7), Duration::from_secs(600), create_random_announcement);
+    assert_handoff_under_broadcasts(create_script(7), Duration::from_secs(600), |script, _| {
+        create_random_announcement(script)
+    });
 }
 
 /// Each dealing is valid, and each completion hash is replaced before its download can time out.
@@ -59,7 +60,7 @@ fn replaced_completion_hashes_do_not_prevent_a_handoff() {
         matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }))
             || get_contribution(message).is_some_and(|contribution| contribution.completion.is_some())
     });
-    assert_handoff_under_broadcasts(script, Duration::from_millis(200), |script| Contribution {
+    assert_handoff_under_broadcasts(script, Duration::from_millis(200), |script, _| Contribution {
         dealing: None,
         ..create_random_announcement(script)
     });
@@ -68,17 +69,17 @@ fn replaced_completion_hashes_do_not_prevent_a_handoff() {
 /// More hashes than the download window holds are announced within each `fetch_timeout`.
 #[test]
 fn unserved_completions_do_not_fill_the_fetch_window() {
-    assert_handoff_under_broadcasts(create_script(7), Duration::from_millis(2), create_random_announcement);
+    assert_handoff_under_broadcasts(create_script(7), Duration::from_millis(2), |script, _| {
+        create_random_announcement(script)
+    });
 }
 
 /// More hashes than the download window holds are announced within each `fetch_timeout`.
 #[test]
 fn unserved_drafts_do_not_fill_the_fetch_window() {
-    assert_handoff_under_broadcasts(create_script(4), Duration::from_millis(2), |script| {
-        CeremonyMessage::Candidate {
-            position: LogPosition { index: 1, ..CEREMONY },
-            draft: script.generate_hash(),
-        }
+    assert_handoff_under_broadcasts(create_script(4), Duration::from_millis(2), |script, sender| {
+        let kind = script.create_ticket(sender);
+        CeremonyMessage::Candidate { position: ACTIVATION, draft: script.generate_hash(), kind }
     });
 }
 
@@ -138,7 +139,14 @@ fn measure_handoff_under_late_responses(committee_size: usize, response_delay: D
                 let draft = Draft::Activate { dealings, complaints: Vec::new() };
                 drafts.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
                 let draft = draft.compute_hash();
-                script.broadcast_message(sender, CeremonyMessage::Candidate { position: CEREMONY, draft });
+                script.broadcast_message(
+                    sender,
+                    CeremonyMessage::Candidate {
+                        position: ACTIVATION,
+                        draft,
+                        kind: script.create_ticket(sender),
+                    },
+                );
                 script.broadcast_message(sender, announcement.clone());
             }
         }

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use pelagic_crypto::bls::sign_message;
 use pelagic_crypto::g1::{G1Affine, G1Projective};
+use pelagic_dishonest::create_ticket;
 use pelagic_dkg::compute_encryption_size;
 use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::{CompleteDealing, Draft};
-use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
 use pelagic_protocol::types::statement::{Claim, build_bitmap};
 use pelagic_protocol::{Bytes, CeremonyKind, Hash};
-use pelagic_simulator::{Envelope, Parameters};
+use pelagic_simulator::{Envelope, Parameters, Simulation};
 
-use crate::script::{CEREMONY, Script, get_contribution};
+use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
 
 /// The member of the coalition that acts.
 const FORGER: usize = 0;
@@ -100,19 +100,25 @@ fn send_registrations(script: &mut Script, needs_share: bool) {
     }
 }
 
-/// The completion's hash exempts as many correct endorsers as R3 allows.
+/// The completion's hash exempts as many correct endorsers as R3 allows, and the forger's ticket is in tier 0.
 #[test]
 fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
     for committee_size in 4..=7 {
-        let parameters = Parameters {
+        let create_parameters = |seed| Parameters {
             committee_size,
             epoch_length: 96,
             phase_window_ms: 4000,
-            ..Parameters::new_fault_free(1)
+            ..Parameters::new_fault_free(seed)
         };
+        let is_in_first_tier = |parameters: &Parameters| {
+            let Simulation { nodes, genesis, .. } = Simulation::new(parameters.clone());
+            let ticket = create_ticket(&nodes[FORGER].keys, &genesis.hash, &genesis.committee, ACTIVATION);
+            ticket.compute_rank(committee_size as u16) < 4
+        };
+        let parameters = (1..).map(create_parameters).find(is_in_first_tier).unwrap();
         let (mut script, mut forger) =
             (Script::new(parameters, (committee_size - 1) / 3, is_beyond_dealing), Forger::default());
-        let (position, quorum) = (LogPosition { index: 1, ..CEREMONY }, script.correct.len());
+        let (position, quorum) = (ACTIVATION, script.correct.len());
         let (mut dealings, mut endorsements) = (BTreeMap::new(), BTreeMap::new());
         script.assert_handoff(|script, traffic| {
             if forger.handle_traffic(script, traffic) {
@@ -146,7 +152,11 @@ fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
                 forger.responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
                 script.broadcast_message(
                     FORGER,
-                    CeremonyMessage::Candidate { position, draft: draft.compute_hash() },
+                    CeremonyMessage::Candidate {
+                        position,
+                        draft: draft.compute_hash(),
+                        kind: script.create_ticket(FORGER),
+                    },
                 );
             }
         });

@@ -6,16 +6,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dishonest::Behavior;
+use pelagic_dishonest::{Behavior, create_ticket};
 use pelagic_dkg::{DecryptionKey, Registration};
 use pelagic_protocol::types::entry::KeyRegistration;
 use pelagic_protocol::types::identifiers::{ControlLogId, LogPosition};
-use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message};
+use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message};
 use pelagic_protocol::{Bytes, Hash, State, StatusReport};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
 /// The position of the first Open after the genesis.
 pub const CEREMONY: LogPosition = LogPosition { log: ControlLogId(1), index: 0 };
+/// The position after it.
+pub const ACTIVATION: LogPosition = LogPosition { index: 1, ..CEREMONY };
 /// In virtual time.
 const TIMEOUT: Duration = Duration::from_secs(300);
 /// The limit on the time between two finalizations.
@@ -87,6 +89,12 @@ impl Script {
         let key = DecryptionKey::generate(&mut self.rng);
         let proof = Registration::create(&context, &key, &node.keys.authentication_key, &mut self.rng);
         KeyRegistration { needs_share, proof }
+    }
+
+    /// Returns the ticket of node `index` for [`ACTIVATION`].
+    pub fn create_ticket(&self, index: usize) -> DraftKind {
+        let Simulation { nodes, genesis, .. } = &self.simulation;
+        DraftKind::Activate(create_ticket(&nodes[index].keys, &genesis.hash, &genesis.committee, ACTIVATION))
     }
 
     /// Submits the genesis committee for epoch 1, so that the handoff is due after half of epoch 0.

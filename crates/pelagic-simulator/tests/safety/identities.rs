@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::entry::{Draft, Entry, Open, ReceiverKey};
-use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
+use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
 use pelagic_protocol::{
     Bytes, CommitteeError, IdentityError, IdentityTable, PublicIdentity, RosterError, Validity,
 };
@@ -170,13 +170,14 @@ fn count_endorsers(alter_open: fn(&mut Open)) -> usize {
     stop_chain_at(&mut simulation, EPOCH_LENGTH / 2);
     assert!(simulation.run_until(TIMEOUT, |_| find_draft().is_some()));
     let Some(Draft::Open(mut open)) = find_draft() else { panic!("the first draft is an Open") };
+    let kind = DraftKind::Open(open.header);
     alter_open(&mut open);
 
     let (position, entry_hash) = (open.header.ceremony, Entry::Open(open.clone()).compute_hash());
     let draft = Draft::Open(open);
     let request = Request::Draft(draft.compute_hash());
     for index in 1..4 {
-        let candidate = CeremonyMessage::Candidate { position, draft: draft.compute_hash() };
+        let candidate = CeremonyMessage::Candidate { position, draft: draft.compute_hash(), kind };
         send_dishonest_message(&mut simulation, index, candidate);
         let is_requested = |_: &Simulation| inbox.borrow().contains(&(index, Message::Request(request)));
         // A member that holds the draft does not request it.

@@ -1,0 +1,62 @@
+//! Asks for the registrations or contributions that may have been lost (K9).
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::sync::{Download, Downloader};
+use crate::timer::Timer;
+use crate::types::identifiers::PeerId;
+use crate::types::message::Request;
+
+/// Messages are under way while this fraction of the missing ones arrives in each interval. So `f` peers can delay
+/// the requests only by a logarithmic number of intervals.
+const PROGRESS_DIVISOR: usize = 8;
+
+#[derive(Default)]
+pub(super) struct OverdueMessages {
+    /// How many were missing when the current interval started, and that time.
+    interval_start: Option<(usize, Duration)>,
+}
+
+impl OverdueMessages {
+    /// K9: requires `request` from the `missing` peers, one per message, once few have arrived for an `interval`.
+    pub fn require_messages(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        request: Request,
+        missing: Vec<PeerId>,
+        interval: Duration,
+    ) {
+        self.interval_start.take_if(|(count, _)| missing.len().abs_diff(*count) * PROGRESS_DIVISOR >= *count);
+        let (_, started_at) = *self.interval_start.get_or_insert((missing.len(), context.now));
+        if !missing.is_empty() && context.poll_deadline(Timer::Control, started_at + interval) {
+            for peer in missing.into_iter().filter(|peer| *peer != context.own_peer) {
+                downloader.require_item(Download::from_announcement(context, request, peer));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{Fixture, list_requests};
+    use crate::types::identifiers::LogPosition;
+
+    #[test]
+    fn asks_only_after_an_interval_without_progress() {
+        let (fixture, mut overdue) = (Fixture::new(4), OverdueMessages::default());
+        let (mut context, request) =
+            (fixture.create_context(0), Request::Registration(LogPosition::default()));
+        let request_counts = [(0, 1), (1, 2), (2, 2), (3, 2)].map(|(now_s, first_missing)| {
+            context.now = Duration::from_secs(now_s);
+            let missing = (first_missing..4).map(|index| fixture.get_peer(index)).collect();
+            let requests = list_requests(&mut context, |context, downloader| {
+                overdue.require_messages(context, downloader, request, missing, Duration::from_secs(2))
+            });
+            requests.len()
+        });
+        assert_eq!(request_counts, [0, 0, 0, 2]);
+    }
+}

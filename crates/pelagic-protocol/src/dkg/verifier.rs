@@ -1,0 +1,172 @@
+//! Verifies downloaded dealings and completions, in batches and one job at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_dkg::DealingError;
+
+use super::item_store::ItemStore;
+use crate::context::Context;
+use crate::job::SessionResult;
+use crate::safety::{CheckedCompletion, Exemption};
+use crate::sync::Downloader;
+use crate::timer::Timer;
+use crate::types::entry::CompleteDealing;
+
+/// Dealings wait for this many others, or for this many batching delays. Each batch costs a sync of the journal, and
+/// a check of fewer than eight sub-shares costs as much as one of eight.
+const DEALING_BATCH_LIMITS: (usize, u32) = (32, 8);
+
+/// Which proofs of encryption a verification covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proofs {
+    /// Those that R3 assigns to this validator.
+    Assigned,
+    All,
+}
+
+pub(super) struct Verifier {
+    exemption: Exemption,
+    /// Since when an unverified dealing has waited.
+    batch_started_at: Option<Duration>,
+    is_busy: bool,
+}
+
+impl Verifier {
+    pub fn new(exemption: Exemption) -> Self {
+        Self { exemption, batch_started_at: None, is_busy: false }
+    }
+
+    /// Must be called for the result of each job.
+    pub fn finish_job(&mut self) {
+        self.is_busy = false;
+    }
+
+    /// Starts the job for the next batch: of any dealings, or else of the `required` completions in that order. The
+    /// `downloader` counts the waiting items as in flight.
+    pub fn verify_items(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        items: &ItemStore,
+        required: &[(CompleteDealing, Proofs)],
+    ) {
+        let dealing_size = self.verify_dealings(context, items);
+        downloader.add_backlog(dealing_size + self.verify_completions(context, items, required));
+    }
+
+    /// Returns the size of the unverified dealings.
+    fn verify_dealings(&mut self, context: &mut Context, items: &ItemStore) -> usize {
+        let mut batch: Vec<_> =
+            items.iterate_unverified_dealings().map(|(hash, encoded)| (hash, encoded.clone())).collect();
+        let size = batch.iter().map(|(_, encoded)| encoded.len()).sum();
+        if self.is_busy || batch.is_empty() {
+            return size;
+        }
+        let deadline = *self.batch_started_at.get_or_insert(context.now)
+            + context.get_batching_delay() * DEALING_BATCH_LIMITS.1;
+        if batch.len() >= DEALING_BATCH_LIMITS.0 || context.poll_deadline(Timer::Control, deadline) {
+            batch.truncate(context.config.limits.verification_batch_size);
+            (self.is_busy, self.batch_started_at) = (true, None);
+            context.spawn_session_job(items.get_parameters(), move |parameters, rng| {
+                let encodings: Vec<&[u8]> = batch.iter().map(|(_, encoded)| encoded.as_slice()).collect();
+                let verdicts = parameters.ceremony.verify_dealings(&encodings, rng);
+                let verdicts = batch.iter().zip(verdicts).map(|((_, encoded), verdict)| match verdict {
+                    // The hash does not cover the expansion, so a wrong one says nothing about the dealing.
+                    Err(DealingError::InvalidExpansion | DealingError::Malformed(_)) => {
+                        let compact = &encoded[..parameters.compact_dealing_size];
+                        parameters.ceremony.verify_dealings(&[compact], rng).remove(0)
+                    }
+                    verdict => verdict,
+                });
+                let verdicts = batch
+                    .iter()
+                    .zip(verdicts)
+                    .map(|((hash, _), verdict)| (*hash, verdict.ok().map(Arc::new)));
+                SessionResult::DealingsVerified(verdicts.collect())
+            });
+        }
+        size
+    }
+
+    /// Returns the size of the `required` completions that can be verified.
+    fn verify_completions(
+        &mut self,
+        context: &mut Context,
+        items: &ItemStore,
+        required: &[(CompleteDealing, Proofs)],
+    ) -> usize {
+        let mut waiting = BTreeMap::new();
+        for (order, (named, proofs)) in required.iter().enumerate() {
+            let skipped = match proofs {
+                Proofs::Assigned => None,
+                Proofs::All => items.find_complete(named).filter(|checked| !checked.is_proof_verified()),
+            };
+            if let Some(completion) = items
+                .find_unverified_completion(&named.completion_hash)
+                .or(skipped.map(CheckedCompletion::get_completion))
+                && let Some(dealing) = items.find_dealing(&completion.dealing_hash)
+            {
+                waiting.entry(named.completion_hash).or_insert((order, dealing, completion, *proofs));
+            }
+        }
+        let mut waiting: Vec<_> = waiting.into_values().collect();
+        let size = waiting.iter().map(|(_, _, completion, _)| completion.encryption.len()).sum();
+        if self.is_busy || waiting.is_empty() {
+            return size;
+        }
+        waiting.sort_unstable_by_key(|(order, ..)| *order);
+        waiting.truncate(context.config.limits.verification_batch_size);
+        let batch = waiting
+            .into_iter()
+            .map(|(_, dealing, completion, proofs)| (dealing.clone(), completion.clone(), proofs));
+        let (batch, exemption) = (batch.collect::<Vec<_>>(), self.exemption.clone());
+        self.is_busy = true;
+        context.spawn_session_job(items.get_parameters(), move |parameters, rng| {
+            let verdicts = batch.into_iter().map(|(dealing, completion, proofs)| {
+                let (hash, exemption) =
+                    (completion.get_hash(), (proofs == Proofs::Assigned).then_some(&exemption));
+                (hash, CheckedCompletion::check_completion(parameters, dealing, completion, exemption, rng))
+            });
+            SessionResult::CompletionsVerified(verdicts.collect())
+        });
+        size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::dkg::test_ceremony::TestCeremony;
+    use crate::reconfiguration::Preparation;
+
+    #[test]
+    fn verifies_a_skipped_proof_only_for_a_proposer() {
+        for has_valid_proof in [true, false] {
+            let mut ceremony = TestCeremony::new(4);
+            let name = (0..100).find_map(|_| {
+                let items = ceremony.create_items(1, has_valid_proof);
+                ceremony.deliver_items(&items);
+                ceremony.run_passes(|context, downloader, board| {
+                    board.require_announced(context, downloader, items.name)
+                });
+                (!ceremony.board.items.find_complete(&items.name)?.is_proof_verified()).then_some(items.name)
+            });
+            match ceremony.run_passes(|_, _, board| board.require_all_proofs(&[name.unwrap()])) {
+                Preparation::Ready(()) => assert!(has_valid_proof),
+                Preparation::Invalid => assert!(!has_valid_proof),
+                Preparation::Waiting => panic!("the proof has no verdict"),
+            }
+        }
+    }
+
+    #[test]
+    fn verifies_no_completion_that_is_not_required() {
+        let mut ceremony = TestCeremony::new(4);
+        let items = ceremony.create_items(1, true);
+        ceremony.deliver_items(&items);
+        ceremony.run_passes(|_, _, _| ());
+        assert!(ceremony.board.items.find_dealing(&items.name.dealing_hash).is_some());
+        assert!(ceremony.board.items.find_unverified_completion(&items.name.completion_hash).is_some());
+    }
+}

@@ -1,0 +1,39 @@
+//! What proposers and endorsers need from the ceremony.
+
+use std::io;
+
+use crate::context::Context;
+use crate::safety::CheckedEntry;
+use crate::sync::Downloader;
+use crate::types::entry::Draft;
+use crate::types::store::Store;
+
+/// Validates a draft and stores its entry, or returns `None`.
+pub(crate) type Check = Box<dyn FnOnce(&dyn Store) -> io::Result<Option<CheckedEntry>> + Send>;
+
+pub(crate) enum Preparation<T = Check> {
+    Ready(T),
+    Waiting,
+    Invalid,
+}
+
+/// Builds and checks the drafts of one Open header, or those of the running ceremony's Activate.
+pub(crate) trait DraftSource {
+    /// Gathers what a draft needs. Returns whether [`Self::build_draft`] would succeed.
+    fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool;
+
+    /// Returns a draft that is valid, unless a proof that this validator has skipped is invalid.
+    fn build_draft(&self) -> Option<Draft>;
+
+    /// Verifies all that the own `draft` names. It is ready once every correct endorser would accept `draft`.
+    fn poll_validity(&mut self, draft: &Draft) -> Preparation<()>;
+
+    /// Gathers what the check of `draft` needs, at the expense of the member `proposer`.
+    fn prepare_check(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        draft: &Draft,
+        proposer: u16,
+    ) -> Preparation;
+}

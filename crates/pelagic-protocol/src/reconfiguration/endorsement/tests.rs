@@ -1,0 +1,154 @@
+use super::*;
+use crate::job::JobResult;
+use crate::reconfiguration::candidate::CandidateProposer;
+use crate::test_support::{Fixture, MemoryStore, run_jobs};
+use crate::types::entry::CompleteDealing;
+
+/// The downloads of the draft with this number never finish.
+const WITHHELD: u16 = 100;
+/// The draft with this number has an invalid proof that this validator skips.
+const POISONED: u16 = 101;
+
+struct Source {
+    own_number: u16,
+}
+
+impl DraftSource for Source {
+    fn poll_readiness(&mut self, _: &mut Context, _: &mut Downloader) -> bool {
+        true
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
+        Some(create_draft(self.own_number))
+    }
+
+    fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
+        match draft {
+            _ if *draft == create_draft(POISONED) => Preparation::Invalid,
+            _ if *draft == create_draft(WITHHELD) => Preparation::Waiting,
+            _ => Preparation::Ready(()),
+        }
+    }
+
+    fn prepare_check(&mut self, _: &mut Context, _: &mut Downloader, draft: &Draft, _: u16) -> Preparation {
+        if *draft == create_draft(WITHHELD) {
+            return Preparation::Waiting;
+        }
+        let checked = CheckedEntry::new_unchecked(draft.compute_hash(), &Fixture::new(4).create_epochs());
+        Preparation::Ready(Box::new(|_| Ok(Some(checked))))
+    }
+}
+
+fn create_draft(dealer: u16) -> Draft {
+    let dealings = vec![CompleteDealing { dealer, dealing_hash: Hash::ZERO, completion_hash: Hash::ZERO }];
+    Draft::Activate { dealings, complaints: Vec::new() }
+}
+
+/// An endorser of ten members, whose tiers start every 700 ms. `D` is 1 s.
+struct Harness {
+    fixture: Fixture,
+    context: Context,
+    endorser: Endorser,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let fixture = Fixture::new(10);
+        let endorser = Endorser::new(LogPosition::default(), fixture.genesis.committee.clone());
+        Self { context: fixture.create_context(endorser.ranking[9]), fixture, endorser }
+    }
+
+    fn announce_draft(&mut self, rank: usize, number: u16) {
+        let (draft, kind) = (create_draft(number), DraftKind::Open(self.fixture.create_genesis_header()));
+        self.endorser.handle_candidate(
+            &self.context,
+            self.endorser.ranking[rank],
+            kind,
+            draft.compute_hash(),
+        );
+        self.endorser.insert_draft(draft.compute_hash(), draft);
+    }
+
+    /// Returns the numbers of the drafts that are checked at `now_ms`.
+    fn list_checked(&mut self, now_ms: u64) -> Vec<u16> {
+        self.context.now = Duration::from_millis(now_ms);
+        let check_next = || {
+            self.endorser.advance_drafts(
+                &mut self.context,
+                &mut Downloader::default(),
+                &mut Source { own_number: 0 },
+            );
+            let result = run_jobs(&mut self.context, &MemoryStore::default()).pop()?;
+            let JobResult::Ceremony(CeremonyResult::DraftChecked { draft, checked, .. }) = result else {
+                panic!("unexpected job result")
+            };
+            self.endorser.handle_verdict(self.context.now, draft, checked);
+            (0..=POISONED).find(|number| create_draft(*number).compute_hash() == draft)
+        };
+        std::iter::from_fn(check_next).collect()
+    }
+}
+
+#[test]
+fn checks_no_draft_before_its_tier_and_does_not_wait_for_a_withheld_one() {
+    let mut harness = Harness::new();
+    harness.announce_draft(0, WITHHELD);
+    harness.announce_draft(3, 3);
+    assert_eq!(harness.list_checked(10_000), [0; 0]);
+    harness.endorser.record_readiness(harness.context.now);
+    assert_eq!([11_399, 11_400].map(|now_ms| harness.list_checked(now_ms)), [vec![], vec![3]]);
+}
+
+#[test]
+fn doubles_the_endorsed_drafts_after_each_delay() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    (0..9).rev().for_each(|rank| harness.announce_draft(rank.into(), rank));
+    let checked = [10_000, 10_999, 11_000, 12_000].map(|now_ms| harness.list_checked(now_ms));
+    assert_eq!(checked, [vec![0], vec![], vec![1, 2], vec![3, 4, 5, 6]]);
+}
+
+#[test]
+fn checks_a_second_draft_one_tier_later_and_no_third() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    let checked = [(1, 0), (2, 699), (3, 700), (4, 60_000)].map(|(number, now_ms)| {
+        harness.announce_draft(0, number);
+        harness.list_checked(now_ms)
+    });
+    assert_eq!(checked, [vec![1], vec![], vec![2], vec![]]);
+}
+
+#[test]
+fn rejects_the_ticket_of_another_member() {
+    let mut harness = Harness::new();
+    let Harness { fixture, context, endorser } = &mut harness;
+    let claim =
+        Claim::Candidate { committee_root: endorser.committee.get_root(), position: endorser.position };
+    let kind =
+        DraftKind::Activate(fixture.create_signer(endorser.ranking[1].into(), &[]).create_ticket(&claim));
+    for number in [0, 1] {
+        let draft = create_draft(number);
+        endorser.handle_candidate(context, endorser.ranking[usize::from(number)], kind, draft.compute_hash());
+        endorser.insert_draft(draft.compute_hash(), draft);
+    }
+    endorser.record_readiness(Duration::ZERO);
+    assert_eq!([60_000, 120_000].map(|now_ms| harness.list_checked(now_ms)), [vec![1], vec![]]);
+}
+
+#[test]
+fn proposer_announces_a_second_draft_only_after_verifying_it() {
+    let Harness { fixture, mut context, mut endorser } = Harness::new();
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let mut count_drafts = |(now_ms, own_number)| {
+        context.now = Duration::from_millis(now_ms);
+        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+        endorser.drafts.len()
+    };
+    let steps =
+        [(699, POISONED), (700, POISONED), (2699, 1), (2700, POISONED), (2701, 1), (2702, 2), (9000, 3)];
+    assert_eq!(steps.map(&mut count_drafts), [0, 1, 1, 1, 1, 2, 2]);
+    assert!(endorser.encode_draft(&create_draft(1).compute_hash()).is_some());
+}
