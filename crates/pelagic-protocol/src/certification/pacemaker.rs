@@ -8,6 +8,8 @@ use crate::timer::Timer;
 
 /// From this many expiries, a position counts as stalled.
 const STALL_EXPIRY_COUNT: u32 = 2;
+/// How often the interval between retries doubles at most.
+const MAX_DOUBLING_COUNT: u32 = 2;
 
 /// The state that the retry timers of successive positions share.
 #[derive(Default)]
@@ -36,7 +38,7 @@ impl Backoff {
 
 /// Returns `min_retry_interval`, doubled `count` times.
 fn compute_interval(context: &Context, count: u32) -> Duration {
-    (context.config.min_retry_interval * 2u32.saturating_pow(count)).min(context.config.max_retry_interval)
+    context.config.min_retry_interval * (1 << count.min(MAX_DOUBLING_COUNT))
 }
 
 impl Pacemaker {
