@@ -13,11 +13,13 @@
 //! | `finality` | submitted blocks, certificates, final heights and their committees |
 //! | `safety` | the keys, shares and journal: all signing and erasure |
 //! | `job`, `io`, `context` | background work, inputs and effects |
+//! | `overload` | scales the delays of agreement with the queueing delay |
 //! | `sync` | polls, downloads and uploads |
 //! | `collector` | combines signatures |
 //! | `consensus` | chooses votes and changes views |
 //! | `reconfiguration` | the control log and its endorsed entries |
 //! | `dkg` | ceremonies |
+//! | `replica` | the agreed state, and how blocks and outcomes change it |
 //! | `certification` | runs agreement at each open position |
 //! | `monitoring` | participation, and evidence of misbehavior |
 //! | `migration` | converts the data of version 0.1 |
@@ -39,6 +41,7 @@ mod monitoring;
 mod overload;
 mod pacing;
 mod reconfiguration;
+mod replica;
 mod safety;
 mod state_machine;
 mod sync;

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use super::pacemaker::{Backoff, Pacemaker};
-use super::replica::Replica;
 use super::variants::Variants;
 use crate::collector::{Collector, VerifiedOutcome};
 use crate::consensus::{Consensus, Instance};
@@ -14,6 +13,7 @@ use crate::context::Context;
 use crate::finality::Epoch;
 use crate::io::Event;
 use crate::overload::is_overloaded;
+use crate::replica::Replica;
 use crate::safety::{Delivery, Signer, SigningRequest};
 use crate::types::bytes::Hash;
 use crate::types::identifiers::{InstanceId, PeerId, Position, View};
@@ -40,7 +40,7 @@ pub(super) struct PositionState {
 fn list_signing_sharings(epoch: &Epoch, signer: &Signer, is_stalled: bool) -> Vec<Hash> {
     let mut held = epoch.get_live_sharings().iter().copied().filter(|root| signer.get_keys().has_share(root));
     let (oldest, newest) = (held.next(), held.next_back());
-    newest.filter(|_| epoch.is_refresh_settled || is_stalled).into_iter().chain(oldest).collect()
+    newest.filter(|_| epoch.is_refreshed_sharing_enabled || is_stalled).into_iter().chain(oldest).collect()
 }
 
 fn broadcast_newest_outcomes(context: &mut Context, replica: &Replica, instance: &Instance<'_>) {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::replica::Replica;
 use crate::collector::VerifiedOutcome;
 use crate::context::Context;
-use crate::finality::Novelty;
+use crate::finality::OutcomeStatus;
+use crate::replica::Replica;
 use crate::types::identifiers::{PeerId, View};
 use crate::types::message::Outcome;
 
@@ -48,7 +48,7 @@ impl Variants {
         let step = get_step(&first.to_outcome());
         self.0.retain(|_, variant| {
             get_step(&variant.outcome) == step
-                && replica.classify_outcome(&variant.outcome) == Novelty::Variant
+                && replica.classify_outcome(&variant.outcome) == OutcomeStatus::Variant
         });
         for target in targets {
             let Some(Variant { outcome, verified }) = self.0.remove(target) else { continue };

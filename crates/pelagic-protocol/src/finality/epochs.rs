@@ -32,7 +32,7 @@ pub(crate) struct Epoch {
     /// When the newest sharing was activated by a refresh.
     pub refreshed_at: Option<Duration>,
     /// Whether its receivers have had time to derive their shares.
-    pub is_refresh_settled: bool,
+    pub is_refreshed_sharing_enabled: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Epochs {
             finalized: Vec::new(),
             is_superseded: false,
             refreshed_at: None,
-            is_refresh_settled: true,
+            is_refreshed_sharing_enabled: true,
         };
         self.0.insert(log, epoch);
     }
@@ -122,12 +122,12 @@ impl Epochs {
             // A validator that joined the epoch through a certificate may know this sharing already.
             epoch.activated.retain(|other| *other != root);
             epoch.activated.push(root);
-            (epoch.refreshed_at, epoch.is_refresh_settled) = (Some(now), false);
+            (epoch.refreshed_at, epoch.is_refreshed_sharing_enabled) = (Some(now), false);
         });
     }
 
-    pub fn settle_refresh(&mut self, log: ControlLogId) {
-        self.0.entry(log).and_modify(|epoch| epoch.is_refresh_settled = true);
+    pub fn enable_refreshed_sharing(&mut self, log: ControlLogId) {
+        self.0.entry(log).and_modify(|epoch| epoch.is_refreshed_sharing_enabled = true);
     }
 
     /// Supersedes the sharings that precede that of the final certificate `body`.

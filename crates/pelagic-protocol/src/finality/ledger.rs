@@ -22,14 +22,14 @@ use crate::types::verified::Verified;
 
 /// What an unverified certificate would add.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Novelty {
+pub(crate) enum OutcomeStatus {
     /// The first certificate or receipt of its height, or a conflict.
     New,
     /// Another certificate of a certified block that is not final.
     Variant,
     /// Only the history can tell whether it conflicts.
     Historical,
-    Nothing,
+    Ignored,
 }
 
 pub(crate) struct Ledger {
@@ -135,19 +135,19 @@ impl Ledger {
         self.find_certificate(height).map(|certificate| Value::from_body(&certificate.body))
     }
 
-    pub fn classify_certificate(&self, certificate: &Certificate) -> Novelty {
+    pub fn classify_certificate(&self, certificate: &Certificate) -> OutcomeStatus {
         let (height, is_final) = (Height::from_certificate(certificate), certificate.receipt.is_some());
         let is_highest = self.certified.range(height..).next().is_none();
         match self.certified.get(&height) {
-            _ if self.anchor.is_none() => Novelty::Nothing,
-            _ if self.find_conflicting(certificate).is_some() => Novelty::New,
-            _ if self.find_final(height).is_some() => Novelty::Nothing,
-            _ if height <= self.final_height => Novelty::Historical,
-            _ if height > self.get_highest_final_height() && (is_final || is_highest) => Novelty::New,
-            _ if !self.is_in_window(height) => Novelty::Nothing,
-            Some(first) if !is_final && first.body == certificate.body => Novelty::Nothing,
-            Some(_) if !is_final => Novelty::Variant,
-            _ => Novelty::New,
+            _ if self.anchor.is_none() => OutcomeStatus::Ignored,
+            _ if self.find_conflicting(certificate).is_some() => OutcomeStatus::New,
+            _ if self.find_final(height).is_some() => OutcomeStatus::Ignored,
+            _ if height <= self.final_height => OutcomeStatus::Historical,
+            _ if height > self.get_highest_final_height() && (is_final || is_highest) => OutcomeStatus::New,
+            _ if !self.is_in_window(height) => OutcomeStatus::Ignored,
+            Some(first) if !is_final && first.body == certificate.body => OutcomeStatus::Ignored,
+            Some(_) if !is_final => OutcomeStatus::Variant,
+            _ => OutcomeStatus::New,
         }
     }
 
@@ -304,7 +304,7 @@ mod tests {
         assert_eq!((ledger.get_final_height(), ledger.count_missing()), (Height(200), 200));
         ledger.insert_certificate(fixture.create_final(200));
         assert_eq!(ledger.get_highest_missing(), Some(&(1..=199)));
-        assert_eq!(ledger.classify_certificate(&fixture.create_final(7)), Novelty::Historical);
+        assert_eq!(ledger.classify_certificate(&fixture.create_final(7)), OutcomeStatus::Historical);
     }
 
     #[test]
@@ -314,7 +314,7 @@ mod tests {
             let mut ledger = fixture.create_ledger();
             ledger.insert_certificate(fixture.create_final(1));
             let other = fixture.create_certificate(&fixture.create_block(height, 1, 1));
-            assert_eq!(ledger.classify_certificate(&other), Novelty::New);
+            assert_eq!(ledger.classify_certificate(&other), OutcomeStatus::New);
             ledger.insert_certificate(other.clone());
             assert_eq!(
                 ledger.take_conflict(),

@@ -6,4 +6,4 @@ mod ledger;
 
 pub(crate) use blocks::{Blocks, SignedValues};
 pub(crate) use epochs::{Epoch, Epochs};
-pub(crate) use ledger::{Ledger, Novelty};
+pub(crate) use ledger::{Ledger, OutcomeStatus};

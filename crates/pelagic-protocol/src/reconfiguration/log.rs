@@ -415,8 +415,8 @@ impl ControlLog {
         self.epochs.remove_before(log.min(self.id));
     }
 
-    pub fn settle_refresh(&mut self, log: ControlLogId) {
-        self.epochs.settle_refresh(log);
+    pub fn enable_refreshed_sharing(&mut self, log: ControlLogId) {
+        self.epochs.enable_refreshed_sharing(log);
     }
 
     /// Returns the committee `root` if an applied entry names it, so that it is durable.

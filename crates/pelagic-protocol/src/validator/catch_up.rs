@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::certification::Replica;
 use crate::context::Context;
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
+use crate::replica::Replica;
 use crate::sync::{Download, Downloader, HistorySync, Priority, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};

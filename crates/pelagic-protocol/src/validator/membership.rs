@@ -2,9 +2,9 @@
 
 use pelagic_certificate::Certificate;
 
-use crate::certification::Replica;
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
+use crate::replica::Replica;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 

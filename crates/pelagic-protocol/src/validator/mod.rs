@@ -17,13 +17,14 @@ pub use startup::check_anchor;
 use startup::{adopt_group_key, restore_replica};
 use status::{build_peer_status, build_status_report, count_share_holders, find_state};
 
-use crate::certification::{Certifier, Replica};
+use crate::certification::Certifier;
 use crate::context::Context;
 use crate::dkg::Ceremonies;
-use crate::finality::{Novelty, SignedValues};
+use crate::finality::OutcomeStatus;
 use crate::io::{Effect, Event, Input, RosterError, StartError, Startup};
 use crate::job::{JobQueue, JobResult};
 use crate::pacing::{ChainProgress, Planner};
+use crate::replica::Replica;
 use crate::safety::Retirement;
 use crate::state_machine::StateMachine;
 use crate::sync::{Downloader, Peers, Server};
@@ -266,7 +267,7 @@ impl Validator {
         let (certificate, ledger) = (Certificate::decode(encoded)?, &mut self.replica.ledger);
         let context = &mut self.context;
         match ledger.classify_certificate(&certificate) {
-            Novelty::New => {
+            OutcomeStatus::New => {
                 ledger.insert_certificate(ledger.verify_certificate(
                     &mut context.hasher,
                     certificate,
@@ -274,8 +275,8 @@ impl Validator {
                 )?);
                 context.trigger_timer(Timer::Control);
             }
-            Novelty::Historical => self.audit_certificate(self.context.own_peer, certificate),
-            Novelty::Variant | Novelty::Nothing => {}
+            OutcomeStatus::Historical => self.audit_certificate(self.context.own_peer, certificate),
+            OutcomeStatus::Variant | OutcomeStatus::Ignored => {}
         }
         Ok(())
     }
@@ -364,10 +365,9 @@ impl Validator {
             self.audit_certificate(peer, certificate);
         }
         let Self { context, replica, .. } = self;
-        let certificates = replica.ledger.take_unstored();
+        let certificates = replica.take_unstored();
         if !certificates.is_empty() {
             for certificate in &certificates {
-                replica.log.record_final(&certificate.body);
                 self.observer.observe_final(replica, &certificate.body);
             }
             context.push_effect(Effect::StoreHistory(certificates));
@@ -381,9 +381,7 @@ impl Validator {
     /// Brings the other components in line with the ledger and the control log.
     fn follow_progress(&mut self) {
         let Self { context, replica, .. } = self;
-        replica
-            .log
-            .retire_epochs(replica.schedule.compute_log(Position::Height(replica.ledger.get_final_height())));
+        replica.retire_epochs();
         self.observer.observe_log(context, &mut replica.log);
         self.catch_up.publish_height(context, replica);
         self.certifier.close_positions(context, replica);
@@ -423,12 +421,7 @@ impl Validator {
     fn advance_control(&mut self) {
         let Self { context, replica, catch_up, downloader, .. } = self;
         downloader.begin_pass(context, replica.log.get_head());
-        // The log may have reached this certificate's epoch since it became final.
-        replica
-            .ledger
-            .get_highest_final()
-            .into_iter()
-            .for_each(|highest| replica.log.record_final(&highest.body));
+        replica.record_highest_final();
         let is_log_current = catch_up.advance_log(context, replica, downloader);
         catch_up.advance_recovery(context, replica, downloader, is_log_current);
         catch_up.publish_height(context, replica);
@@ -462,18 +455,18 @@ impl Validator {
         self.server.evict_idle(context.now);
         self.peers.send_heartbeats(context);
         self.observer.store_observations(context, replica, &mut self.ceremonies);
-        self.settle_refresh();
+        self.enable_refreshed_sharing();
     }
 
     /// Lets a refreshed sharing sign once all its receivers have reported a share, or have had time to decrypt one.
-    fn settle_refresh(&mut self) {
+    fn enable_refreshed_sharing(&mut self) {
         let Self { context, replica, peers, .. } = self;
         let epoch = replica.get_certifying_epoch();
-        if let Some(refreshed_at) = epoch.refreshed_at.filter(|_| !epoch.is_refresh_settled)
+        if let Some(refreshed_at) = epoch.refreshed_at.filter(|_| !epoch.is_refreshed_sharing_enabled)
             && (count_share_holders(context, replica, peers, epoch) == epoch.committee.get_members().len()
                 || context.poll_deadline(Timer::Control, refreshed_at + context.config.refresh_grace_period))
         {
-            replica.log.settle_refresh(
+            replica.log.enable_refreshed_sharing(
                 replica.schedule.compute_log(Position::Height(replica.ledger.get_final_height() + 1)),
             );
             context.trigger_timer(Timer::Agreement);
@@ -574,21 +567,8 @@ impl StateMachine for Validator {
 
     fn submit_block(&mut self, now: Duration, block: Block) -> Result<Submission, BlockError> {
         self.context.now = now;
-        let Replica { signer, ledger, blocks, .. } = &mut self.replica;
-        let position = Position::Height(Height(block.height));
-        let mut signed = SignedValues { votes: Vec::new(), locks: Vec::new() };
-        for (_, state) in signer.iterate_states().filter(|(instance, _)| instance.get_position() == position)
-        {
-            signed.votes.extend(state.rules.get_vote().map(|(_, value)| value));
-            signed.locks.extend(state.rules.get_lock().map(|(_, value)| value));
-        }
-        match blocks.submit_block(ledger, block, &signed)? {
-            None => signer.append_record(&Record::Block(block)),
-            Some(Submission::Accepted { .. }) => {}
-            Some(submission) => return Ok(submission),
-        }
         self.context.trigger_timer(Timer::Agreement);
-        Ok(Submission::Accepted { sequence: signer.get_pending_sequence() })
+        self.replica.submit_block(block)
     }
 
     fn list_blocks(&self) -> Vec<Block> {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use pelagic_certificate::CertificateBody;
 
-use crate::certification::Replica;
 use crate::context::Context;
 use crate::dkg::{Ceremonies, DealerObservations};
 use crate::monitoring::{Activity, Offenses, Reports};
 use crate::reconfiguration::ControlLog;
+use crate::replica::Replica;
 use crate::sync::Peers;
 use crate::types::committee::Committee;
 use crate::types::identifiers::{Height, PeerId, Position};

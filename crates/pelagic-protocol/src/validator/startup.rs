@@ -6,12 +6,12 @@ use std::ops::RangeInclusive;
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
 
-use crate::certification::Replica;
 use crate::context::Context;
 use crate::finality::{Blocks, Ledger};
 use crate::io::{Effect, StartError, Startup};
 use crate::migration::{convert_records, erase_legacy_keys};
 use crate::reconfiguration::ControlLog;
+use crate::replica::Replica;
 use crate::safety::Signer;
 use crate::sync::Objects;
 use crate::types::evidence::CONFLICT_PREFIX;

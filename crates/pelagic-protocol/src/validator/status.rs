@@ -1,12 +1,12 @@
 //! Describes this validator to its peers and to its operator.
 
-use crate::certification::Replica;
 use crate::collector::Collector;
 use crate::context::Context;
 use crate::dkg::Ceremonies;
 use crate::finality::Epoch;
 use crate::monitoring::Reports;
 use crate::reconfiguration::ControlLog;
+use crate::replica::Replica;
 use crate::safety::{MAX_REPORTED_QUORUMS, Retirement};
 use crate::sync::Peers;
 use crate::types::bytes::{Bytes, Hash};

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
-use pelagic_certificate::{Certificate, TrustAnchor};
+use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_dkg::PublicSharing;
 
 use crate::collector::{Progress, VerifiedOutcome};
 use crate::context::Context;
-use crate::finality::{Blocks, Epoch, Ledger, Novelty};
+use crate::finality::{Blocks, Epoch, Ledger, OutcomeStatus, SignedValues};
 use crate::reconfiguration::ControlLog;
 use crate::safety::Signer;
 use crate::sync::Objects;
+use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::genesis::Schedule;
 use crate::types::identifiers::{Height, InstanceId, PeerId, Position};
 use crate::types::message::{Hint, Outcome, Subject, WireCertificate};
 use crate::types::misbehavior::Misbehavior;
+use crate::types::record::Record;
 use crate::types::sharing::Sharing;
 use crate::types::statement::Statement;
 use crate::types::verified::Verified;
@@ -67,15 +69,15 @@ impl Replica {
         }
     }
 
-    pub fn classify_outcome(&self, outcome: &Outcome) -> Novelty {
+    pub fn classify_outcome(&self, outcome: &Outcome) -> OutcomeStatus {
         match outcome {
             Outcome::Certificate(WireCertificate(certificate)) if self.is_first_of_sharing(certificate) => {
-                Novelty::New
+                OutcomeStatus::New
             }
             Outcome::Certificate(WireCertificate(certificate)) => {
                 self.ledger.classify_certificate(certificate)
             }
-            Outcome::Quorum(quorum) if self.is_quorum_new(&quorum.statement) => Novelty::New,
+            Outcome::Quorum(quorum) if self.is_quorum_new(&quorum.statement) => OutcomeStatus::New,
             Outcome::Quorum(quorum) => {
                 let instance = quorum.statement.get_instance();
                 let first = self.signer.get_state(&instance).get_current_quorum();
@@ -83,7 +85,7 @@ impl Replica {
                     && first.is_some_and(|first| {
                         first.statement == quorum.statement && first.bitmap != quorum.bitmap
                     });
-                if is_variant { Novelty::Variant } else { Novelty::Nothing }
+                if is_variant { OutcomeStatus::Variant } else { OutcomeStatus::Ignored }
             }
         }
     }
@@ -125,6 +127,51 @@ impl Replica {
                 }
             },
         }
+    }
+
+    /// Takes in a `block` from the chain node, and journals it if it is new.
+    pub fn submit_block(&mut self, block: Block) -> Result<Submission, BlockError> {
+        let Self { signer, ledger, blocks, .. } = self;
+        let position = Position::Height(Height(block.height));
+        let mut signed = SignedValues { votes: Vec::new(), locks: Vec::new() };
+        for (_, state) in signer.iterate_states().filter(|(instance, _)| instance.get_position() == position)
+        {
+            signed.votes.extend(state.rules.get_vote().map(|(_, value)| value));
+            signed.locks.extend(state.rules.get_lock().map(|(_, value)| value));
+        }
+        match blocks.submit_block(ledger, block, &signed)? {
+            None => signer.append_record(&Record::Block(block)),
+            Some(Submission::Accepted { .. }) => {}
+            Some(submission) => return Ok(submission),
+        }
+        Ok(Submission::Accepted { sequence: signer.get_pending_sequence() })
+    }
+
+    /// Returns the final certificates that the history lacks, after showing them to the control log.
+    pub fn take_unstored(&mut self) -> Vec<FinalCertificate> {
+        let certificates = self.ledger.take_unstored();
+        for certificate in &certificates {
+            self.log.record_final(&certificate.body);
+        }
+        certificates
+    }
+
+    /// Shows the highest final certificate to the control log, which may have reached its epoch since.
+    pub fn record_highest_final(&mut self) {
+        if let Some(highest) = self.ledger.get_highest_final() {
+            self.log.record_final(&highest.body);
+        }
+    }
+
+    /// Forgets the epochs before that of the final height.
+    pub fn retire_epochs(&mut self) {
+        self.log.retire_epochs(self.schedule.compute_log(Position::Height(self.ledger.get_final_height())));
+    }
+
+    /// Forgets the signing state and the blocks of the final heights and decided entries.
+    pub fn prune_decided(&mut self) {
+        self.signer.advance_checkpoint(&self.ledger, self.log.get_epochs(), self.log.get_last_decision());
+        self.blocks.prune_blocks(&self.ledger);
     }
 
     /// Returns the outcomes that bring a peer to this validator's step at `position`, where it follows `instance`.
