@@ -44,6 +44,17 @@ impl LinkFaults {
         Ok(fs::rename(temporary_path, directory.join(LINK_FAULTS_FILE))?)
     }
 
+    /// Returns the sample that a probe would give if these faults applied to it. `send_delays_ms` are symmetric.
+    fn adjust_round_trip(&self, (peer, round_trip): (PeerId, Duration)) -> Option<(PeerId, Duration)> {
+        let delay = self.get_delay(&peer) + self.get_send_delay(&peer);
+        let is_blocked = self.blocked_senders.contains(&peer) || self.blocked_recipients.contains(&peer);
+        (!is_blocked).then_some((peer, round_trip + 2 * delay))
+    }
+
+    fn get_send_delay(&self, peer: &PeerId) -> Duration {
+        Duration::from_millis(self.send_delays_ms.get(peer).copied().unwrap_or(0))
+    }
+
     fn get_delay(&self, peer: &PeerId) -> Duration {
         Duration::from_millis(self.delays_ms.get(peer).copied().unwrap_or(0))
     }
@@ -119,6 +130,10 @@ impl StateMachine for FaultyLinks {
             Input::Message { peer, .. } if self.faults.delays_ms.contains_key(peer) => {
                 self.delay_message(now + self.faults.get_delay(peer), DelayedMessage::Received(input));
             }
+            Input::RoundTrips(samples) => {
+                let samples = samples.iter().filter_map(|sample| self.faults.adjust_round_trip(*sample));
+                self.machine.handle_input(now, Input::RoundTrips(samples.collect()));
+            }
             _ => self.machine.handle_input(now, input),
         }
     }
@@ -139,8 +154,7 @@ impl StateMachine for FaultyLinks {
             };
             let mut groups = BTreeMap::<Duration, Vec<PeerId>>::new();
             for peer in recipients.into_iter().filter(|peer| !self.faults.blocked_recipients.contains(peer)) {
-                let send_delay =
-                    Duration::from_millis(self.faults.send_delays_ms.get(&peer).copied().unwrap_or(0));
+                let send_delay = self.faults.get_send_delay(&peer);
                 groups.entry(self.faults.get_delay(&peer) + send_delay).or_default().push(peer);
             }
             for (delay, recipients) in groups {

@@ -7,6 +7,7 @@ pub mod bytes;
 pub(crate) mod combiner;
 pub mod committee;
 pub mod completion;
+pub mod delivery;
 pub(crate) mod derived_sharing;
 pub mod entry;
 pub mod evidence;

@@ -10,22 +10,19 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION};
 use pelagic_protocol::{Input, JobQueue, Lane};
 
 pub use self::hosts::Hardware;
 pub(crate) use self::hosts::Usage;
 use self::hosts::{Direction, Hosts};
 pub use self::link::Link;
-use self::packet::{Content, Delivery, Packet, SEGMENT_HEADER_SIZE, pack_message};
+use self::packet::{Content, Packet, SEGMENT_HEADER_SIZE, pack_message};
 use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST, SIGNATURE_COST};
 use self::stream::{Segment, Stalled, Stream};
 use crate::cluster::{Cluster, trace};
 use crate::scheduler::{Envelope, Event, ProcessEvent, ProcessId, Scheduler};
 
-/// The time from a datagram to its second copy.
-const COPY_DELAY: Duration = Duration::from_millis(5);
-/// For how long the stream carries every message too, after one that shows a late position.
-const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// A node that is further behind drops datagrams as stale, and closes its receive windows.
 const MAX_INPUT_BACKLOG: Duration = Duration::from_secs(2);
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::Lane;
-use pelagic_protocol::types::message::{AgreementMessage, Message};
 
 use super::stream::Segment;
 
@@ -52,27 +51,5 @@ pub(super) fn pack_message(datagrams: &mut Vec<Vec<Arc<[u8]>>>, message: Arc<[u8
     match datagrams.last_mut() {
         Some(last) if compute_content_size(last) + size <= MAX_DATAGRAM_CONTENT_SIZE => last.push(message),
         _ => datagrams.push(vec![message]),
-    }
-}
-
-/// How the node's transport sends a message of the Certification lane.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Delivery {
-    /// With 0, it uses the stream. In a fallback, the stream replaces one datagram.
-    pub datagram_count: u8,
-    pub starts_fallback: bool,
-}
-
-impl Delivery {
-    pub fn classify_message(payload: &[u8]) -> Self {
-        let Ok(Message::Agreement(message)) = Message::decode(payload) else { return Self::default() };
-        let (datagram_count, starts_fallback) = match *message {
-            AgreementMessage::Signature { is_retry: true, .. } => (0, true),
-            AgreementMessage::Backup { .. } | AgreementMessage::Proposal { .. } => (2, true),
-            AgreementMessage::Outcome { .. } => (1, false),
-            _ => (2, false),
-        };
-        let is_small = MESSAGE_HEADER_SIZE + payload.len() <= MAX_DATAGRAM_CONTENT_SIZE;
-        Self { datagram_count: datagram_count * u8::from(is_small), starts_fallback }
     }
 }

@@ -6,16 +6,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_protocol::types::delivery::{Delivery, FALLBACK_DURATION};
 use pelagic_protocol::{Input, Lane, PeerId};
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
 use super::control::Control;
-use super::delivery::Delivery;
 use super::link::Link;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
-use super::path::{FALLBACK_DURATION, Medium};
+use super::path::Medium;
 use super::sweep::Sweep;
 
 /// A later answer is from a process that was paused, and says nothing about a queue.

@@ -3,7 +3,6 @@
 //! The protocol thread owns all of this state. Only this file and [`socket`] do I/O.
 
 mod control;
-mod delivery;
 mod endpoint;
 mod link;
 mod pacer;
@@ -16,26 +15,27 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_protocol::types::delivery::Delivery;
 use pelagic_protocol::{Input, Lane, PeerId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::control::Control;
-use self::delivery::Delivery;
 use self::endpoint::Endpoint;
 pub(super) use self::endpoint::StreamEvent;
 use self::packet::Rejection;
 pub(super) use self::packet::SessionId;
 pub(crate) use self::socket::bind_datagram_socket;
-use self::socket::{Arrival, BATCH_SIZE, DatagramSocket};
+use self::socket::{BATCH_SIZE, DatagramSocket};
 use super::connected_peers::ConnectedPeers;
 use super::limits::{Rate, RateLimiter};
 use crate::telemetry::metrics::Metrics;
 
 /// The most datagrams that are read before the thread's other tasks run.
 const MAX_READ_COUNT: usize = 1024;
-/// A datagram that has waited longer in the socket is discarded unread. Its sender has retried on the stream by then.
-const MAX_AGE: Duration = Duration::from_secs(2);
+/// After the thread has not run for this long, the socket's datagrams are discarded unread. Their senders have retried
+/// on the stream whatever they still need.
+const MAX_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// The rejected datagrams, including second copies, above which the socket counts as flooded.
 const REJECTION_RATE: Rate = Rate { cost_per_second: 50_000, burst: Duration::from_millis(100) };
 /// For how long a flooded socket is not read.
@@ -48,6 +48,7 @@ pub(super) struct Datagrams {
     stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
     confirmed_peers: Arc<ConnectedPeers>,
     rejection_limiter: RateLimiter,
+    polled_at: Instant,
     paused_until: Option<Instant>,
     has_unread_datagrams: bool,
     metrics: Arc<Metrics>,
@@ -67,6 +68,7 @@ impl Datagrams {
             stream_events,
             confirmed_peers: Arc::new(ConnectedPeers::new(metrics.datagrams.confirmed_peers.clone())),
             rejection_limiter: RateLimiter::new(now),
+            polled_at: now,
             paused_until: None,
             has_unread_datagrams: false,
             metrics,
@@ -108,6 +110,9 @@ impl Datagrams {
         while let Ok((peer, event)) = self.stream_events.try_recv() {
             self.endpoint.handle_stream_event(now, peer, event);
         }
+        if now - std::mem::replace(&mut self.polled_at, now) > MAX_READ_INTERVAL {
+            self.metrics.datagrams.stale.inc_by(self.socket.discard_datagrams() as u64);
+        }
         self.paused_until.take_if(|paused_until| *paused_until <= now);
         if self.paused_until.is_none() {
             self.has_unread_datagrams = (0..MAX_READ_COUNT / BATCH_SIZE).all(|_| self.receive_batch(now));
@@ -116,19 +121,17 @@ impl Datagrams {
                 self.endpoint.record_overload(now);
             }
         }
+        if let overflow_count @ 1.. = self.socket.take_overflow_count() {
+            self.metrics.datagrams.overflowed.inc_by(overflow_count.into());
+            self.endpoint.record_overload(now);
+        }
         std::mem::take(&mut self.endpoint.output.inputs)
     }
 
     fn receive_batch(&mut self, now: Instant) -> bool {
         let (counters, lane) = (&self.metrics.datagrams, self.metrics.get_lane(Lane::Certification));
-        self.socket.receive_batch(|Arrival { bytes, age, overflow_count }| {
-            if overflow_count > 0 {
-                counters.overflowed.inc_by(overflow_count.into());
-                self.endpoint.record_overload(now);
-            }
-            if age > MAX_AGE {
-                counters.stale.inc();
-            } else if let Err(rejection) = self.endpoint.handle_datagram(now, bytes) {
+        self.socket.receive_batch(|bytes| {
+            if let Err(rejection) = self.endpoint.handle_datagram(now, bytes) {
                 self.rejection_limiter.charge_cost(now, REJECTION_RATE, 1);
                 match rejection {
                     Rejection::Invalid => counters.invalid.inc(),

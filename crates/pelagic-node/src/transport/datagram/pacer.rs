@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use pelagic_protocol::types::delivery::COPY_DELAY;
 use tokio::time::Instant;
 
-/// The time from a datagram to its second copy.
-pub(super) const COPY_DELAY: Duration = Duration::from_millis(5);
 /// A flush leaves in bursts of this many datagrams, since a link with a short queue would drop the end of a broadcast.
 const MIN_BURST_SIZE: usize = 100;
 /// A larger flush has larger bursts, so that pacing bounds the delay and not the throughput.

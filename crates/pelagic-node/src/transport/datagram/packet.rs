@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use pelagic_crypto::aead::TAG_SIZE;
+use pelagic_protocol::types::delivery::MAX_DATAGRAM_MESSAGE_SIZE;
 use snow::StatelessTransportState;
 
 /// With its headers, such a datagram fits the 1,280 bytes that every IPv6 path and common tunnel carries.
@@ -14,7 +15,7 @@ pub(super) const MAX_DATAGRAM_SIZE: usize = 1200;
 const HEADER_SIZE: usize = 16;
 const MAX_PLAINTEXT_SIZE: usize = MAX_DATAGRAM_SIZE - HEADER_SIZE - TAG_SIZE;
 const MESSAGE_HEADER_SIZE: usize = 2;
-pub(super) const MAX_MESSAGE_SIZE: usize = MAX_PLAINTEXT_SIZE - MESSAGE_HEADER_SIZE;
+const _: () = assert!(MESSAGE_HEADER_SIZE + MAX_DATAGRAM_MESSAGE_SIZE == MAX_PLAINTEXT_SIZE);
 const FIRST_NONCE: u64 = 1 << 63;
 
 /// The first bytes of a connection's handshake hash. It selects the keys, and is not secret.
@@ -81,7 +82,7 @@ impl PacketCodec {
         self.session_id
     }
 
-    /// Packs `messages`, each of at most [`MAX_MESSAGE_SIZE`] bytes, in order, and passes each datagram to `emit`.
+    /// Packs `messages`, each of at most [`MAX_DATAGRAM_MESSAGE_SIZE`] bytes, and passes each datagram to `emit`.
     pub(super) fn encode_messages<'a>(
         &mut self,
         messages: impl IntoIterator<Item = &'a [u8]>,

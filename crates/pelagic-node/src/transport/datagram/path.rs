@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
+use pelagic_protocol::types::delivery::FALLBACK_DURATION;
 use tokio::time::Instant;
 
 /// How long a probe waits before it is repeated. A later answer still counts.
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(450);
 /// After this many unanswered probes in a row, the stream is probed too.
 const MAX_PROBE_COUNT: u8 = 3;
-/// A fallback outlasts the remaining steps of the height that caused it.
-pub(super) const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Medium {

@@ -3,13 +3,11 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
-use std::time::{Duration, UNIX_EPOCH};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, setsockopt, sockopt,
 };
-use nix::sys::time::{TimeVal, TimeValLike};
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
@@ -19,17 +17,10 @@ use super::packet::MAX_DATAGRAM_SIZE;
 
 /// Holds both copies of the signatures of 400 members for several heights.
 const BUFFER_SIZE: usize = 4 << 20;
+/// Linux doubles the size, and charges each datagram at least 512 bytes.
+const MAX_BUFFERED_COUNT: usize = 2 * BUFFER_SIZE / 512;
 /// The most datagrams in one read.
 pub(super) const BATCH_SIZE: usize = 16;
-
-/// A received datagram.
-pub(super) struct Arrival<'a> {
-    pub(super) bytes: &'a [u8],
-    /// How long it waited in the socket.
-    pub(super) age: Duration,
-    /// How many datagrams the kernel dropped between the previous one and this one.
-    pub(super) overflow_count: u32,
-}
 
 /// Binds a nonblocking socket. Like the TCP listener, `[::]` also serves IPv4.
 pub(crate) fn bind_datagram_socket(address: SocketAddr) -> io::Result<Socket> {
@@ -39,7 +30,6 @@ pub(crate) fn bind_datagram_socket(address: SocketAddr) -> io::Result<Socket> {
     }
     socket.set_recv_buffer_size(BUFFER_SIZE)?;
     socket.set_send_buffer_size(BUFFER_SIZE)?;
-    setsockopt(&socket, sockopt::ReceiveTimestamp, &true)?;
     setsockopt(&socket, sockopt::RxqOvfl, &1)?;
     socket.bind(&address.into())?;
     // Linux reports twice the size that it granted.
@@ -55,53 +45,50 @@ pub(crate) fn bind_datagram_socket(address: SocketAddr) -> io::Result<Socket> {
 
 pub(super) struct DatagramSocket {
     socket: UdpSocket,
-    buffers: Box<[[u8; MAX_DATAGRAM_SIZE]; BATCH_SIZE]>,
-    total_overflow_count: u32,
+    reader: BatchReader,
+    taken_overflow_count: u32,
 }
 
 impl DatagramSocket {
     /// Registers `socket` with the current runtime.
     pub(super) fn new(socket: Socket) -> io::Result<Self> {
         let socket = UdpSocket::from_std(socket.into())?;
-        Ok(Self { socket, buffers: Box::new([[0; MAX_DATAGRAM_SIZE]; BATCH_SIZE]), total_overflow_count: 0 })
+        let reader =
+            BatchReader { buffers: Box::new([[0; MAX_DATAGRAM_SIZE]; BATCH_SIZE]), overflow_count: 0 };
+        Ok(Self { socket, reader, taken_overflow_count: 0 })
     }
 
     pub(super) async fn wait_until_readable(&self) {
         let _ = self.socket.readable().await;
     }
 
-    /// Passes up to [`BATCH_SIZE`] datagrams to `handle_arrival`, without waiting. Returns whether more may be ready.
-    pub(super) fn receive_batch(&mut self, mut handle_arrival: impl FnMut(Arrival<'_>)) -> bool {
+    /// Passes up to [`BATCH_SIZE`] datagrams to `handle_datagram`, without waiting. Returns whether more may be ready.
+    pub(super) fn receive_batch(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> bool {
         let result = self.socket.try_io(Interest::READABLE, || {
-            let mut headers =
-                MultiHeaders::<()>::preallocate(BATCH_SIZE, Some(nix::cmsg_space!(TimeVal, u32)));
-            let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
-            let messages =
-                recvmmsg(self.socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)?;
-            let (wall_time, mut count) = (UNIX_EPOCH.elapsed().unwrap_or_default(), 0);
-            for message in messages {
-                let bytes = message.iovs().next().unwrap_or_default();
-                let mut arrival = Arrival { bytes, age: Duration::ZERO, overflow_count: 0 };
-                for control in message.cmsgs().into_iter().flatten() {
-                    match control {
-                        ControlMessageOwned::ScmTimestamp(time) => {
-                            arrival.age = wall_time
-                                .saturating_sub(Duration::from_micros(time.num_microseconds() as u64));
-                        }
-                        ControlMessageOwned::RxqOvfl(total) => {
-                            arrival.overflow_count = total.wrapping_sub(self.total_overflow_count);
-                            self.total_overflow_count = total;
-                        }
-                        _ => {}
-                    }
-                }
-                handle_arrival(arrival);
-                count += 1;
+            match self.reader.read_batch(&self.socket, &mut handle_datagram)? {
+                BATCH_SIZE => Ok(()),
+                // A short batch has emptied the socket. Clearing its readiness now saves a second system call.
+                _ => Err(io::ErrorKind::WouldBlock.into()),
             }
-            // A short batch has emptied the socket. Clearing its readiness now saves a second system call.
-            if count < BATCH_SIZE { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
         });
         result.is_ok()
+    }
+
+    /// Empties the socket, even if the runtime has not seen it readable. Returns the number of datagrams.
+    pub(super) fn discard_datagrams(&mut self) -> usize {
+        let mut total_count = 0;
+        while total_count < MAX_BUFFERED_COUNT
+            && let Ok(count @ 1..) = self.reader.read_batch(&self.socket, |_| {})
+        {
+            total_count += count;
+        }
+        total_count
+    }
+
+    /// Returns how many datagrams the kernel has reported as dropped since the last call.
+    pub(super) fn take_overflow_count(&mut self) -> u32 {
+        let total_count = self.reader.overflow_count;
+        total_count.wrapping_sub(std::mem::replace(&mut self.taken_overflow_count, total_count))
     }
 
     /// Sends `datagrams` without waiting, and returns how many the kernel refused.
@@ -122,5 +109,31 @@ impl DatagramSocket {
             }
         }
         refused_count
+    }
+}
+
+struct BatchReader {
+    buffers: Box<[[u8; MAX_DATAGRAM_SIZE]; BATCH_SIZE]>,
+    /// The kernel's count, which arrives with each datagram.
+    overflow_count: u32,
+}
+
+impl BatchReader {
+    fn read_batch(
+        &mut self,
+        socket: &UdpSocket,
+        mut handle_datagram: impl FnMut(&[u8]),
+    ) -> io::Result<usize> {
+        let mut headers = MultiHeaders::<()>::preallocate(BATCH_SIZE, Some(nix::cmsg_space!(u32)));
+        let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
+        let mut count = 0;
+        for message in recvmmsg(socket.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None)? {
+            if let Some(ControlMessageOwned::RxqOvfl(total_count)) = message.cmsgs()?.next() {
+                self.overflow_count = total_count;
+            }
+            handle_datagram(message.iovs().next().unwrap_or_default());
+            count += 1;
+        }
+        Ok(count)
     }
 }
