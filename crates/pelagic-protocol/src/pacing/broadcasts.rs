@@ -25,21 +25,51 @@ impl Broadcasts {
         self.pending.push(Broadcast { recipients, lane, payload, due_at: now });
     }
 
-    /// Returns a batch that is due.
+    /// Returns a batch that is due. Each recipient gets its messages in order, since one may supersede another.
     pub fn poll_batch(&mut self, now: Duration, pace: &Pace) -> Option<(Vec<PeerId>, Lane, Arc<[u8]>)> {
-        let Broadcast { recipients, lane, payload, due_at } =
-            self.pending.iter_mut().find(|broadcast| broadcast.due_at <= now)?;
-        *due_at = now + pace.get_broadcast_interval();
-        let batch = (
-            recipients.drain(..recipients.len().min(pace.broadcast_batch_size)).collect(),
-            *lane,
-            payload.clone(),
-        );
         self.pending.retain(|broadcast| !broadcast.recipients.is_empty());
-        Some(batch)
+        let due_index = self.pending.iter().position(|broadcast| broadcast.due_at <= now)?;
+        let batch: Vec<PeerId> =
+            self.pending[due_index].recipients.iter().copied().take(pace.broadcast_batch_size).collect();
+        self.pending.iter_mut().enumerate().find_map(
+            |(index, Broadcast { recipients, lane, payload, due_at })| {
+                if index == due_index {
+                    *due_at = now + pace.get_broadcast_interval();
+                }
+                let recipients: Vec<PeerId> =
+                    recipients.extract_if(.., |peer| batch.contains(peer)).collect();
+                (!recipients.is_empty()).then(|| (recipients, *lane, payload.clone()))
+            },
+        )
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
         self.pending.iter().map(|broadcast| broadcast.due_at).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::config::Config;
+
+    #[test]
+    fn spreads_messages_over_time_and_keeps_their_order_per_recipient() {
+        let (mut broadcasts, mut pace) = (Broadcasts::default(), Pace::new(400, &Config::default()));
+        pace.set_plan(crate::pacing::Plan { rate: 819_200.0, protects_finality: true });
+        let peers = (0..160).map(|byte| PeerId([byte; 32]));
+        broadcasts.push_message(Duration::ZERO, peers.clone().collect(), Lane::Background, [1].into());
+        broadcasts.push_message(Duration::ZERO, peers.rev().collect(), Lane::Background, [2].into());
+        let (mut received, mut sent_at) = (BTreeMap::<PeerId, Vec<u8>>::new(), Duration::ZERO);
+        while let Some(now) = broadcasts.get_deadline() {
+            while let Some((recipients, _, payload)) = broadcasts.poll_batch(now, &pace) {
+                recipients.into_iter().for_each(|peer| received.entry(peer).or_default().push(payload[0]));
+                sent_at = now;
+            }
+        }
+        assert_eq!(Vec::from_iter(received.into_values()), [[1, 2]; 160]);
+        assert_eq!([sent_at, pace.compute_broadcast_duration(160)], [Duration::from_millis(1440); 2]);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use brake::Brake;
 pub(crate) use broadcasts::Broadcasts;
 use pelagic_rate_limit::Rate;
-pub(crate) use plan::{ChainProgress, Planner};
+pub(crate) use plan::{ChainProgress, Plan, Planner};
 
 use crate::config::Config;
 
@@ -28,9 +28,11 @@ const MIN_UPLOAD_RATE: f64 = 2e6;
 /// What a message to one more peer costs, in bytes. It may need a handshake, and it causes a request.
 const RECIPIENT_COST: f64 = 8192.0;
 const MAX_RECIPIENT_INTERVAL: Duration = Duration::from_millis(12);
+/// How much more queueing the genesis accepts. It delays no vote, and must only avoid timeouts.
+const GENESIS_DELAY_MULTIPLE: u32 = 10;
 
 pub(crate) struct Pace {
-    planned_rate: f64,
+    plan: Plan,
     min_rate: f64,
     burst: Duration,
     broadcast_batch_size: usize,
@@ -42,16 +44,22 @@ impl Pace {
         let min_rate = MIN_RATE.max(MIN_RATE_PER_MEMBER * f64::from(committee_size));
         let burst = (config.max_round_trip / 2).max(config.batching_delay_per_member * committee_size.into());
         let broadcast_batch_size = config.limits.broadcast_batch_size;
-        Self { planned_rate: MAX_RATE, min_rate, burst, broadcast_batch_size, brake: Brake::default() }
+        Self {
+            plan: Plan { rate: MAX_RATE, protects_finality: true },
+            min_rate,
+            burst,
+            broadcast_batch_size,
+            brake: Brake::default(),
+        }
     }
 
-    /// Sets the result of [`Planner::plan_rate`].
-    pub fn set_planned_rate(&mut self, planned_rate: f64) {
-        self.planned_rate = planned_rate;
+    pub fn set_plan(&mut self, plan: Plan) {
+        self.plan = plan;
     }
 
     pub fn record_delay(&mut self, now: Duration, queueing_delay: Duration, target_delay: Duration) {
-        self.brake.record_delay(now, queueing_delay, target_delay);
+        let multiple = if self.plan.protects_finality { 1 } else { GENESIS_DELAY_MULTIPLE };
+        self.brake.record_delay(now, queueing_delay, target_delay * multiple);
     }
 
     /// Returns when the brake halved the rate, unless it has fully recovered since.
@@ -60,11 +68,11 @@ impl Pace {
     }
 
     pub fn get_download_rate(&self) -> Rate {
-        self.apply_brake(self.planned_rate)
+        self.apply_brake(self.plan.rate)
     }
 
     pub fn get_upload_rate(&self) -> Rate {
-        self.apply_brake(MIN_UPLOAD_RATE.max(UPLOAD_MULTIPLE * self.planned_rate))
+        self.apply_brake(MIN_UPLOAD_RATE.max(UPLOAD_MULTIPLE * self.plan.rate))
     }
 
     /// Returns the time between two batches of a message's recipients.

@@ -13,6 +13,8 @@ use crate::types::report::CeremonyKind;
 
 /// The lowest planned rate, in bytes per second.
 const MIN_PLANNED_RATE: f64 = 64e3;
+/// The lowest planned rate while the history is incomplete: about 1,000 heights per second.
+const BACKFILL_RATE: f64 = 256e3;
 /// The time reserved for arithmetic, endorsement and agreement.
 const RESERVED_DURATION: Duration = Duration::from_secs(10);
 /// The phase windows reserved for absent participants.
@@ -35,9 +37,18 @@ pub(crate) struct ChainProgress {
     /// The first unsealed log.
     pub log: ControlLogId,
     pub running_ceremony: Option<CeremonyKind>,
+    pub is_backfilling: bool,
     pub final_height: Height,
     /// The highest height with a submitted block that is not final.
     pub pending_height: Option<Height>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Plan {
+    /// In bytes per second.
+    pub rate: f64,
+    /// Whether heights are being certified, which is the case after the genesis.
+    pub protects_finality: bool,
 }
 
 pub(crate) struct Planner {
@@ -59,9 +70,27 @@ impl Planner {
         Self { schedule, ceremony_size, handoff_start: None, pending_since: None }
     }
 
-    /// Returns the rate in bytes per second. `outstanding_size` is the number of bytes that are known to be missing.
-    pub fn plan_rate(&mut self, now: Duration, progress: ChainProgress, outstanding_size: usize) -> f64 {
-        let ChainProgress { log, running_ceremony, final_height, pending_height } = progress;
+    /// `outstanding_size` is the number of a ceremony's bytes that are known to be missing.
+    pub fn update_plan(&mut self, now: Duration, progress: ChainProgress, outstanding_size: usize) -> Plan {
+        let mut rate = self.update_handoff_rate(now, progress, outstanding_size);
+        if progress.running_ceremony == Some(CeremonyKind::Refresh) {
+            let duration = MAX_REFRESH_DURATION.min(self.schedule.phase_window * REFRESH_WINDOW_COUNT);
+            rate = rate.max(self.ceremony_size as f64 / duration.as_secs_f64());
+        }
+        let min_rate = if progress.is_backfilling { BACKFILL_RATE } else { MIN_PLANNED_RATE };
+        Plan {
+            rate: rate.clamp(min_rate, MAX_RATE),
+            protects_finality: progress.log != ControlLogId::GENESIS,
+        }
+    }
+
+    fn update_handoff_rate(
+        &mut self,
+        now: Duration,
+        progress: ChainProgress,
+        outstanding_size: usize,
+    ) -> f64 {
+        let ChainProgress { log, running_ceremony, final_height, pending_height, .. } = progress;
         // A backlog becomes final quickly, so it counts as elapsed.
         let height = pending_height.unwrap_or(final_height);
         let is_handoff_running = running_ceremony == Some(CeremonyKind::Handoff);
@@ -81,14 +110,7 @@ impl Planner {
             height_count as f64 * observed_interval.min(round_interval.as_secs_f64()),
         );
         let catch_up_rate = self.compute_rate(outstanding_size.min(self.ceremony_size), remaining);
-        let rate = self.compute_rate(self.ceremony_size, elapsed + remaining).max(catch_up_rate);
-        let refresh_duration = MAX_REFRESH_DURATION.min(self.schedule.phase_window * REFRESH_WINDOW_COUNT);
-        match running_ceremony {
-            Some(CeremonyKind::Refresh) => {
-                (self.ceremony_size as f64 / refresh_duration.as_secs_f64()).clamp(rate, MAX_RATE)
-            }
-            _ => rate,
-        }
+        self.compute_rate(self.ceremony_size, elapsed + remaining).max(catch_up_rate)
     }
 
     /// Returns the rate at which `size` bytes arrive early enough for a deadline after `duration`.
@@ -98,7 +120,7 @@ impl Planner {
         if duration.is_zero() {
             return MAX_RATE;
         }
-        (size as f64 / duration.as_secs_f64()).clamp(MIN_PLANNED_RATE, MAX_RATE)
+        size as f64 / duration.as_secs_f64()
     }
 }
 
@@ -122,10 +144,12 @@ mod tests {
             let progress = ChainProgress {
                 log: ControlLogId::from_epoch(0),
                 running_ceremony: Some(CeremonyKind::Handoff),
+                is_backfilling: false,
                 final_height,
                 pending_height: Some(final_height + backlog),
             };
-            planner.plan_rate(Duration::from_secs(second), progress, outstanding_megabytes << 20) as u64
+            planner.update_plan(Duration::from_secs(second), progress, outstanding_megabytes << 20).rate
+                as u64
                 / 1000
         }
     }

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use pelagic_rate_limit::RateLimiter;
 
+use super::accounts::Accounts;
+use super::download::{Download, Priority, Progress};
 use super::sources::Sources;
 use super::transfer::{Deliveries, Transfer};
 use crate::context::{Context, sample_items};
@@ -29,38 +31,6 @@ const MAX_RECEIVED_COUNT: u16 = 16;
 const ATTEMPTS_PER_BACKOFF: u32 = 4;
 /// The bytes in flight and awaiting verification are at most those of this many `max_round_trip` at the current rate.
 const WINDOW_ROUND_TRIP_COUNT: u32 = 16;
-/// The round trips that a new connection takes before its first request.
-const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
-
-/// The order in which downloads start.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Priority {
-    /// This validator cannot sign without it. Such items are few, and wait for neither the rate nor the window.
-    Finality,
-    Ceremony,
-    Backfill,
-}
-
-/// An item that a component lacks.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Download {
-    pub request: Request,
-    /// The expected size of the response in bytes.
-    pub size: usize,
-    pub priority: Priority,
-    /// The peer that most likely has it.
-    pub holder: Option<PeerId>,
-    /// The peer whose unverified claim causes the download, and which is charged for it.
-    pub sponsor: Option<PeerId>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Progress {
-    /// It is queued, or within its first timeout.
-    Pending,
-    /// The holder has not served it in time, and `attempt_count` attempts have ended. Retries continue.
-    Failed { attempt_count: u32 },
-}
 
 /// With a sponsor, each holder gets its own attempts, so that a false claim delays no true one.
 type ItemKey = (Request, Option<PeerId>);
@@ -80,38 +50,21 @@ struct Item {
     asked: VecDeque<PeerId>,
 }
 
+/// An item whose next attempt may start.
+struct DueItem {
+    key: ItemKey,
+    download: Download,
+    is_retry: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Downloader {
     pub sources: Sources,
     items: BTreeMap<ItemKey, Item>,
-    /// The bytes that each sponsor has caused at `head`.
-    charges: BTreeMap<PeerId, usize>,
-    head: LogPosition,
+    accounts: Accounts,
     backlog_size: usize,
     limiter: RateLimiter<Duration>,
     deliveries: Deliveries,
-}
-
-impl Download {
-    /// Returns a download of the estimated size that has no sponsor.
-    pub fn new(context: &Context, request: Request, priority: Priority, holder: Option<PeerId>) -> Self {
-        let size = request.estimate_response_size(context.get_committee_size());
-        Self { request, size, priority, holder, sponsor: None }
-    }
-
-    /// Returns the download of ceremony data that `announcer` claims to hold.
-    pub fn from_announcement(context: &Context, request: Request, announcer: PeerId) -> Self {
-        Self { sponsor: Some(announcer), ..Self::new(context, request, Priority::Ceremony, Some(announcer)) }
-    }
-
-    /// Returns the time in which the slowest acceptable source serves it over idle links.
-    fn compute_timeout(&self, context: &Context, peers: &[PeerId]) -> Duration {
-        let round_trip = peers.iter().filter_map(|peer| context.find_base_round_trip(peer)).min();
-        let min_source_rate = if self.priority == Priority::Finality { 128 << 10 } else { 32 << 10 };
-        context.config.fetch_timeout
-            + round_trip.unwrap_or_default().min(context.config.max_round_trip) * HANDSHAKE_ROUND_TRIP_COUNT
-            + Duration::from_secs(self.size as u64) / min_source_rate
-    }
 }
 
 impl Item {
@@ -129,7 +82,7 @@ impl Item {
         }
     }
 
-    /// Replaces a charge of `expected_size` by one of `size`, so that unserved items slow no others.
+    /// Replaces a charge of `expected_size` by one of `size`.
     fn correct_cost(
         &self,
         context: &Context,
@@ -144,18 +97,10 @@ impl Item {
     }
 }
 
-/// Returns the sort key of `download`: the lowest starts first.
-fn rank_download(charges: &BTreeMap<PeerId, usize>, download: &Download) -> (Priority, usize) {
-    (download.priority, download.sponsor.and_then(|sponsor| charges.get(&sponsor).copied()).unwrap_or(0))
-}
-
 impl Downloader {
     /// Ends the transfers that have timed out. The charges are reset when the log's `head` moves.
     pub fn begin_pass(&mut self, context: &Context, head: LogPosition) {
-        if self.head != head {
-            self.head = head;
-            self.charges.clear();
-        }
+        self.accounts.set_head(head);
         self.backlog_size = 0;
         let (now, queueing_delay) = (context.now, context.get_queueing_delay());
         self.items.retain(|_, item| {
@@ -183,9 +128,8 @@ impl Downloader {
     pub fn require_item(&mut self, download: Download) -> Progress {
         let key = (download.request, download.sponsor.and(download.holder));
         let item = self.items.entry(key).or_insert_with(|| Item::new(download));
-        if !item.is_required
-            || rank_download(&self.charges, &download) < rank_download(&self.charges, &item.download)
-        {
+        let rank_download = |download| self.accounts.rank_download(download, item.attempt_count > 0);
+        if !item.is_required || rank_download(&download) < rank_download(&item.download) {
             (item.download, item.is_required) = (download, true);
         }
         item.progress
@@ -214,23 +158,29 @@ impl Downloader {
             .map(Transfer::get_pending_size)
             .sum();
         let is_due = |item: &Item| item.is_required && item.transfer.is_none() && now >= item.retry_at;
-        let due = self.items.iter().filter(|(_, item)| is_due(item));
-        let due = due.map(|(key, item)| (*key, item.download, item.timeout_count > 0)).collect();
+        let due = self
+            .items
+            .iter()
+            .filter(|(_, item)| is_due(item))
+            .map(|(key, item)| DueItem {
+                key: *key,
+                download: item.download,
+                is_retry: item.attempt_count > 0,
+            })
+            .collect();
         // In one common order, all validators would ask the same dealer at once.
         let mut due = sample_items(&mut context.rng, due, usize::MAX);
         loop {
             let is_rate_available = self.limiter.compute_delay(now, rate).is_zero();
-            due.retain(|(_, download, has_timed_out)| {
+            due.retain(|DueItem { download, is_retry, .. }| {
                 // Items that nobody serves leave half of the window to the others.
-                let limit = if *has_timed_out { window_size / 2 } else { window_size };
+                let limit = if *is_retry { window_size / 2 } else { window_size };
                 download.priority == Priority::Finality
                     || (is_rate_available && in_flight_size + self.backlog_size < limit)
             });
-            let Some(index) = (0..due.len()).min_by_key(|index| rank_download(&self.charges, &due[*index].1))
-            else {
-                break;
-            };
-            in_flight_size += self.start_transfer(context, due.swap_remove(index).0, in_flight_size);
+            let rank_item = |item: &DueItem| self.accounts.rank_download(&item.download, item.is_retry);
+            let Some(index) = (0..due.len()).min_by_key(|index| rank_item(&due[*index])) else { break };
+            in_flight_size += self.start_transfer(context, due.swap_remove(index).key, in_flight_size);
         }
         self.set_timer(context);
     }
@@ -285,9 +235,7 @@ impl Downloader {
         item.transfer =
             Some(self.deliveries.start_transfer(now, peers, download.size, timeout, in_flight_size));
         item.correct_cost(context, &mut self.limiter, 0, cost);
-        if let Some(sponsor) = download.sponsor {
-            *self.charges.entry(sponsor).or_default() += cost;
-        }
+        self.accounts.charge_request(&download, item.attempt_count > 1, cost);
         size
     }
 

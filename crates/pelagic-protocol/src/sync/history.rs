@@ -7,7 +7,8 @@ use pelagic_certificate::{
     Certificate, CertificateError, FinalCertificate, compute_final_size, verify_final_certificates,
 };
 
-use super::downloader::{Download, Downloader, Priority, Progress};
+use super::download::{Download, Priority, Progress};
+use super::downloader::Downloader;
 use crate::context::Context;
 use crate::finality::Ledger;
 use crate::job::{JobQueue, JobResult};

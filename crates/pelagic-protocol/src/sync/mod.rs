@@ -1,5 +1,7 @@
 //! Background traffic: polls, and the downloads and uploads of public data.
 
+mod accounts;
+mod download;
 mod downloader;
 mod history;
 mod objects;
@@ -9,7 +11,8 @@ mod server;
 mod sources;
 mod transfer;
 
-pub(crate) use downloader::{Download, Downloader, Priority, Progress};
+pub(crate) use download::{Download, Priority, Progress};
+pub(crate) use downloader::Downloader;
 pub(crate) use history::HistorySync;
 pub(crate) use objects::Objects;
 pub use peers::PROBE_TIMEOUT;

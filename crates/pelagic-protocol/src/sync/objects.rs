@@ -5,7 +5,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::downloader::{Download, Downloader, Priority};
+use super::download::{Download, Priority};
+use super::downloader::Downloader;
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
 use crate::types::bytes::{Hash, encode_value};

@@ -247,6 +247,7 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::pacing::Plan;
     use crate::test_support::{Fixture, MemoryStore, create_position, run_jobs, take_messages};
     use crate::types::bytes::Hash;
 
@@ -265,7 +266,7 @@ mod tests {
         let (fixture, mut server) = (Fixture::new(4), Server::default());
         let (mut context, [heavy, light]) =
             (fixture.create_context(0), [1, 2].map(|index| fixture.get_peer(index)));
-        context.pace.set_planned_rate(0.0);
+        context.pace.set_plan(Plan { rate: 0.0, protects_finality: true });
         for peer in [heavy, heavy, heavy, light] {
             server.queue_request(&mut context, peer, REQUEST);
             server.serve_requests(&mut context, |_| Some(vec![0; 500_000]));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::downloader::Download;
+use super::download::Download;
 use crate::context::Context;
 use crate::types::identifiers::PeerId;
 

@@ -70,6 +70,7 @@ fn describe_progress(Replica { log, ledger, blocks, .. }: &Replica) -> ChainProg
     ChainProgress {
         log: log.get_head().log,
         running_ceremony: open.map(|open| open.header.kind),
+        is_backfilling: ledger.get_highest_missing().is_some(),
         final_height: ledger.get_final_height(),
         pending_height: blocks.iterate_blocks().map(|block| Height(block.height)).max(),
     }
@@ -444,12 +445,12 @@ impl Validator {
         self.retirement.find_successor(&replica.ledger, replica.log.get_epochs());
         let claimants = self.peers.iterate_claimants(replica.get_certifying_epoch().get_newest_sharing());
         replica.objects.fetch_absent(context, downloader, claimants);
-        let planned_rate = self.planner.plan_rate(
+        let plan = self.planner.update_plan(
             context.now,
             describe_progress(replica),
             downloader.get_outstanding_size(),
         );
-        context.pace.set_planned_rate(planned_rate);
+        context.pace.set_plan(plan);
         context.update_brake();
         downloader.start_transfers(context);
         self.server.evict_idle(context.now);

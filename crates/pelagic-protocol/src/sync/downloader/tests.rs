@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::pacing::Plan;
 use crate::test_support::{Fixture, take_messages};
 use crate::types::bytes::Bytes;
 
@@ -18,7 +19,7 @@ impl Harness {
     fn new() -> Self {
         let fixture = Fixture::new(7);
         let mut context = fixture.create_context(0);
-        context.pace.set_planned_rate(10.0 * (SIZE + REQUEST_COST) as f64);
+        context.pace.set_plan(Plan { rate: 10.0 * (SIZE + REQUEST_COST) as f64, protects_finality: true });
         Self { fixture, context, downloader: Downloader::default(), backlog_size: 0 }
     }
 
@@ -70,6 +71,23 @@ fn least_charged_sponsor_goes_first_even_after_the_other_was_idle() {
     let downloads: Vec<_> =
         (1..=200).map(|byte| harness.create_download(byte, 1 + u16::from(byte == 99))).collect();
     assert_eq!(harness.run_pass(0, &downloads)[0].0, harness.fixture.get_peer(2));
+}
+
+#[test]
+fn retries_of_unserved_items_leave_most_of_the_rate_to_a_sponsor_that_serves() {
+    let mut harness = Harness::new();
+    let unserved: Vec<_> =
+        (0..50).map(|byte| harness.create_download(byte, 2 + u16::from(byte % 5))).collect();
+    let mut missing: Vec<_> = (50..250).map(|byte| harness.create_download(byte, 1)).collect();
+    while !missing.is_empty() {
+        let requests = harness.run_pass(0, &[&missing[..], &unserved].concat());
+        harness.context.now += Duration::from_millis(200);
+        for (peer, request) in requests {
+            let served_count = missing.extract_if(.., |download| download.request == request).count();
+            harness.answer_request(peer, request, served_count * SIZE);
+        }
+    }
+    assert!(harness.context.now < Duration::from_secs(35), "200 items took {:?}", harness.context.now);
 }
 
 #[test]

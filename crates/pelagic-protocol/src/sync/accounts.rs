@@ -1,0 +1,41 @@
+//! The order in which downloads start: by priority, and then the least charged sponsor first (B4).
+
+use std::collections::BTreeMap;
+
+use super::download::{Download, Priority};
+use crate::types::identifiers::{LogPosition, PeerId};
+
+/// Retries go first in one of this many requests. So neither items that nobody serves, nor ever new
+/// announcements, take the whole rate.
+const RETRY_PERIOD: u64 = 4;
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    /// The bytes that each sponsor has caused at `head`, separately for retries.
+    charges: BTreeMap<(Option<PeerId>, bool), usize>,
+    head: LogPosition,
+    request_count: u64,
+}
+
+impl Accounts {
+    /// Resets the charges if the log's `head` has moved, which no `f` peers can cause.
+    pub fn set_head(&mut self, head: LogPosition) {
+        if self.head != head {
+            *self = Self { head, ..Self::default() };
+        }
+    }
+
+    /// Returns the sort key of `download`: the lowest starts first.
+    pub fn rank_download(&self, download: &Download, is_retry: bool) -> (Priority, bool, usize) {
+        let is_retry_preferred = (self.request_count + 1).is_multiple_of(RETRY_PERIOD);
+        let charge = self.charges.get(&(download.sponsor, is_retry)).copied().unwrap_or(0);
+        (download.priority, is_retry != is_retry_preferred, charge)
+    }
+
+    pub fn charge_request(&mut self, download: &Download, is_retry: bool, cost: usize) {
+        if download.sponsor.is_some() {
+            self.request_count += 1;
+            *self.charges.entry((download.sponsor, is_retry)).or_default() += cost;
+        }
+    }
+}

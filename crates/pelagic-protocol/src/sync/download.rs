@@ -1,0 +1,62 @@
+//! What a component asks the downloader for, and what it learns in return.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::types::identifiers::PeerId;
+use crate::types::message::Request;
+
+/// The round trips that a new connection takes before its first request.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
+
+/// The order in which downloads start.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// This validator cannot sign without it. Such items are few, and wait for neither the rate nor the window.
+    Finality,
+    Ceremony,
+    Backfill,
+}
+
+/// An item that a component lacks.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Download {
+    pub request: Request,
+    /// The expected size of the response in bytes.
+    pub size: usize,
+    pub priority: Priority,
+    /// The peer that most likely has it.
+    pub holder: Option<PeerId>,
+    /// The peer whose unverified claim causes the download, and which is charged for it.
+    pub sponsor: Option<PeerId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    /// It is queued, or within its first timeout.
+    Pending,
+    /// The holder has not served it in time, and `attempt_count` attempts have ended. Retries continue.
+    Failed { attempt_count: u32 },
+}
+
+impl Download {
+    /// Returns a download of the estimated size that has no sponsor.
+    pub fn new(context: &Context, request: Request, priority: Priority, holder: Option<PeerId>) -> Self {
+        let size = request.estimate_response_size(context.get_committee_size());
+        Self { request, size, priority, holder, sponsor: None }
+    }
+
+    /// Returns the download of ceremony data that `announcer` claims to hold.
+    pub fn from_announcement(context: &Context, request: Request, announcer: PeerId) -> Self {
+        Self { sponsor: Some(announcer), ..Self::new(context, request, Priority::Ceremony, Some(announcer)) }
+    }
+
+    /// Returns the time in which the slowest acceptable source serves it over idle links.
+    pub(super) fn compute_timeout(&self, context: &Context, peers: &[PeerId]) -> Duration {
+        let round_trip = peers.iter().filter_map(|peer| context.find_base_round_trip(peer)).min();
+        let min_source_rate = if self.priority == Priority::Finality { 128 << 10 } else { 32 << 10 };
+        context.config.fetch_timeout
+            + round_trip.unwrap_or_default().min(context.config.max_round_trip) * HANDSHAKE_ROUND_TRIP_COUNT
+            + Duration::from_secs(self.size as u64) / min_source_rate
+    }
+}
