@@ -10,8 +10,8 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_dkg::{
-    Complaint, Dealing, DealingContent, DecryptionKey, PublicSharing, ShareError, ShareSources, build_bundle,
-    compute_bundle_digest, join_bundle, split_bundle,
+    Complaint, Dealing, DealingContent, DecryptionKey, Format, PublicSharing, ShareError, ShareSources,
+    build_bundle, compute_bundle_digest, join_bundle, split_bundle,
 };
 use pelagic_protocol::types::completion::{CeremonyParameters, Completion};
 use pelagic_protocol::types::entry::{Open, OpenHeader, ReceiverKey};
@@ -72,7 +72,7 @@ impl Fixture {
             dealers: committee.get_root(),
             receivers: committee.get_root(),
             source: Bytes([0; 32]),
-            identity_table: None,
+            identity_table: Some(Bytes([0; 32])),
         };
         let keys = CHAIN
             .secrets
@@ -113,6 +113,7 @@ impl Fixture {
                 let acknowledged: Vec<_> =
                     dealings.iter().map(|dealing| dealing.get_encrypted_sub_share(receiver)).collect();
                 let sources = ShareSources {
+                    format: Format::V2,
                     ceremony_id: ceremony.get_id(),
                     is_genesis: header.kind == CeremonyKind::Genesis,
                     receiver,
@@ -128,7 +129,7 @@ impl Fixture {
         let encryptions = (0..)
             .zip(&completions)
             .map(|(dealer, completion)| (dealer, &ABSENT_RECEIVERS[..], &completion.encryption[..]));
-        let bundle = build_bundle(FAULTY_MEMBER, encryptions);
+        let bundle = build_bundle(Format::V2, FAULTY_MEMBER, encryptions);
         Self { parameters, dealings, completions, bundle, sharing, shares }
     }
 
@@ -136,6 +137,7 @@ impl Fixture {
     fn recover_share(&self, bundle: &[u8], agreed_bundle: &[u8]) -> Result<SecretScalar, ShareError> {
         let ceremony_id = self.parameters.ceremony.get_id();
         let sources = ShareSources {
+            format: Format::V2,
             ceremony_id,
             is_genesis: self.parameters.open.header.kind == CeremonyKind::Genesis,
             receiver: FAULTY_MEMBER,
@@ -150,14 +152,14 @@ impl Fixture {
 
     /// Asserts that dealer 0's accepted `encryption` yields the absent receiver's share.
     fn assert_decryptable(&self, encryption: &[u8]) {
-        let mut bundle = build_bundle(FAULTY_MEMBER, [(0, &ABSENT_RECEIVERS[..], encryption)]);
+        let mut bundle = build_bundle(Format::V2, FAULTY_MEMBER, [(0, &ABSENT_RECEIVERS[..], encryption)]);
         bundle.extend(&self.bundle[bundle.len()..]);
         assert_eq!(self.recover_share(&bundle, &bundle).unwrap(), self.shares[usize::from(FAULTY_MEMBER)]);
     }
 }
 
-/// Nobody can forge a dealing or blame its dealer. A signed one that is accepted has the same hash in both
-/// encodings, and each complaint about it verifies.
+/// Nobody can forge a dealing or blame its dealer. A signed one that is accepted encodes to the same
+/// bytes, and each complaint about it verifies.
 pub fn check_dealing(input: &[u8]) {
     let (content, rng) = (decode_bounded(input, DealingContent::decode_unchecked), &mut create_generator());
     for fixture in [&*GENESIS, &*RESHARE] {
@@ -171,9 +173,7 @@ pub fn check_dealing(input: &[u8]) {
         let Ok(content) = &content else { continue };
         let signed = content.sign_and_encode(get_dealer_key(content.dealer));
         let Ok(dealing) = ceremony.verify_dealings(&[&signed], rng).remove(0) else { continue };
-        assert_eq!(dealing.encode_compact(), signed);
-        let expanded = ceremony.verify_dealings(&[&dealing.encode_expanded()], rng).remove(0);
-        assert_eq!(expanded.unwrap().get_hash(), dealing.get_hash());
+        assert_eq!(dealing.encode(), signed);
         for receiver in 0..MEMBER_COUNT {
             let key = get_decryption_key(receiver);
             let is_valid = ceremony.check_sub_shares(receiver, key, &[&dealing], rng).is_empty();
@@ -243,7 +243,7 @@ fn create_false_complaint() -> Complaint {
 /// Returns the end of a proof against a correct dealer: the offense, the Open and the source sharing.
 pub fn encode_false_accusation() -> Vec<u8> {
     let CeremonyParameters { open, open_hash, .. } = &RESHARE.parameters;
-    let offense = (1u8, open_hash, RESHARE.dealings[0].encode_compact(), create_false_complaint());
+    let offense = (1u8, open_hash, RESHARE.dealings[0].encode(), create_false_complaint());
     borsh::to_vec(&(offense, Some(open), Some(GENESIS.sharing.encode()))).unwrap()
 }
 
@@ -256,7 +256,7 @@ pub fn generate_seeds() -> Vec<Seed> {
         ("encryption", completion.encryption.clone()),
     ];
     for dealing in [dealing, &GENESIS.dealings[1]] {
-        seeds.extend([("dealing", dealing.encode_compact()), ("dealing", dealing.encode_expanded())]);
+        seeds.push(("dealing", dealing.encode()));
     }
     seeds
 }

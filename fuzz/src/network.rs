@@ -10,7 +10,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::{
     Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, IdentityKeys, Input, Lane,
-    SecretName, Startup, StateMachine, SecretStore, Validator, Validity, sign_identity,
+    SecretName, SecretStore, Startup, StateMachine, Validator, Validity, sign_identity,
 };
 
 use crate::store::MemoryStore;

@@ -3,7 +3,8 @@
 use blst::min_pk::{PublicKey as ReferenceG1, SecretKey as ReferenceScalar};
 use blst::min_sig::PublicKey as ReferenceG2;
 use pelagic_crypto::batch::{
-    check_subgroup_membership, decode_points_unchecked, decompress_points_unchecked,
+    check_subgroup_membership, compute_point_hints, decompress_hinted_points_unchecked,
+    decompress_points_unchecked,
 };
 use pelagic_crypto::bls::{PublicKey, Signature};
 use pelagic_crypto::g1::G1Affine;
@@ -28,7 +29,7 @@ macro_rules! compare_decoders {
 /// Each decoder of points is canonical and agrees with `blst`, and a batch agrees with its elements.
 pub fn check_point(input: &[u8]) {
     let Some((format, input)) = input.split_first() else { return };
-    match format % 5 {
+    match format % 6 {
         0 => {
             compare_decoders!(input, G1Affine::from_compressed_unchecked, to_compressed, ReferenceG1);
             compare_batch(
@@ -39,19 +40,20 @@ pub fn check_point(input: &[u8]) {
             let points = decompress_points_unchecked(input.as_chunks().0).unwrap_or_default();
             assert!(points.iter().map(G1Affine::is_in_subgroup).eq(check_subgroup_membership(&points)));
         }
-        1 => {
-            compare_decoders!(input, G1Affine::from_uncompressed_unchecked, to_uncompressed, ReferenceG1);
-            compare_batch(
-                input.as_chunks().0,
-                G1Affine::from_uncompressed_unchecked,
-                decode_points_unchecked,
-            );
-        }
+        1 => compare_decoders!(input, G1Affine::from_uncompressed_unchecked, to_uncompressed, ReferenceG1),
         2 => {
             compare_decoders!(input, G2Affine::from_compressed_unchecked, to_compressed, ReferenceG2);
             compare_batch(input.as_chunks().0, PublicKey::from_bytes, decode_public_keys);
         }
         3 => compare_decoders!(input, G2Affine::from_uncompressed_unchecked, to_uncompressed, ReferenceG2),
+        5 => {
+            let fields = input.as_chunks().0;
+            let (encodings, hints) = fields.split_at(fields.len() - fields.len() / 5);
+            if let Ok(points) = decompress_hinted_points_unchecked(encodings, hints) {
+                assert_eq!(compute_point_hints(&points), hints);
+                assert_eq!(decompress_points_unchecked(encodings), Ok(points));
+            }
+        }
         _ => {
             for encoded in input.as_chunks().0 {
                 let is_valid = *encoded == [0; 32] || ReferenceScalar::from_bytes(encoded).is_ok();
@@ -95,5 +97,10 @@ pub fn generate_seeds() -> Vec<Seed> {
             seeds.push(("point", [vec![format], points].concat()));
         }
     }
+    let points = Vec::from_iter(
+        (1..=37).map(|factor| g1_point.to_projective().multiply_u64_vartime(factor).to_affine()),
+    );
+    let fields = points.iter().map(G1Affine::to_compressed).chain(compute_point_hints(&points));
+    seeds.push(("point", [5].into_iter().chain(fields.flatten()).collect()));
     seeds
 }

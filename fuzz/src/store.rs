@@ -42,9 +42,6 @@ impl Store for MemoryStore {
         Ok(self.lock_contents().blobs.keys().filter(|name| name.starts_with(prefix)).cloned().collect())
     }
 
-
-
-
     fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
         let history = &self.lock_contents().history;
         Ok((from_height..=u64::MAX).take(limit).map_while(|height| history.get(&height).cloned()).collect())

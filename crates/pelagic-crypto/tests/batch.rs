@@ -223,7 +223,6 @@ fn batch_decoders_agree_with_single_point_decoders() {
     let mut rng = RandomGenerator::from_seed([10; 32]);
     let points = generate_mixed_points(&mut rng);
     let compressed: Vec<_> = points.iter().map(G1Affine::to_compressed).collect();
-    let uncompressed: Vec<_> = points.iter().map(G1Affine::to_uncompressed).collect();
     let mut candidates: Vec<[u8; 48]> = (0..96).map(|_| rng.generate_array()).collect();
     candidates
         .extend((0..8).map(|flags| std::array::from_fn(|offset| if offset == 0 { flags << 5 } else { 0 })));
@@ -235,20 +234,108 @@ fn batch_decoders_agree_with_single_point_decoders() {
     );
     run_with_each_backend(|| {
         assert_eq!(decompress_points_unchecked(&compressed).unwrap(), points);
-        assert_eq!(decode_points_unchecked(&uncompressed).unwrap(), points);
         for (index, candidate) in candidates.iter().enumerate() {
             let position = index % 11;
             let mut encodings = compressed[..11].to_vec();
             encodings[position] = *candidate;
             let decoded = decompress_points_unchecked(&encodings).map(|points| points[position]);
             assert_eq!(decoded, G1Affine::from_compressed_unchecked(candidate));
-
-            let mut encodings = uncompressed[..11].to_vec();
-            encodings[position][48 * (index % 2)..][..48].copy_from_slice(candidate);
-            let decoded = decode_points_unchecked(&encodings).map(|points| points[position]);
-            assert_eq!(decoded, G1Affine::from_uncompressed_unchecked(&encodings[position]));
         }
     });
+}
+
+fn compress_points(points: &[G1Affine]) -> Vec<[u8; 48]> {
+    points.iter().map(G1Affine::to_compressed).collect()
+}
+
+#[test]
+fn hints_decode_any_number_of_curve_points() {
+    let rng = &mut RandomGenerator::from_seed([20; 32]);
+    let mut points: Vec<_> = (0..71).map(|_| generate_curve_point(rng)).collect();
+    (points[5], points[69]) = (ORDER_THREE_POINT, G1Affine::IDENTITY);
+    run_with_each_backend(|| {
+        for count in 0..=points.len() {
+            let (encodings, mut hints) =
+                (compress_points(&points[..count]), compute_point_hints(&points[..count]));
+            assert_eq!(decompress_hinted_points_unchecked(&encodings, &hints).unwrap(), points[..count]);
+            hints.push([0; 48]);
+            assert_eq!(decompress_hinted_points_unchecked(&encodings, &hints), Err(PointError::InvalidHint));
+        }
+    });
+}
+
+#[test]
+fn hints_reject_each_wrong_sign_bit_and_each_wrong_hint() {
+    let points = generate_points(44, &mut RandomGenerator::from_seed([21; 32]));
+    let original = [compress_points(&points), compute_point_hints(&points)].concat();
+    let get_error = |index: usize, edit: &dyn Fn(&mut [u8; 48])| {
+        let mut fields = original.clone();
+        edit(&mut fields[index]);
+        decompress_hinted_points_unchecked(&fields[..44], &fields[44..]).unwrap_err()
+    };
+    let add_modulus = |bytes: &mut [u8; 48]| {
+        let mut carry = true;
+        for (byte, term) in bytes.iter_mut().zip(Fp::ONE.negate().to_bytes()).rev() {
+            (*byte, carry) = byte.carrying_add(term, carry);
+        }
+    };
+    run_with_each_backend(|| {
+        for index in 0..44 {
+            assert_eq!(get_error(index, &|bytes| bytes[0] ^= 0x20), PointError::InvalidHint);
+            assert_eq!(get_error(index, &|bytes| bytes[47] ^= 1), PointError::InvalidHint);
+            assert_eq!(get_error(index, &|bytes| bytes[0] = 0), PointError::InvalidFlags { flags: 0 });
+            assert_eq!(
+                get_error(index, &|bytes| *bytes = G1Affine::IDENTITY.to_compressed()),
+                PointError::Identity
+            );
+        }
+        for index in 44..55 {
+            let negate = |bytes: &mut [u8; 48]| *bytes = Fp::from_bytes(bytes).unwrap().negate().to_bytes();
+            assert_eq!(get_error(index, &|bytes| bytes[47] ^= 1), PointError::InvalidHint);
+            assert_eq!(get_error(index, &negate), PointError::InvalidHint);
+            assert_eq!(get_error(index, &add_modulus), PointError::InvalidHint);
+        }
+    });
+}
+
+#[test]
+fn a_degenerate_group_in_any_lane_invalidates_the_hints() {
+    let points = generate_points(44, &mut RandomGenerator::from_seed([22; 32]));
+    let [a, b, c] = [points[0], points[1], points[2]];
+    let [negated_a, negated_b] = [a, b].map(|point| G1Affine { y: point.y.negate(), ..point });
+    run_with_each_backend(|| {
+        for start in (0..44).step_by(4) {
+            for (group, is_valid) in [
+                ([a, b, negated_a, negated_b], false),
+                ([a, negated_a, b, c], false),
+                ([b, c, a, negated_a], false),
+                ([a, b, negated_a, c], false),
+                ([a, a, b, c], true),
+            ] {
+                let mut points = points.clone();
+                points[start..][..4].copy_from_slice(&group);
+                let verdict = decompress_hinted_points_unchecked(
+                    &compress_points(&points),
+                    &compute_point_hints(&points),
+                );
+                assert_eq!(verdict, if is_valid { Ok(points) } else { Err(PointError::InvalidHint) });
+            }
+        }
+    });
+}
+
+#[test]
+fn interpolation_inverts_evaluation() {
+    let rng = &mut RandomGenerator::from_seed([23; 32]);
+    for degree in [0, 1, 2, 3, 266] {
+        let secret = SecretScalar::generate(rng);
+        let expected = SecretPolynomial::generate(secret.clone(), usize::from(degree) + 1, rng);
+        let values = [secret].into_iter().chain((0..degree).map(|index| expected.evaluate_share(index)));
+        assert_eq!(
+            SecretPolynomial::interpolate(values.collect()).get_coefficients(),
+            expected.get_coefficients()
+        );
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pelagic_crypto::bls::PublicKey;
+use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::Dealing;
@@ -42,6 +43,8 @@ struct Forgery {
     parameters: CeremonyParameters,
     /// The share or seed that the wrapped validator deals.
     secret: SecretScalar,
+    /// The polynomial of a dealing with invalid sub-shares, which `secret` does not determine.
+    polynomial: Option<SecretPolynomial>,
     /// `None` if the dealing fails the public checks.
     dealing: Option<Dealing>,
     dealing_hash: Hash,
@@ -61,17 +64,15 @@ pub(crate) struct DishonestDealer {
     pending_ceremony: Option<CeremonyId>,
 }
 
-/// Serves the `compact` encoding of a dealing, expanded if it is valid. Returns its hash and decoding.
+/// Serves the `encoded` dealing. Returns its hash, and its decoding if it is valid.
 fn serve_dealing(
     context: &mut Context,
     parameters: &CeremonyParameters,
-    compact: Vec<u8>,
+    encoded: Vec<u8>,
 ) -> (Hash, Option<Dealing>) {
-    let hash = Bytes(pelagic_crypto::sha256::compute_sha256(&compact));
-    let dealing = parameters.ceremony.verify_dealings(&[&compact], &mut context.rng).remove(0).ok();
-    context
-        .forged_responses
-        .insert(Request::Dealing(hash), dealing.as_ref().map_or(compact, Dealing::encode_expanded));
+    let hash = Bytes(pelagic_crypto::sha256::compute_sha256(&encoded));
+    let dealing = parameters.ceremony.verify_dealings(&[&encoded], &mut context.rng).remove(0).ok();
+    context.forged_responses.insert(Request::Dealing(hash), encoded);
     (hash, dealing)
 }
 
@@ -89,14 +90,17 @@ impl Forgery {
         let (mut content, rng) =
             (original.to_content(), &mut RandomGenerator::from_seed(original.get_hash()));
         let (mut receivers, mut rival) = (context.list_other_members(&parameters.receivers), None);
+        let mut polynomial = None;
         match (fault, &mut content.genesis_term) {
             (DealingFault::BadSubShares { percent }, _) => {
                 receivers.sort_by_cached_key(|peer| {
                     (!context.coalition.victims.contains(peer), rng.generate_u64())
                 });
-                for victim in receivers.iter().take(compute_portion(content.ciphertexts.len(), percent)) {
-                    content.ciphertexts[usize::from(parameters.receivers.find_index(victim)?)][31] ^= 1;
-                }
+                receivers.truncate(compute_portion(parameters.receivers.get_members().len(), percent));
+                let victims =
+                    Vec::from_iter(receivers.iter().filter_map(|peer| parameters.receivers.find_index(peer)));
+                let faulty = parameters.ceremony.create_faulty_content(dealer, &secret, &victims, rng);
+                (content, polynomial) = (faulty.0, Some(faulty.1));
             }
             (DealingFault::WrongSecret, Some(term)) => {
                 term.public_key = PublicKey::from_secret(&SecretScalar::generate(rng)).to_bytes();
@@ -106,11 +110,7 @@ impl Forgery {
                 content = parameters.ceremony.derive_dealing(dealer, key, &wrong_secret).to_content();
             }
             (DealingFault::Equivocation, _) => {
-                // Another dealer's index gives another polynomial with the same constant term.
-                let (polynomial, ephemeral_secret) =
-                    parameters.ceremony.derive_dealer_secrets(dealer + 1, &secret);
-                let second =
-                    parameters.ceremony.create_dealing_content(dealer, &polynomial, &ephemeral_secret, rng);
+                let (second, _) = parameters.ceremony.create_faulty_content(dealer, &secret, &[], rng);
                 let (_, victims) =
                     context.coalition.split_peers(receivers, parameters.receivers.get_quorum() - 1);
                 rival = Some((serve_dealing(context, &parameters, second.sign_and_encode(key)).0, victims));
@@ -122,6 +122,7 @@ impl Forgery {
         Some(Self {
             parameters,
             secret,
+            polynomial,
             dealing,
             dealing_hash,
             rival,
@@ -154,10 +155,13 @@ impl Forgery {
             context.coalition.complete_quorum(&self.acknowledgements, &parameters.receivers, hash_claim)?;
         let (bitmap, acknowledgements) = signatures.compute_sum(&parameters.receivers);
         let receivers = parameters.list_unacknowledged(&bitmap);
-        let encryption = match fault {
-            DealingFault::OversizedChunks { magnitude } if !receivers.is_empty() => parameters
+        let encryption = match (fault, &self.polynomial) {
+            (DealingFault::OversizedChunks { magnitude }, _) if !receivers.is_empty() => parameters
                 .ceremony
                 .encrypt_oversized_chunks(dealing, secret, &receivers, &receivers, magnitude, rng),
+            (_, Some(polynomial)) => {
+                parameters.ceremony.encrypt_evaluations(dealing, polynomial, &receivers, rng)
+            }
             _ => parameters.ceremony.encrypt_verifiably(dealing, secret, &receivers, rng),
         };
         let mut completion = Completion {

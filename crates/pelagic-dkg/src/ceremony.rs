@@ -1,11 +1,9 @@
-//! The parameters of one ceremony, and the dealer's side.
+//! The parameters of one ceremony, and the dealer's operations.
 
 use std::sync::Arc;
 
 use pelagic_certificate::compute_quorum;
-use pelagic_crypto::batch::{multiply_generator_secrets, multiply_points_secret};
 use pelagic_crypto::bls::{PointError, PublicKey};
-use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::hkdf::derive_key;
 use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
@@ -13,17 +11,18 @@ use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey, SIGNATURE_SIZE};
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_crypto::transcript::Transcript;
-use zeroize::Zeroizing;
 
-use crate::encryption::PadContext;
+use crate::dealer::Dealer;
 use crate::verifiable::{self, Statement};
 use crate::{
-    Dealing, DealingContent, EncryptionError, GenesisTerm, MEMBER_COUNT_RANGE, POINT_SIZE, PublicSharing,
+    Dealing, DealingContent, EncryptionError, Format, GenesisTerm, MEMBER_COUNT_RANGE, POINT_SIZE,
+    PublicSharing,
 };
 
 /// The agreed parameters of one genesis, handoff or refresh.
 #[derive(Debug)]
 pub struct Ceremony {
+    pub(crate) format: Format,
     pub(crate) id: [u8; 32],
     pub(crate) dealer_keys: Vec<AuthenticationKey>,
     pub(crate) receiver_keys: Vec<Option<AuthenticationKey>>,
@@ -33,12 +32,13 @@ pub struct Ceremony {
 impl Ceremony {
     /// Checks the parameters of a reshare of `source`, or of a genesis if it is `None`.
     ///
-    /// `ceremony_id` must bind the chain, epoch, attempt, both committees, `receiver_keys` and the previous
-    /// transcript, because dealers derive their polynomials from it.
+    /// `ceremony_id` must bind `format`, the chain, epoch, attempt, both committees, `receiver_keys` and the
+    /// previous transcript, because dealers derive their polynomials from it.
     ///
     /// Each key must come from a verified [`Registration`](crate::Registration); a receiver without one gets no
     /// share. Receivers may have equal keys: each has proved possession, and pads bind the index.
     pub fn new(
+        format: Format,
         ceremony_id: [u8; 32],
         dealer_keys: Vec<AuthenticationKey>,
         receiver_keys: &[Option<[u8; POINT_SIZE]>],
@@ -55,7 +55,13 @@ impl Ceremony {
             let expected = source.get_member_count().into();
             return Err(CeremonyError::WrongDealerCount { actual: dealer_keys.len(), expected });
         }
-        Ok(Self { id: ceremony_id, dealer_keys, receiver_keys: decode_receiver_keys(receiver_keys)?, source })
+        let receiver_keys = decode_receiver_keys(receiver_keys)?;
+        Ok(Self { format, id: ceremony_id, dealer_keys, receiver_keys, source })
+    }
+
+    /// Returns the format of every dealing, encryption and bundle of this ceremony.
+    pub fn get_format(&self) -> Format {
+        self.format
     }
 
     /// Returns the identifier that every message of this ceremony binds.
@@ -68,9 +74,10 @@ impl Ceremony {
         compute_threshold(self.receiver_keys.len())
     }
 
-    /// Returns the size in bytes of every valid dealing's compact encoding.
-    pub fn get_compact_dealing_size(&self) -> usize {
+    /// Returns the size in bytes of every valid dealing.
+    pub fn get_dealing_size(&self) -> usize {
         let content = DealingContent {
+            format: self.format,
             ceremony_id: self.id,
             dealer: 0,
             ephemeral_key: [0; POINT_SIZE],
@@ -79,8 +86,9 @@ impl Ceremony {
                 .source
                 .is_none()
                 .then_some(GenesisTerm { public_key: [0; 96], proof: [0; SIGNATURE_SIZE] }),
-            ciphertexts: vec![[0; 32]; self.receiver_keys.len()],
+            ciphertexts: vec![[0; 32]; self.receiver_keys.len() - self.count_derived_sub_shares()],
             commitments: vec![[0; POINT_SIZE]; self.get_threshold()],
+            hints: vec![[0; POINT_SIZE]; self.format.count_hints(self.get_threshold())],
         };
         content.encode().len() + SIGNATURE_SIZE
     }
@@ -98,28 +106,33 @@ impl Ceremony {
         dealer_key: &AuthenticationSecretKey,
         secret: &SecretScalar,
     ) -> Dealing {
-        let (polynomial, ephemeral_secret) = self.derive_dealer_secrets(dealer, secret);
-        let rng = &mut self.derive_generator("PELAGIC-DEALING-PROOFS-V1", dealer, secret);
-        let commitments = multiply_generator_secrets(polynomial.get_coefficients());
-        let content = self.assemble_content(dealer, &polynomial, &commitments, &ephemeral_secret, rng);
-        let bytes = content.sign_and_encode(dealer_key);
+        let dealer = Dealer::new(self, dealer, secret);
+        let content = dealer.create_content(&[]);
+        let bytes = content.compress_commitments().sign_and_encode(dealer_key);
         Dealing {
-            content: content.replace_commitments(commitments),
+            content,
             signature: *bytes.last_chunk().expect("the encoding ends with the signature"),
             hash: compute_sha256(&bytes),
-            ephemeral_key: ephemeral_secret.derive_public_key(),
+            ephemeral_key: dealer.get_ephemeral_key(),
             genesis_key: self.source.is_none().then(|| PublicKey::from_secret(secret)),
         }
     }
 
-    /// Returns the polynomial and the ephemeral secret of [`Self::derive_dealing`].
-    pub fn derive_dealer_secrets(
+    /// For fault injection: returns an unsigned dealing of `secret` with a random ephemeral key, in which exactly
+    /// the sub-shares of `victims` are invalid, and its polynomial.
+    ///
+    /// # Panics
+    /// If `secret` is zero at genesis.
+    pub fn create_faulty_content(
         &self,
         dealer: u16,
         secret: &SecretScalar,
-    ) -> (SecretPolynomial, AuthenticationSecretKey) {
-        let rng = &mut self.derive_generator("PELAGIC-DEALING-EPHEMERAL-V1", dealer, secret);
-        (self.derive_polynomial(dealer, secret), AuthenticationSecretKey::generate(rng))
+        victims: &[u16],
+        rng: &mut RandomGenerator,
+    ) -> (DealingContent, SecretPolynomial) {
+        let dealer =
+            Dealer::with_ephemeral_secret(self, dealer, secret, AuthenticationSecretKey::generate(rng));
+        (dealer.create_content(victims).compress_commitments(), dealer.derive_polynomial(victims))
     }
 
     /// Encrypts the sub-shares of `receivers` so that anyone can verify them. `dealing` must come from `secret`.
@@ -134,7 +147,22 @@ impl Ceremony {
         receivers: &[u16],
         rng: &mut RandomGenerator,
     ) -> Vec<u8> {
-        let (statement, sub_shares) = self.prepare_encryption(dealing, secret, receivers);
+        if receivers.is_empty() {
+            return Vec::new();
+        }
+        self.encrypt_evaluations(dealing, &self.derive_polynomial(dealing, secret), receivers, rng)
+    }
+
+    /// Like [`Self::encrypt_verifiably`], given the `polynomial` of `dealing`.
+    pub fn encrypt_evaluations(
+        &self,
+        dealing: &Dealing,
+        polynomial: &SecretPolynomial,
+        receivers: &[u16],
+        rng: &mut RandomGenerator,
+    ) -> Vec<u8> {
+        let (statement, sub_shares) = self.prepare_encryption(dealing, polynomial, receivers);
+        let secret = &polynomial.get_coefficients()[0];
         // Even if the state of `rng` repeats, as after a restored snapshot, no nonce serves two statements.
         let salt = statement.compute_digest(&[], &[]);
         let rng = &mut rng.fork();
@@ -156,7 +184,8 @@ impl Ceremony {
         magnitude: u64,
         rng: &mut RandomGenerator,
     ) -> Vec<u8> {
-        let (statement, sub_shares) = self.prepare_encryption(dealing, secret, receivers);
+        let polynomial = self.derive_polynomial(dealing, secret);
+        let (statement, sub_shares) = self.prepare_encryption(dealing, &polynomial, receivers);
         verifiable::encrypt_oversized_chunks(&statement, &sub_shares, victims, magnitude, rng)
     }
 
@@ -174,15 +203,18 @@ impl Ceremony {
         verifiable::verify_encryption(&statement, &dealing.content.commitments, encoding, rng)
     }
 
+    fn derive_polynomial(&self, dealing: &Dealing, secret: &SecretScalar) -> SecretPolynomial {
+        Dealer::new(self, dealing.get_dealer(), secret).derive_polynomial(&[])
+    }
+
     fn prepare_encryption(
         &self,
         dealing: &Dealing,
-        secret: &SecretScalar,
+        polynomial: &SecretPolynomial,
         receivers: &[u16],
     ) -> (Statement, Vec<SecretScalar>) {
         let statement =
             self.build_statement(dealing, receivers).expect("`dealing` and `receivers` are valid");
-        let polynomial = self.derive_polynomial(dealing.get_dealer(), secret);
         (statement, receivers.iter().map(|&receiver| polynomial.evaluate_share(receiver)).collect())
     }
 
@@ -201,6 +233,7 @@ impl Ceremony {
             self.get_receiver_key(receiver).copied().ok_or(EncryptionError::UnknownReceiver(receiver))
         };
         Ok(Statement {
+            format: self.format,
             ceremony_id: self.id,
             dealer: dealing.get_dealer(),
             dealing_hash: dealing.hash,
@@ -209,83 +242,8 @@ impl Ceremony {
         })
     }
 
-    fn derive_polynomial(&self, dealer: u16, secret: &SecretScalar) -> SecretPolynomial {
-        let rng = &mut self.derive_generator("PELAGIC-DEALING-POLYNOMIAL-V1", dealer, secret);
-        SecretPolynomial::generate(secret.clone(), self.get_threshold(), rng)
-    }
-
-    fn derive_generator(&self, domain: &str, dealer: u16, secret: &SecretScalar) -> RandomGenerator {
-        let salt = Transcript::new(domain).append(self.id).append(dealer.to_be_bytes()).finalize();
-        RandomGenerator::from_seed(*derive_key(&salt, &*secret.to_bytes(), &[]))
-    }
-
-    /// Returns the unsigned dealing of any `polynomial`. `ephemeral_secret` must never be used again.
-    ///
-    /// # Panics
-    /// If the constant term is zero at genesis.
-    pub fn create_dealing_content(
-        &self,
-        dealer: u16,
-        polynomial: &SecretPolynomial,
-        ephemeral_secret: &AuthenticationSecretKey,
-        rng: &mut RandomGenerator,
-    ) -> DealingContent {
-        let commitments = multiply_generator_secrets(polynomial.get_coefficients());
-        self.assemble_content(dealer, polynomial, &commitments, ephemeral_secret, rng)
-    }
-
-    fn assemble_content(
-        &self,
-        dealer: u16,
-        polynomial: &SecretPolynomial,
-        commitments: &[G1Affine],
-        ephemeral_secret: &AuthenticationSecretKey,
-        rng: &mut RandomGenerator,
-    ) -> DealingContent {
-        let genesis_term = self.source.is_none().then(|| {
-            let constant_term = &polynomial.get_coefficients()[0];
-            let key = AuthenticationSecretKey::from_scalar(constant_term.clone())
-                .expect("the constant term is nonzero");
-            GenesisTerm {
-                public_key: PublicKey::from_secret(constant_term).to_bytes(),
-                proof: key.sign_message_hedged(&self.compute_constant_digest(dealer), rng),
-            }
-        });
-        DealingContent {
-            ceremony_id: self.id,
-            dealer,
-            ephemeral_key: ephemeral_secret.derive_public_key().to_bytes(),
-            ephemeral_proof: ephemeral_secret
-                .sign_message_hedged(&self.compute_ephemeral_digest(dealer), rng),
-            genesis_term,
-            ciphertexts: self.encrypt_sub_shares(dealer, polynomial, ephemeral_secret),
-            commitments: commitments.iter().map(G1Affine::to_compressed).collect(),
-        }
-    }
-
-    fn encrypt_sub_shares(
-        &self,
-        dealer: u16,
-        polynomial: &SecretPolynomial,
-        ephemeral_secret: &AuthenticationSecretKey,
-    ) -> Vec<[u8; 32]> {
-        let receivers =
-            || (0..).zip(&self.receiver_keys).filter_map(|(receiver, key)| Some((receiver, key.as_ref()?)));
-        let points: Vec<_> = receivers().map(|(_, key)| *key.get_point()).collect();
-        let shared_keys = Zeroizing::new(multiply_points_secret(&points, ephemeral_secret.get_scalar()));
-        let mut ciphertexts = vec![[0; 32]; self.receiver_keys.len()];
-        for ((receiver, encryption_key), shared_key) in receivers().zip(shared_keys.iter()) {
-            let context = PadContext {
-                ceremony_id: self.id,
-                dealer,
-                receiver,
-                encryption_key: encryption_key.to_bytes(),
-                ephemeral_key: ephemeral_secret.derive_public_key().to_bytes(),
-            };
-            ciphertexts[usize::from(receiver)] =
-                context.encrypt_sub_share(shared_key, &polynomial.evaluate_share(receiver));
-        }
-        ciphertexts
+    pub(crate) fn count_derived_sub_shares(&self) -> usize {
+        self.format.count_derived_sub_shares(self.get_threshold())
     }
 
     pub(crate) fn get_receiver_key(&self, receiver: u16) -> Option<&AuthenticationKey> {

@@ -9,7 +9,7 @@ use pelagic_crypto::scalar::{Scalar, SecretScalar};
 use pelagic_crypto::schnorr::AuthenticationKey;
 use pelagic_crypto::transcript::Transcript;
 
-use crate::encryption::decrypt_sub_shares;
+use crate::encryption::ReceiverContext;
 use crate::{Ceremony, Dealing, DecryptionKey, POINT_SIZE};
 
 /// A receiver's claim that one dealing's sub-share is invalid. Only that receiver can create its proof.
@@ -105,12 +105,9 @@ impl Ceremony {
         {
             return Err(ComplaintError::InvalidProof);
         }
-        let sub_share = dealing.get_encrypted_sub_share(receiver).decrypt_with_shared_key(
-            self.id,
-            receiver,
-            encryption_key.to_bytes(),
-            shared_key.get_point(),
-        );
+        let sub_share = self
+            .build_receiver_context(receiver, encryption_key)
+            .decrypt_with_shared_key(&dealing.get_encrypted_sub_share(receiver), shared_key.get_point());
         if verify_sub_shares(receiver, &[sub_share], &[dealing]) == [true] {
             return Err(ComplaintError::ValidSubShare);
         }
@@ -119,7 +116,18 @@ impl Ceremony {
 
     pub(crate) fn contains_dealing(&self, dealing: &Dealing) -> bool {
         dealing.content.ceremony_id == self.id
-            && dealing.content.ciphertexts.len() == self.receiver_keys.len()
+            && dealing.content.format == self.format
+            && dealing.content.commitments.len() == self.get_threshold()
+            && dealing.content.ciphertexts.len() == self.receiver_keys.len() - self.count_derived_sub_shares()
+    }
+
+    fn build_receiver_context(&self, receiver: u16, encryption_key: &AuthenticationKey) -> ReceiverContext {
+        ReceiverContext {
+            ceremony_id: self.id,
+            receiver,
+            encryption_key: encryption_key.to_bytes(),
+            derived_count: self.count_derived_sub_shares(),
+        }
     }
 
     /// Returns one sub-share per dealing, or `None` where the plaintext is not a scalar. The whole result is
@@ -138,7 +146,8 @@ impl Ceremony {
             dealings.iter().map(|dealing| *dealing.ephemeral_key.get_point()).collect();
         let ciphertexts: Vec<_> =
             dealings.iter().map(|dealing| dealing.get_encrypted_sub_share(receiver)).collect();
-        Some(decrypt_sub_shares(self.id, receiver, decryption_key, &ciphertexts, &ephemeral_keys))
+        let context = self.build_receiver_context(receiver, &encryption_key);
+        Some(context.decrypt_sub_shares(decryption_key, &ciphertexts, &ephemeral_keys))
     }
 
     fn compute_complaint_context(&self, receiver: u16, dealing: &Dealing) -> [u8; 32] {

@@ -1,23 +1,17 @@
-//! Dealings and their two encodings.
+//! Dealings and their encoding.
 //!
 //! ```text
-//! compact  = version (1 byte) || borsh(DealingContent) || signature (80 bytes)
-//! expanded = compact || the y coordinate of each commitment (48 bytes each)
+//! borsh(DealingContent) || hints (48 bytes each) || signature (80 bytes)
 //! ```
-//!
-//! The compact encoding determines the y coordinates, so each dealing has exactly one encoding of each kind.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_crypto::batch::{decompress_points_unchecked, expand_points_unchecked};
 use pelagic_crypto::bls::{PointError, PublicKey};
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey, SIGNATURE_SIZE};
 use pelagic_crypto::sha256::Sha256;
 use pelagic_crypto::transcript::Transcript;
 
-use crate::{EncryptedSubShare, POINT_SIZE};
-
-const VERSION: u8 = 1;
+use crate::{EncryptedSubShare, Format, POINT_SIZE};
 
 /// A dealing that passed every public check of its ceremony.
 #[derive(Clone)]
@@ -36,7 +30,7 @@ impl Dealing {
         self.content.dealer
     }
 
-    /// Returns the SHA-256 digest of the compact encoding.
+    /// Returns the SHA-256 digest of the encoding.
     pub fn get_hash(&self) -> [u8; 32] {
         self.hash
     }
@@ -46,34 +40,25 @@ impl Dealing {
     /// # Panics
     /// If `receiver` is not in the receiving committee.
     pub fn get_encrypted_sub_share(&self, receiver: u16) -> EncryptedSubShare {
+        let derived_count = self.content.format.count_derived_sub_shares(self.content.commitments.len());
+        let index = usize::from(receiver).checked_sub(derived_count);
         EncryptedSubShare {
             dealer: self.content.dealer,
             dealing_hash: self.hash,
             ephemeral_key: self.content.ephemeral_key,
-            ciphertext: self.content.ciphertexts[usize::from(receiver)],
+            ciphertext: index.map_or([0; 32], |index| self.content.ciphertexts[index]),
         }
     }
 
     /// Returns the signed fields as they are encoded.
     pub fn to_content(&self) -> DealingContent {
-        self.content
-            .replace_commitments(self.content.commitments.iter().map(G1Affine::to_compressed).collect())
+        self.content.compress_commitments()
     }
 
-    /// Returns the encoding for storage.
-    pub fn encode_compact(&self) -> Vec<u8> {
+    /// Returns the encoding.
+    pub fn encode(&self) -> Vec<u8> {
         let mut bytes = self.to_content().encode();
         bytes.extend_from_slice(&self.signature);
-        bytes
-    }
-
-    /// Returns the encoding for the network, which saves receivers one square root per commitment.
-    pub fn encode_expanded(&self) -> Vec<u8> {
-        let mut bytes = self.encode_compact();
-        bytes.reserve_exact(self.content.commitments.len() * POINT_SIZE);
-        for commitment in &self.content.commitments {
-            bytes.extend_from_slice(&commitment.to_uncompressed()[POINT_SIZE..]);
-        }
         bytes
     }
 }
@@ -91,6 +76,8 @@ impl std::fmt::Debug for Dealing {
 /// The unverified fields that a dealer signs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DealingContent<Commitment = [u8; POINT_SIZE]> {
+    /// The ceremony's format.
+    pub format: Format,
     /// The ceremony's identifier.
     pub ceremony_id: [u8; 32],
     /// The dealer's index in the dealing committee.
@@ -101,10 +88,13 @@ pub struct DealingContent<Commitment = [u8; POINT_SIZE]> {
     pub ephemeral_proof: [u8; SIGNATURE_SIZE],
     /// Present exactly at genesis.
     pub genesis_term: Option<GenesisTerm>,
-    /// One encrypted sub-share per receiver; zeros for a receiver without an encryption key.
+    /// One encrypted sub-share per receiver that does not derive it; zeros for one without an encryption key.
     pub ciphertexts: Vec<[u8; 32]>,
     /// The polynomial's coefficients times `g1`, lowest degree first.
     pub commitments: Vec<Commitment>,
+    /// The hints for `commitments`. They are encoded without a count.
+    #[borsh(skip)]
+    pub hints: Vec<[u8; POINT_SIZE]>,
 }
 
 /// A genesis dealer's contribution to the group public key.
@@ -117,12 +107,12 @@ pub struct GenesisTerm {
 }
 
 impl DealingContent {
-    /// Parses a dealing in either encoding without verifying it.
+    /// Parses a dealing without verifying it.
     pub fn decode_unchecked(bytes: &[u8]) -> Result<Self, DealingError> {
         ParsedDealing::parse(bytes).map(|dealing| dealing.content)
     }
 
-    /// Signs the content and returns the dealing's compact encoding.
+    /// Signs the content and returns the dealing's encoding.
     pub fn sign_and_encode(&self, dealer_key: &AuthenticationSecretKey) -> Vec<u8> {
         let mut bytes = self.encode();
         let signature = dealer_key.sign_message(&compute_signed_digest(Sha256::new().chain(&bytes)));
@@ -131,13 +121,22 @@ impl DealingContent {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        borsh::to_vec(&(VERSION, self)).expect("vector lengths fit in 32 bits")
+        let mut bytes = borsh::to_vec(self).expect("vector lengths fit in 32 bits");
+        bytes.extend_from_slice(self.hints.as_flattened());
+        bytes
+    }
+}
+
+impl DealingContent<G1Affine> {
+    pub(crate) fn compress_commitments(&self) -> DealingContent {
+        self.replace_commitments(self.commitments.iter().map(G1Affine::to_compressed).collect())
     }
 }
 
 impl<Commitment> DealingContent<Commitment> {
     pub(crate) fn replace_commitments<Other>(&self, commitments: Vec<Other>) -> DealingContent<Other> {
         DealingContent {
+            format: self.format,
             ceremony_id: self.ceremony_id,
             dealer: self.dealer,
             ephemeral_key: self.ephemeral_key,
@@ -145,6 +144,7 @@ impl<Commitment> DealingContent<Commitment> {
             genesis_term: self.genesis_term.clone(),
             ciphertexts: self.ciphertexts.clone(),
             commitments,
+            hints: self.hints.clone(),
         }
     }
 }
@@ -155,11 +155,11 @@ impl<Commitment> DealingContent<Commitment> {
 /// produce the others.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DealingError {
-    /// The format version is unknown.
-    #[error("dealing version {0} is not the supported version {VERSION}")]
+    /// The format version is unknown, or not the ceremony's (D5).
+    #[error("dealing version {0} is not the version of this ceremony")]
     UnsupportedVersion(u8),
-    /// The bytes are neither a compact nor an expanded encoding.
-    #[error("{0} bytes are not a compact or expanded dealing")]
+    /// The bytes are truncated, or have trailing bytes.
+    #[error("{0} bytes are not a dealing")]
     Malformed(usize),
     /// The dealing belongs to another chain, epoch or attempt.
     #[error("the dealing's ceremony_id is not this ceremony's")]
@@ -175,9 +175,6 @@ pub enum DealingError {
     /// The signature does not verify under the dealer's key.
     #[error("the dealer's signature is invalid")]
     InvalidSignature,
-    /// The unsigned y coordinates do not complete the commitments to curve points.
-    #[error("the y coordinates of the expanded dealing do not match its commitments")]
-    InvalidExpansion,
     /// The polynomial has the wrong degree.
     #[error("commitment_count {actual} is not the threshold {expected}")]
     WrongCommitmentCount {
@@ -186,12 +183,12 @@ pub enum DealingError {
         /// The threshold.
         expected: usize,
     },
-    /// There is not one ciphertext per receiver.
-    #[error("ciphertext_count {actual} is not the receiver_count {expected}")]
+    /// There is not one ciphertext per receiver that does not derive its sub-share.
+    #[error("ciphertext_count {actual} is not the expected {expected}")]
     WrongCiphertextCount {
         /// The number of ciphertexts in the dealing.
         actual: usize,
-        /// The size of the receiving committee.
+        /// The number of such receivers.
         expected: usize,
     },
     /// The ciphertext of the contained receiver, which has no encryption key, is not zero.
@@ -200,7 +197,7 @@ pub enum DealingError {
     /// A genesis dealing lacks its genesis term, or a reshare dealing has one.
     #[error("genesis_term must be present at genesis and absent in a reshare")]
     WrongKind,
-    /// A commitment is not a curve point, or a genesis constant commitment is not a valid key.
+    /// A commitment is not a curve point, a hint is invalid, or a genesis constant commitment is not a valid key.
     #[error("a commitment is invalid: {0}")]
     InvalidCommitment(PointError),
     /// The ephemeral key is not a valid key.
@@ -233,52 +230,45 @@ impl DealingError {
                 | Self::WrongCeremony
                 | Self::UnknownDealer { .. }
                 | Self::InvalidSignature
-                | Self::InvalidExpansion
         )
     }
 }
 
 /// A dealing whose framing, and nothing else, is checked.
-pub(crate) struct ParsedDealing<'bytes> {
+pub(crate) struct ParsedDealing {
     pub(crate) content: DealingContent,
     pub(crate) signature: [u8; SIGNATURE_SIZE],
     pub(crate) signed_digest: [u8; 32],
     pub(crate) hash: [u8; 32],
-    /// Empty in the compact encoding.
-    y_coordinates: &'bytes [[u8; POINT_SIZE]],
 }
 
-impl<'bytes> ParsedDealing<'bytes> {
-    pub(crate) fn parse(bytes: &'bytes [u8]) -> Result<Self, DealingError> {
+impl ParsedDealing {
+    pub(crate) fn parse(bytes: &[u8]) -> Result<Self, DealingError> {
         let malformed = || DealingError::Malformed(bytes.len());
-        let (&version, mut remainder) = bytes.split_first().ok_or_else(malformed)?;
-        if version != VERSION {
-            return Err(DealingError::UnsupportedVersion(version));
-        }
-        let content: DealingContent =
-            BorshDeserialize::deserialize(&mut remainder).map_err(|_| malformed())?;
-        let signed_bytes = &bytes[..bytes.len() - remainder.len()];
-        let (signature, expansion) = remainder.split_first_chunk().ok_or_else(malformed)?;
-        if !expansion.is_empty() && expansion.len() != content.commitments.len() * POINT_SIZE {
+        let &version = bytes.first().ok_or_else(malformed)?;
+        let format =
+            Format::try_from_slice(&[version]).map_err(|_| DealingError::UnsupportedVersion(version))?;
+        let (signed_bytes, signature) = bytes.split_last_chunk().ok_or_else(malformed)?;
+        let mut hints = signed_bytes;
+        let mut content: DealingContent =
+            BorshDeserialize::deserialize(&mut hints).map_err(|_| malformed())?;
+        if hints.len() != format.count_hints(content.commitments.len()) * POINT_SIZE {
             return Err(malformed());
         }
+        content.hints = hints.as_chunks().0.to_vec();
         let content_hash = Sha256::new().chain(signed_bytes);
         Ok(Self {
             content,
             signature: *signature,
             signed_digest: compute_signed_digest(content_hash.clone()),
             hash: content_hash.chain(signature).finalize(),
-            y_coordinates: expansion.as_chunks().0,
         })
     }
 
     /// Returns the commitments, checked to be canonical and on the curve but not in the subgroup (D3).
     pub(crate) fn decode_commitments(&self) -> Result<Vec<G1Affine>, DealingError> {
-        let commitments = &self.content.commitments;
-        if self.y_coordinates.is_empty() {
-            return decompress_points_unchecked(commitments).map_err(DealingError::InvalidCommitment);
-        }
-        expand_points_unchecked(commitments, self.y_coordinates).ok_or(DealingError::InvalidExpansion)
+        let DealingContent { format, commitments, hints, .. } = &self.content;
+        format.decompress_points(commitments, hints).map_err(DealingError::InvalidCommitment)
     }
 }
 

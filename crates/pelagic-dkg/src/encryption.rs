@@ -1,4 +1,6 @@
 //! Hashed ElGamal encryption of sub-shares, with one ephemeral key per dealing.
+//!
+//! A derived sub-share has no ciphertext: it is its pad, reduced modulo the group order.
 
 use std::array::from_fn;
 
@@ -49,7 +51,7 @@ pub struct EncryptedSubShare {
     pub dealing_hash: [u8; 32],
     /// The dealing's compressed ephemeral key.
     pub ephemeral_key: [u8; POINT_SIZE],
-    /// The sub-share, XORed with its pad.
+    /// The sub-share, XORed with its pad; zeros for a derived sub-share.
     pub ciphertext: [u8; 32],
 }
 
@@ -62,38 +64,45 @@ impl EncryptedSubShare {
             .map(|key| Some(*key.ok()?.get_point()))
             .collect()
     }
+}
+
+/// The public values that one receiver's sub-shares of a ceremony have in common.
+pub(crate) struct ReceiverContext {
+    pub(crate) ceremony_id: [u8; 32],
+    pub(crate) receiver: u16,
+    pub(crate) encryption_key: [u8; POINT_SIZE],
+    /// The number of receivers, from index 0, whose sub-shares are derived.
+    pub(crate) derived_count: usize,
+}
+
+impl ReceiverContext {
+    /// Decrypts `ciphertexts`, given their decoded `ephemeral_keys`. A plaintext that is not a scalar gives `None`.
+    pub(crate) fn decrypt_sub_shares(
+        &self,
+        key: &DecryptionKey,
+        ciphertexts: &[EncryptedSubShare],
+        ephemeral_keys: &[G1Affine],
+    ) -> Vec<Option<SecretScalar>> {
+        let shared_keys = Zeroizing::new(multiply_points_secret(ephemeral_keys, key.0.get_scalar()));
+        let pairs = ciphertexts.iter().zip(shared_keys.iter());
+        pairs.map(|(ciphertext, shared_key)| self.decrypt_with_shared_key(ciphertext, shared_key)).collect()
+    }
 
     /// Returns `None` if the plaintext is not below the group order.
     pub(crate) fn decrypt_with_shared_key(
         &self,
-        ceremony_id: [u8; 32],
-        receiver: u16,
-        encryption_key: [u8; POINT_SIZE],
+        sub_share: &EncryptedSubShare,
         shared_key: &G1Affine,
     ) -> Option<SecretScalar> {
-        let Self { dealer, ephemeral_key, .. } = *self;
-        let context = PadContext { ceremony_id, dealer, receiver, encryption_key, ephemeral_key };
-        SecretScalar::from_bytes(&context.apply_pad(shared_key, &self.ciphertext))
+        let Self { ceremony_id, receiver, encryption_key, derived_count } = *self;
+        let EncryptedSubShare { dealer, ephemeral_key, ciphertext, .. } = *sub_share;
+        let pad = PadContext { ceremony_id, dealer, receiver, encryption_key, ephemeral_key }
+            .derive_pad(shared_key);
+        if usize::from(receiver) < derived_count {
+            return Some(pad.derive_sub_share());
+        }
+        SecretScalar::from_bytes(&pad.mask_bytes(&ciphertext))
     }
-}
-
-/// Decrypts `ciphertexts`, given their decoded `ephemeral_keys`. A plaintext that is not a scalar gives `None`.
-pub(crate) fn decrypt_sub_shares(
-    ceremony_id: [u8; 32],
-    receiver: u16,
-    key: &DecryptionKey,
-    ciphertexts: &[EncryptedSubShare],
-    ephemeral_keys: &[G1Affine],
-) -> Vec<Option<SecretScalar>> {
-    let shared_keys = Zeroizing::new(multiply_points_secret(ephemeral_keys, key.0.get_scalar()));
-    let encryption_key = key.get_encryption_key();
-    ciphertexts
-        .iter()
-        .zip(shared_keys.iter())
-        .map(|(ciphertext, shared_key)| {
-            ciphertext.decrypt_with_shared_key(ceremony_id, receiver, encryption_key, shared_key)
-        })
-        .collect()
 }
 
 /// The public values that one ciphertext's pad is bound to (D1).
@@ -106,11 +115,7 @@ pub(crate) struct PadContext {
 }
 
 impl PadContext {
-    pub(crate) fn encrypt_sub_share(&self, shared_key: &G1Affine, sub_share: &SecretScalar) -> [u8; 32] {
-        *self.apply_pad(shared_key, &sub_share.to_bytes())
-    }
-
-    fn apply_pad(&self, shared_key: &G1Affine, input: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+    pub(crate) fn derive_pad(&self, shared_key: &G1Affine) -> Pad {
         let salt = Transcript::new("PELAGIC-SUB-SHARE-PAD-V1")
             .append(self.ceremony_id)
             .append(self.dealer.to_be_bytes())
@@ -118,7 +123,23 @@ impl PadContext {
             .append(self.encryption_key)
             .append(self.ephemeral_key)
             .finalize();
-        let pad = derive_key::<32>(&salt, &*Zeroizing::new(shared_key.to_compressed()), &[]);
-        Zeroizing::new(from_fn(|index| input[index] ^ pad[index]))
+        Pad(derive_key(&salt, &*Zeroizing::new(shared_key.to_compressed()), &[]))
+    }
+}
+
+/// The secret that a dealer shares with one receiver. It either derives or encrypts one sub-share.
+pub(crate) struct Pad(Zeroizing<[u8; 64]>);
+
+impl Pad {
+    pub(crate) fn derive_sub_share(&self) -> SecretScalar {
+        SecretScalar::from_wide_bytes(&self.0)
+    }
+
+    pub(crate) fn encrypt_sub_share(&self, sub_share: &SecretScalar) -> [u8; 32] {
+        *self.mask_bytes(&sub_share.to_bytes())
+    }
+
+    fn mask_bytes(&self, input: &[u8; 32]) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(from_fn(|index| input[index] ^ self.0[index]))
     }
 }

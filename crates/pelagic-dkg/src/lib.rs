@@ -26,12 +26,17 @@
 //!   commitments are projected. The same holds for the points of a verifiable encryption. All other points
 //!   are strictly checked.
 //! - D4: a reshare does not change the group public key.
+//! - D5: the ceremony determines the [`Format`]. No dealing, encryption or bundle can select another.
+//! - D6: in [`Format::V2`], a decryption key multiplies only points whose logarithms their dealer has proved
+//!   to know.
 
 mod ceremony;
 mod complaint;
+mod dealer;
 mod dealing;
 mod derivation;
 mod encryption;
+mod format;
 mod recovery;
 mod registration;
 mod sharing;
@@ -42,11 +47,12 @@ pub use ceremony::{Ceremony, CeremonyError};
 pub use complaint::{Complaint, ComplaintError};
 pub use dealing::{Dealing, DealingContent, DealingError, GenesisTerm};
 pub use encryption::{DecryptionKey, EncryptedSubShare};
+pub use format::Format;
 pub use recovery::{ShareError, ShareSources};
 pub use registration::Registration;
 pub use sharing::{PublicSharing, SharingError};
 pub use verifiable::{
-    EncryptionError, build_bundle, compute_bundle_digest, compute_ciphertext_size, compute_encryption_size,
+    EncryptionError, build_bundle, compute_bundle_digest, compute_bundle_size, compute_encryption_size,
     join_bundle, split_bundle,
 };
 

@@ -5,13 +5,15 @@ use pelagic_crypto::polynomial::compute_lagrange_coefficients;
 use pelagic_crypto::scalar::{Scalar, SecretScalar};
 
 use crate::ceremony::compute_fault_tolerance;
-use crate::encryption::decrypt_sub_shares;
-use crate::verifiable::decrypt_bundle;
-use crate::{DecryptionKey, EncryptedSubShare, PublicSharing, compute_bundle_digest};
+use crate::encryption::ReceiverContext;
+use crate::verifiable::CheckedBundle;
+use crate::{DecryptionKey, EncryptedSubShare, Format, PublicSharing, compute_bundle_digest};
 
 /// The public inputs of one member's share.
 #[derive(Clone, Copy, Debug)]
 pub struct ShareSources<'a> {
+    /// The format of the ceremony that produced `sharing`.
+    pub format: Format,
     /// The identifier of the ceremony that produced `sharing`.
     pub ceremony_id: [u8; 32],
     /// Whether sub-shares are added, and not interpolated.
@@ -42,6 +44,10 @@ pub enum ShareError {
     /// The dealers are empty, unordered or have a duplicate.
     #[error("dealings is empty or not in strictly ascending dealer order")]
     InvalidDealers,
+    /// A record of the agreed bundle is malformed, or its proof of knowledge is invalid for this receiver and
+    /// key. The key was not used (D6).
+    #[error("the bundle is malformed, or has an invalid proof of knowledge for this encryption key")]
+    InvalidBundle,
     /// The key is wrong, or the agreed bundle does not come from verified encryptions.
     #[error("the bundle does not decrypt under this decryption key")]
     UndecryptableBundle,
@@ -56,9 +62,9 @@ pub enum ShareError {
 impl ShareSources<'_> {
     /// Decrypts and combines the sub-shares, and checks the result against the public share.
     ///
-    /// Oversized chunks from dishonest dealers, or a wrong `key`, cause a search that can take seconds.
+    /// Oversized chunks from dishonest dealers cause a search that can take seconds.
     pub fn recover_share(&self, key: &DecryptionKey) -> Result<SecretScalar, ShareError> {
-        let Self { ceremony_id, receiver, bundle, sharing, .. } = *self;
+        let Self { format, ceremony_id, receiver, bundle, sharing, .. } = *self;
         // With an unauthenticated bundle, its sender could learn an honest chunk from the decryption time.
         let digest = (!bundle.is_empty()).then(|| compute_bundle_digest(&ceremony_id, receiver, bundle));
         if digest != self.bundle_digest {
@@ -70,7 +76,11 @@ impl ShareSources<'_> {
         let weights = self.compute_weights().ok_or(ShareError::InvalidDealers)?;
 
         let fault_tolerance = compute_fault_tolerance(sharing.get_member_count().into());
-        let bundled = decrypt_bundle(bundle, key, fault_tolerance).ok_or(ShareError::UndecryptableBundle)?;
+        let encryption_key = key.get_encryption_key();
+        let bundled = CheckedBundle::check_bundle(format, ceremony_id, receiver, encryption_key, bundle)
+            .ok_or(ShareError::InvalidBundle)?
+            .decrypt_sub_shares(key, fault_tolerance)
+            .ok_or(ShareError::UndecryptableBundle)?;
         let mut share = SecretScalar::from_public(Scalar::ZERO);
         let (mut acknowledged, mut acknowledged_weights) = (Vec::new(), Vec::new());
         for (&(dealer, dealing_hash), weight) in self.dealings.iter().zip(&weights) {
@@ -85,7 +95,9 @@ impl ShareSources<'_> {
         let invalid_share = || ShareError::InvalidShare(receiver);
         let ephemeral_keys =
             EncryptedSubShare::decode_ephemeral_keys(&acknowledged).ok_or_else(invalid_share)?;
-        let sub_shares = decrypt_sub_shares(ceremony_id, receiver, key, &acknowledged, &ephemeral_keys);
+        let derived_count = format.count_derived_sub_shares(sharing.get_commitments().len());
+        let context = ReceiverContext { ceremony_id, receiver, encryption_key, derived_count };
+        let sub_shares = context.decrypt_sub_shares(key, &acknowledged, &ephemeral_keys);
         for (sub_share, weight) in sub_shares.iter().zip(acknowledged_weights) {
             share += &(sub_share.as_ref().ok_or_else(invalid_share)? * weight);
         }

@@ -17,7 +17,7 @@ const BATCH_SIZE: usize = 64;
 type Verdict<Value> = Result<Value, DealingError>;
 
 impl Ceremony {
-    /// Runs every public check on `encodings`, which may be compact or expanded.
+    /// Runs every public check on `encodings`.
     ///
     /// A verdict does not depend on the other dealings. The caller must keep one dealing per dealer.
     pub fn verify_dealings(
@@ -42,11 +42,14 @@ impl Ceremony {
         run_stage(verified, |dealings| verify_genesis_keys(dealings, rng))
     }
 
-    fn parse_dealing<'bytes>(&self, bytes: &'bytes [u8]) -> Verdict<ParsedDealing<'bytes>> {
+    fn parse_dealing(&self, bytes: &[u8]) -> Verdict<ParsedDealing> {
         let dealing = ParsedDealing::parse(bytes)?;
         let (dealer, dealer_count) = (dealing.content.dealer, self.dealer_keys.len());
         if dealing.content.ceremony_id != self.id {
             return Err(DealingError::WrongCeremony);
+        }
+        if dealing.content.format != self.format {
+            return Err(DealingError::UnsupportedVersion(dealing.content.format as u8));
         }
         if usize::from(dealer) >= dealer_count {
             return Err(DealingError::UnknownDealer { dealer, dealer_count });
@@ -54,11 +57,11 @@ impl Ceremony {
         Ok(dealing)
     }
 
-    fn verify_dealer_signatures<'bytes>(
+    fn verify_dealer_signatures(
         &self,
-        dealings: Vec<ParsedDealing<'bytes>>,
+        dealings: Vec<ParsedDealing>,
         rng: &mut RandomGenerator,
-    ) -> Vec<Verdict<ParsedDealing<'bytes>>> {
+    ) -> Vec<Verdict<ParsedDealing>> {
         let signed_messages: Vec<_> = dealings
             .iter()
             .map(|dealing| {
@@ -73,7 +76,7 @@ impl Ceremony {
         reject_invalid(dealings, validity, &DealingError::InvalidSignature)
     }
 
-    fn check_shape<'bytes>(&self, dealing: ParsedDealing<'bytes>) -> Verdict<ParsedDealing<'bytes>> {
+    fn check_shape(&self, dealing: ParsedDealing) -> Verdict<ParsedDealing> {
         let DealingContent { dealer, genesis_term, ciphertexts, commitments, .. } = &dealing.content;
         if commitments.len() != self.get_threshold() {
             return Err(DealingError::WrongCommitmentCount {
@@ -81,13 +84,14 @@ impl Ceremony {
                 expected: self.get_threshold(),
             });
         }
-        if ciphertexts.len() != self.receiver_keys.len() {
+        let receivers = (0..=u16::MAX).zip(&self.receiver_keys).skip(self.count_derived_sub_shares());
+        if ciphertexts.len() != receivers.len() {
             return Err(DealingError::WrongCiphertextCount {
                 actual: ciphertexts.len(),
-                expected: self.receiver_keys.len(),
+                expected: receivers.len(),
             });
         }
-        for (receiver, (key, ciphertext)) in (0..).zip(self.receiver_keys.iter().zip(ciphertexts)) {
+        for ((receiver, key), ciphertext) in receivers.zip(ciphertexts) {
             if key.is_none() && *ciphertext != [0; 32] {
                 return Err(DealingError::UnexpectedCiphertext(receiver));
             }
@@ -154,7 +158,7 @@ impl Dealing {
     }
 }
 
-fn decode_points(dealings: Vec<ParsedDealing<'_>>) -> Vec<Verdict<Dealing>> {
+fn decode_points(dealings: Vec<ParsedDealing>) -> Vec<Verdict<Dealing>> {
     let encodings: Vec<_> = dealings.iter().map(|dealing| dealing.content.ephemeral_key).collect();
     dealings
         .into_iter()

@@ -6,7 +6,7 @@ use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
-use pelagic_dkg::{Ceremony, DecryptionKey};
+use pelagic_dkg::{Ceremony, DecryptionKey, Format};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
@@ -19,8 +19,8 @@ fn dealings_their_checks_and_the_chunk_search_use_bounded_memory() {
     let (dealer_key, decryption_key) = (AuthenticationSecretKey::generate(rng), DecryptionKey::generate(rng));
     let dealer_keys = vec![dealer_key.derive_public_key(); MEMBER_COUNT];
     let receiver_keys = [Some(decryption_key.get_encryption_key()); MEMBER_COUNT];
-    let ceremony = Ceremony::new([1; 32], dealer_keys, &receiver_keys, None).unwrap();
-    let bytes = ceremony.derive_dealing(0, &dealer_key, &SecretScalar::generate(rng)).encode_expanded();
+    let ceremony = Ceremony::new(Format::V2, [1; 32], dealer_keys, &receiver_keys, None).unwrap();
+    let bytes = ceremony.derive_dealing(0, &dealer_key, &SecretScalar::generate(rng)).encode();
 
     let initial_size = ALLOCATOR.current_usage();
     let verdicts = ceremony.verify_dealings(&[bytes.as_slice(); MEMBER_COUNT], rng);
@@ -29,10 +29,7 @@ fn dealings_their_checks_and_the_chunk_search_use_bounded_memory() {
 
     let dealing_size = (ALLOCATOR.current_usage() - initial_size) / MEMBER_COUNT;
     let temporary_size = ALLOCATOR.peak_usage() - ALLOCATOR.current_usage();
-    println!(
-        "expanded encoding {} bytes, dealing_size {dealing_size}, temporary_size {temporary_size}",
-        bytes.len()
-    );
+    println!("encoding {} bytes, dealing_size {dealing_size}, temporary_size {temporary_size}", bytes.len());
     assert!(dealing_size < 45_000 && temporary_size < 4_000_000);
 
     let size_before_search = ALLOCATOR.current_usage();

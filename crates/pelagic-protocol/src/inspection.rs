@@ -290,7 +290,8 @@ fn verify_archive_v1(
     let keys: Vec<_> = registrations.iter().map(|key| Some(key.as_ref()?.2.proof.encryption_key)).collect();
     let dealer_keys = read_object::<Committee>(store, header.dealers)?.get_authentication_keys().to_vec();
     let ceremony_hash = compute_ceremony_hash(&entries[0].compute_hash());
-    let ceremony = Ceremony::new(ceremony_hash.0, dealer_keys, &keys, read_source(store, header)?)?;
+    let ceremony =
+        Ceremony::new(header.get_format(), ceremony_hash.0, dealer_keys, &keys, read_source(store, header)?)?;
     // Only dealings whose hashes `root` commits to are used, so batch weights derived from it are unpredictable.
     let rng = &mut RandomGenerator::from_seed(root.0);
     let dealings = verify_dealings(&ceremony, archive.iter().map(|(_, dealing)| dealing), rng)?;

@@ -2,7 +2,7 @@
 //! copy of `pelagic-crypto`, in place of the curve arithmetic.
 //!
 //! Every equation that holds on the curve holds here, and no other, so signatures, sharings, encryptions and proofs
-//! run unchanged. There are no points outside the subgroup, and hints are empty.
+//! run unchanged. There are no points outside the subgroup, and the hints of signatures are empty.
 
 use alloc::vec::Vec;
 use core::iter::Sum;
@@ -187,10 +187,21 @@ pub fn decompress_points_unchecked(encodings: &[[u8; 48]]) -> Result<Vec<G1Affin
     encodings.iter().map(|bytes| Point::decode(bytes)).collect()
 }
 
-pub fn expand_points_unchecked(encodings: &[[u8; 48]], y_coordinates: &[[u8; 48]]) -> Option<Vec<G1Affine>> {
-    let is_valid =
-        encodings.len() == y_coordinates.len() && y_coordinates.iter().all(|y| *y == [u8::MAX; 48]);
-    decompress_points_unchecked(encodings).ok().filter(|_| is_valid)
+pub use crate::batch::HINT_GROUP_SIZE;
+
+pub fn compute_point_hints(points: &[G1Affine]) -> Vec<[u8; 48]> {
+    points.chunks_exact(HINT_GROUP_SIZE).map(|group| group.iter().copied().sum::<G1Affine>().encode()).collect()
+}
+
+pub fn decompress_hinted_points_unchecked(
+    encodings: &[[u8; 48]],
+    hints: &[[u8; 48]],
+) -> Result<Vec<G1Affine>, PointError> {
+    let points = decompress_points_unchecked(encodings)?;
+    if points.chunks_exact(HINT_GROUP_SIZE).flatten().any(Point::is_identity) {
+        return Err(PointError::Identity);
+    }
+    if compute_point_hints(&points) == hints { Ok(points) } else { Err(PointError::InvalidHint) }
 }
 
 pub fn sum_products<const S: usize, const D: usize>(

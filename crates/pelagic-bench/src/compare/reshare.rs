@@ -7,7 +7,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey};
 use pelagic_dkg::{
-    Ceremony, Dealing, DecryptionKey, PublicSharing, Registration, ShareSources, build_bundle,
+    Ceremony, Dealing, DecryptionKey, Format, PublicSharing, Registration, ShareSources, build_bundle,
     compute_bundle_digest,
 };
 use rayon::prelude::*;
@@ -29,8 +29,7 @@ struct Messages {
     source: Option<Arc<PublicSharing>>,
     /// What each member deals.
     secrets: Vec<SecretScalar>,
-    compact_dealings: Vec<Vec<u8>>,
-    expanded_dealings: Vec<Vec<u8>>,
+    dealings: Vec<Vec<u8>>,
 }
 
 impl Messages {
@@ -50,22 +49,20 @@ impl Messages {
             secret_keys,
             decryption_keys,
             source,
-            compact_dealings: Vec::new(),
-            expanded_dealings: Vec::new(),
+            dealings: Vec::new(),
         };
         let ceremony = messages.open_ceremony(rng);
-        (messages.compact_dealings, messages.expanded_dealings) = (0..MEMBER_COUNT)
+        messages.dealings = (0..MEMBER_COUNT)
             .into_par_iter()
-            .map(|dealer| messages.create_dealing(&ceremony, dealer))
-            .map(|dealing| (dealing.encode_compact(), dealing.encode_expanded()))
-            .unzip();
+            .map(|dealer| messages.create_dealing(&ceremony, dealer).encode())
+            .collect();
         messages
     }
 
     /// Completes this ceremony for every member, and returns the messages of a reshare of its result.
     fn generate_successor(&self, rng: &mut RandomGenerator) -> Self {
         let ceremony = self.open_ceremony(rng);
-        let dealings = verify_dealings(&ceremony, &self.expanded_dealings[..QUORUM], rng);
+        let dealings = verify_dealings(&ceremony, &self.dealings[..QUORUM], rng);
         let dealings: Vec<_> = dealings.iter().collect();
         let sharing = ceremony.derive_public_sharing(&dealings).unwrap();
         let shares = (0..MEMBER_COUNT)
@@ -85,7 +82,7 @@ impl Messages {
         assert!(!Registration::verify_registrations(&entries, rng).contains(&false));
         let receiver_keys: Vec<_> =
             self.registrations.iter().map(|registration| Some(registration.encryption_key)).collect();
-        Ceremony::new([1; 32], self.keys.clone(), &receiver_keys, self.source.clone()).unwrap()
+        Ceremony::new(Format::V2, [1; 32], self.keys.clone(), &receiver_keys, self.source.clone()).unwrap()
     }
 
     fn create_dealing(&self, ceremony: &Ceremony, dealer: u16) -> Dealing {
@@ -114,6 +111,7 @@ impl Messages {
     ) -> SecretScalar {
         let acknowledged = dealings.iter().filter(|_| bundle.is_empty());
         let sources = ShareSources {
+            format: ceremony.get_format(),
             ceremony_id: ceremony.get_id(),
             is_genesis: self.source.is_none(),
             receiver: member,
@@ -147,7 +145,7 @@ impl Messages {
         let ceremony = self.open_ceremony(rng);
         let (own_dealing, secret) =
             (self.create_dealing(&ceremony, MEMBER), &self.secrets[usize::from(MEMBER)]);
-        black_box(own_dealing.encode_expanded());
+        black_box(own_dealing.encode());
         black_box(ceremony.encrypt_verifiably(&own_dealing, secret, &encryptions.receivers, rng));
         let dealings = verify_dealings(&ceremony, encodings, rng);
         let dealings: Vec<_> = dealings.iter().collect();
@@ -180,6 +178,7 @@ impl Encryptions {
     fn build_bundle(&self, receiver: u16) -> Vec<u8> {
         let entries = self.dealers.iter().zip(&self.encodings);
         build_bundle(
+            Format::V2,
             receiver,
             entries.map(|(&dealer, encoding)| (dealer, &self.receivers[..], &encoding[..])),
         )
@@ -193,7 +192,7 @@ pub fn measure_encryption(runner: &Runner) {
     let ceremony = reshare.open_ceremony(rng);
     let (absent, dealers): (Vec<u16>, Vec<u16>) = (0..MEMBER_COUNT).partition(|member| member % 3 == 1);
     let encodings =
-        Vec::from_iter(dealers.iter().map(|&dealer| reshare.expanded_dealings[usize::from(dealer)].clone()));
+        Vec::from_iter(dealers.iter().map(|&dealer| reshare.dealings[usize::from(dealer)].clone()));
     let dealings = verify_dealings(&ceremony, &encodings, rng);
     let dealings: Vec<_> = dealings.iter().collect();
     let sharing = ceremony.derive_public_sharing(&dealings).unwrap();
@@ -260,23 +259,19 @@ pub fn compare_reshare(runner: &Runner) {
     let rng = &mut RandomGenerator::from_seed([3; 32]);
     let reshare = Messages::generate(None, rng).generate_successor(rng);
     let peer_reshare = CommonwareReshare::generate();
-    let run_expanded = |iteration| reshare.run_validator(&reshare.expanded_dealings[..QUORUM], iteration);
-    let sparse_dealings: Vec<_> =
-        (0..QUORUM).map(|row| reshare.expanded_dealings[row * 3 / 2].clone()).collect();
+    let run_quorum = |iteration| reshare.run_validator(&reshare.dealings[..QUORUM], iteration);
+    let sparse_dealings: Vec<_> = (0..QUORUM).map(|row| reshare.dealings[row * 3 / 2].clone()).collect();
     runner.compare_contenders(
         "one validator's whole reshare, 267 dealings",
         [
-            Contender::new("pelagic", run_expanded),
-            Contender::new("pelagic, from compressed points like commonware", |iteration| {
-                reshare.run_validator(&reshare.compact_dealings[..QUORUM], iteration);
-            }),
+            Contender::new("pelagic", run_quorum),
             Contender::new("pelagic, with every third dealer absent", |iteration| {
                 reshare.run_validator(&sparse_dealings, iteration);
             }),
             Contender::new("pelagic, checking all 400 dealings", |iteration| {
-                reshare.run_validator(&reshare.expanded_dealings, iteration)
+                reshare.run_validator(&reshare.dealings, iteration)
             }),
-            Contender::without_ifma(run_expanded),
+            Contender::without_ifma(run_quorum),
             Contender::new("commonware, commitments in G1", |_| peer_reshare.run_validator()),
         ],
     );
@@ -292,7 +287,7 @@ pub fn measure_ceremony_steps(runner: &Runner) {
 fn measure_steps(runner: &Runner, title: &str, messages: &Messages) {
     let create_rng = |iteration: usize| RandomGenerator::from_seed([iteration as u8; 32]);
     let ceremony = &messages.open_ceremony(&mut create_rng(0));
-    let dealings = verify_dealings(ceremony, &messages.expanded_dealings, &mut create_rng(0));
+    let dealings = verify_dealings(ceremony, &messages.dealings, &mut create_rng(0));
     let dealings: Vec<_> = dealings.iter().collect();
     let qualified = if messages.source.is_some() { &dealings[..QUORUM] } else { &dealings };
     let sharing = ceremony.derive_public_sharing(qualified).unwrap();
@@ -310,15 +305,13 @@ fn measure_steps(runner: &Runner, title: &str, messages: &Messages) {
     runner.compare_contenders(
         title,
         [
-            Contender::new("all steps", |iteration| {
-                messages.run_validator(&messages.expanded_dealings, iteration)
-            }),
+            Contender::new("all steps", |iteration| messages.run_validator(&messages.dealings, iteration)),
             Contender::new("verify registrations and open", |iteration| {
                 drop(messages.open_ceremony(&mut create_rng(iteration)))
             }),
             Contender::new("create a dealing", |_| drop(messages.create_dealing(ceremony, MEMBER))),
             Contender::new("verify dealings", |iteration| {
-                verify_in_batches(&messages.expanded_dealings, dealings.len(), iteration)
+                verify_in_batches(&messages.dealings, dealings.len(), iteration)
             }),
             Contender::new("check sub-shares", |iteration| {
                 messages.check_sub_shares(ceremony, &dealings, &mut create_rng(iteration))
@@ -330,13 +323,10 @@ fn measure_steps(runner: &Runner, title: &str, messages: &Messages) {
                 drop(messages.derive_share(ceremony, MEMBER, qualified, &[], &sharing))
             }),
             Contender::new("variant: verify dealings 8 at a time", |iteration| {
-                verify_in_batches(&messages.expanded_dealings, 8, iteration)
+                verify_in_batches(&messages.dealings, 8, iteration)
             }),
             Contender::new("variant: verify dealings one at a time", |iteration| {
-                verify_in_batches(&messages.expanded_dealings, 1, iteration)
-            }),
-            Contender::new("variant: verify compact dealings", |iteration| {
-                verify_in_batches(&messages.compact_dealings, dealings.len(), iteration)
+                verify_in_batches(&messages.dealings, 1, iteration)
             }),
             Contender::new("extra: judge one complaint", |_| {
                 assert_eq!(

@@ -7,7 +7,7 @@ use pelagic_crypto::discrete_log::{SMALL_LOGARITHM_BOUND, find_small_logarithms}
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
-use pelagic_dkg::{Ceremony, DecryptionKey, ShareSources, build_bundle, compute_bundle_digest};
+use pelagic_dkg::{Ceremony, DecryptionKey, Format, ShareSources, build_bundle, compute_bundle_digest};
 
 use super::{Secret, Tester};
 
@@ -19,7 +19,8 @@ pub fn test_verifiable_encryption(tester: &mut Tester) {
     let open_ceremony = |key: &DecryptionKey| {
         let (dealer_keys, receiver_keys) =
             (vec![dealer_key.derive_public_key(); 4], [Some(key.get_encryption_key()); 4]);
-        Ceremony::new(CEREMONY_ID, dealer_keys, &receiver_keys, None).expect("the parameters are valid")
+        Ceremony::new(Format::V2, CEREMONY_ID, dealer_keys, &receiver_keys, None)
+            .expect("the parameters are valid")
     };
     let ceremony = open_ceremony(&DecryptionKey::generate(&mut tester.rng));
     let rng = RefCell::new(tester.rng.fork());
@@ -41,10 +42,11 @@ pub fn test_verifiable_encryption(tester: &mut Tester) {
         let encoding = ceremony.encrypt_verifiably(&dealings[0], &secret, RECEIVERS, &mut rng.borrow_mut());
         let sharing = ceremony.derive_public_sharing(&dealings.each_ref()).expect("the dealings are valid");
         let acknowledged = dealings.map(|dealing| dealing.get_encrypted_sub_share(0));
-        (key, acknowledged, build_bundle(0, [(0, RECEIVERS, &encoding[..])]), sharing)
+        (key, acknowledged, build_bundle(Format::V2, 0, [(0, RECEIVERS, &encoding[..])]), sharing)
     };
     tester.test_operation("share recovery", prepare_recovery, |(key, acknowledged, bundle, sharing)| {
         let sources = ShareSources {
+            format: Format::V2,
             ceremony_id: CEREMONY_ID,
             is_genesis: true,
             receiver: 0,

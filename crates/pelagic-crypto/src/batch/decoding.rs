@@ -6,32 +6,15 @@ use crate::constants::G1_CUBE_ROOT;
 use crate::curve::encoding::{Coordinate, parse_compressed};
 use crate::curve::jacobian::Jacobian;
 use crate::curve::{Affine, CURVE_PARAMETER, PointError};
-use crate::field::{Field, Fp, Fp2, compute_inverse_square_roots};
+use crate::field::{Field, Fp2, compute_inverse_square_roots};
 use crate::g1::G1Affine;
 use crate::g2::G2Affine;
 use crate::lanes::{
     BaseLanes, Lanes, MAX_WIDTH, append_mask, dispatch_lanes, fill_lanes, load_affine, map_lanes,
-    store_affine,
 };
-use crate::limbs::{decode_limbs, subtract_limbs};
 
 /// One subgroup check in lanes takes as long as this many single-point checks.
 const MIN_VECTORIZED_CHECK_COUNT: usize = 5;
-
-/// Decodes uncompressed curve points, which may be outside the subgroup or the identity.
-pub fn decode_points_unchecked(encodings: &[[u8; 96]]) -> Result<Vec<G1Affine>, PointError> {
-    dispatch_lanes!(L, |encodings: &[[u8; 96]]| -> Result<Vec<G1Affine>, PointError> {
-        let mut points = Vec::with_capacity(encodings.len());
-        for chunk in encodings.chunks(MAX_WIDTH) {
-            if append_finite_points::<L>(&mut points, chunk).is_none() {
-                for encoding in chunk {
-                    points.push(G1Affine::from_uncompressed_unchecked(encoding)?);
-                }
-            }
-        }
-        Ok(points)
-    })
-}
 
 /// Decodes compressed curve points, which may be outside the subgroup or the identity.
 pub fn decompress_points_unchecked(encodings: &[[u8; 48]]) -> Result<Vec<G1Affine>, PointError> {
@@ -147,30 +130,4 @@ fn decompress_in_lanes<L: Lanes<Element: Coordinate<SIZE>>, const SIZE: usize>(
         }
     }
     Ok(points)
-}
-
-/// Decodes uncompressed points. Appends nothing and returns `None` if any is invalid or the identity.
-#[inline(always)]
-fn append_finite_points<L: BaseLanes>(points: &mut Vec<G1Affine>, encodings: &[[u8; 96]]) -> Option<()> {
-    const RADIX: Fp = Fp::from_canonical_limbs(Fp::ONE.get_montgomery_limbs());
-    // Reading an integer as a Montgomery form divides it by `RADIX`. Any flag bit puts it above the modulus.
-    let parse_integer = |bytes: &[u8]| {
-        let limbs = decode_limbs(bytes);
-        (subtract_limbs(&limbs, &Fp::MODULUS).1 == 1).then(|| Fp::from_montgomery_limbs_unchecked(limbs))
-    };
-    let mut parsed = [G1Affine::IDENTITY; MAX_WIDTH];
-    for (point, encoding) in parsed.iter_mut().zip(encodings) {
-        *point = Affine { x: parse_integer(&encoding[..48])?, y: parse_integer(&encoding[48..])? };
-    }
-    let radix = L::from_fp(&RADIX);
-    for chunk in parsed[..encodings.len()].chunks_mut(L::WIDTH) {
-        let Affine { x, y } = load_affine::<L>(fill_lanes(chunk));
-        let point = Affine { x: x.multiply(&radix), y: y.multiply(&radix) };
-        if L::encode_mask(!point.y.square().is_equal(&Affine::evaluate_curve(&point.x))) != 0 {
-            return None;
-        }
-        chunk.copy_from_slice(&store_affine(&point)[..chunk.len()]);
-    }
-    points.extend_from_slice(&parsed[..encodings.len()]);
-    Some(())
 }

@@ -6,8 +6,8 @@
 
 mod decoding;
 mod evaluation;
-mod expansion;
 mod fixed_base;
+mod hints;
 mod multi_scalar;
 mod schedule;
 mod secret;
@@ -16,11 +16,13 @@ use alloc::vec;
 use alloc::vec::Vec;
 
 pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
-pub use decoding::{check_subgroup_membership, decode_points_unchecked, decompress_points_unchecked};
+pub use decoding::{check_subgroup_membership, decompress_points_unchecked};
 pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};
-pub use expansion::expand_points_unchecked;
 pub(crate) use fixed_base::multiply_generator_integers;
 pub use fixed_base::multiply_generator_secrets;
+#[cfg(test)]
+pub(crate) use hints::compute_root_candidates;
+pub use hints::{HINT_GROUP_SIZE, compute_point_hints, decompress_hinted_points_unchecked};
 #[cfg(test)]
 pub(crate) use multi_scalar::add_along_chord;
 use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};

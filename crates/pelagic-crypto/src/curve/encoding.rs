@@ -5,9 +5,9 @@ use subtle::Choice;
 use super::Affine;
 use crate::field::{Field, Fp, Fp2};
 
-pub(crate) const COMPRESSED_FLAG: u8 = 0x80;
+const COMPRESSED_FLAG: u8 = 0x80;
 const INFINITY_FLAG: u8 = 0x40;
-pub(crate) const SIGN_FLAG: u8 = 0x20;
+const SIGN_FLAG: u8 = 0x20;
 const FLAG_MASK: u8 = COMPRESSED_FLAG | INFINITY_FLAG | SIGN_FLAG;
 
 /// The reason why bytes do not decode to an acceptable point.
@@ -34,6 +34,9 @@ pub enum PointError {
     /// The identity is not acceptable as a key or signature.
     #[error("point is the identity")]
     Identity,
+    /// A hint does not determine the y coordinates of its four points.
+    #[error("point hint does not determine the y coordinates of its points")]
+    InvalidHint,
 }
 
 /// A coordinate with a `SIZE`-byte encoding.

@@ -5,7 +5,7 @@
 use subtle::Choice;
 
 use super::{Backend, BaseField, Field, Fp, Fp2};
-use crate::batch::add_along_chord;
+use crate::batch::{add_along_chord, compute_root_candidates};
 use crate::curve::jacobian::Jacobian;
 use crate::curve::multiplication::multiply_point;
 use crate::curve::{Affine, Projective};
@@ -163,6 +163,19 @@ fn batch_formulas_keep_the_bounds() {
     let sum = add_along_chord(&x, &y, &x, &slope);
     assert_eq!(G2Projective::from_backend(&sum.to_projective()), G2Projective::GENERATOR.double());
     assert_eq!([sum.x.c0, sum.x.c1, sum.y.c0, sum.y.c1].map(|part| part.magnitude), [1; 4]);
+}
+
+#[test]
+fn hinted_decompression_keeps_the_bounds() {
+    let points = [1, 2, 3, 4].map(|factor| G1Projective::GENERATOR.multiply_u64_vartime(factor).to_affine());
+    let hint = Fp::from_bytes(&crate::batch::compute_point_hints(&points)[0]).unwrap();
+    let squares = points.map(|point| Affine::evaluate_curve(&Bounded::from_fp(&point.x)));
+    let (roots, is_degenerate) = compute_root_candidates(&[(squares, Bounded::from_fp(&hint)); 2]);
+    assert!(!bool::from(is_degenerate));
+    for ((root, square), point) in roots[1].iter().zip(&squares).zip(points) {
+        assert!(root.to_fp() == point.y && bool::from(root.square().is_equal(square)));
+        assert_eq!(bool::from(root.double().is_odd()), point.y.is_lexicographically_largest());
+    }
 }
 
 #[test]

@@ -37,6 +37,33 @@ impl SecretPolynomial {
         Self { coefficients }
     }
 
+    /// Returns the polynomial with one coefficient per entry of `values` whose value at `x` is `values[x]`.
+    ///
+    /// # Panics
+    /// If `values` is empty.
+    pub fn interpolate(mut values: Vec<SecretScalar>) -> Self {
+        let degree = values.len().checked_sub(1).expect("values must not be empty");
+        // Forward differences, divided by factorials, are the coefficients in the basis x (x - 1) .. (x - k + 1).
+        for order in 1..=degree {
+            for index in (order..=degree).rev() {
+                values[index] = &values[index] - &values[index - 1];
+            }
+        }
+        let factorial: Scalar = (1..=degree as u64).map(Scalar::from_u64).product();
+        let mut inverse_factorial = factorial.invert().expect("degree is below the group order");
+        // Horner's rule converts to the basis x^k.
+        for order in (1..=degree).rev() {
+            let point = Scalar::from_u64(order as u64);
+            values[order] *= &inverse_factorial;
+            inverse_factorial *= point;
+            for index in order..degree {
+                let term = &values[index + 1] * &point;
+                values[index] -= &term;
+            }
+        }
+        Self { coefficients: values }
+    }
+
     /// Returns the coefficients, lowest degree first.
     pub fn get_coefficients(&self) -> &[SecretScalar] {
         &self.coefficients

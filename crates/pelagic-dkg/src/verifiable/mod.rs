@@ -3,15 +3,16 @@
 
 mod bundle;
 mod encoding;
+mod knowledge;
 mod prover;
 mod statement;
 #[cfg(test)]
 mod tests;
 mod verifier;
 
-pub(crate) use bundle::decrypt_bundle;
-pub use bundle::{build_bundle, compute_bundle_digest, join_bundle, split_bundle};
-pub use encoding::{compute_ciphertext_size, compute_encryption_size};
+pub(crate) use bundle::CheckedBundle;
+pub use bundle::{build_bundle, compute_bundle_digest, compute_bundle_size, join_bundle, split_bundle};
+pub use encoding::compute_encryption_size;
 use pelagic_crypto::bls::PointError;
 pub(crate) use prover::{encrypt_oversized_chunks, encrypt_sub_shares};
 pub(crate) use statement::Statement;
@@ -52,7 +53,7 @@ pub enum EncryptionError {
         /// The size that the receiver count implies.
         expected: usize,
     },
-    /// A point is not canonical or not on the curve.
+    /// A point is not canonical or not on the curve, or a hint is invalid.
     #[error("the encryption has an invalid point: {0}")]
     InvalidPoint(#[from] PointError),
     /// A scalar is not canonical.
@@ -67,7 +68,7 @@ pub enum EncryptionError {
         bound: u64,
     },
     /// A verification equation fails.
-    #[error("the proof of correct sharing and chunking is invalid")]
+    #[error("a proof of correct sharing, correct chunking or knowledge is invalid")]
     InvalidProof,
 }
 

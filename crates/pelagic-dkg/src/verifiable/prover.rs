@@ -1,4 +1,4 @@
-//! Encryption and both proofs. No branch or address depends on the sub-shares or on accepted nonces.
+//! Encryption and its proofs. No branch or address depends on the sub-shares or on accepted nonces.
 
 use std::iter::{once, repeat_with};
 
@@ -7,7 +7,7 @@ use pelagic_crypto::batch::{
 };
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_crypto::scalar::SecretScalar;
+use pelagic_crypto::scalar::{Scalar, SecretScalar};
 use zeroize::Zeroizing;
 
 use super::encoding::PointBytes;
@@ -78,19 +78,32 @@ pub(super) fn encrypt_chunks(
     }
     let keys: Vec<_> = statement.keys.iter().map(|key| *key.get_point()).collect();
     let randomness = generate_secrets(CHUNK_COUNT, rng);
-    let randomizers = compress_points(&multiply_generator_secrets(&randomness));
-    let ciphertexts = compress_points(&encrypt_small_integers(&keys, &randomness, chunks, chunk_bound));
-    let digest = statement.compute_digest(&randomizers, &ciphertexts);
+    let mut points = multiply_generator_secrets(&randomness);
+    points.extend(encrypt_small_integers(&keys, &randomness, chunks, chunk_bound));
+    let encodings = compress_points(&points);
+    let (randomizers, ciphertexts) = encodings.split_at(CHUNK_COUNT);
+    let digest = statement.compute_digest(randomizers, ciphertexts);
     let prover = Prover { statement, keys, digest, chunks, randomness };
-    let (sharing_points, sharing_responses) = prover.prove_sharing(rng);
-    let (chunking_bytes, chunking_responses) = prover.prove_chunking(sample_mask, rng);
+    let sharing_proof = prover.prove_sharing(rng);
+    let (chunking_proof, masked_sums) = prover.prove_chunking(sample_mask, rng);
+    let proofs = [sharing_proof, chunking_proof, prover.prove_knowledge(randomizers, ciphertexts, rng)];
 
-    let mut bytes = [randomizers, ciphertexts, sharing_points].concat().into_flattened();
-    bytes.extend(chunking_bytes);
-    for response in sharing_responses.iter().chain(&chunking_responses) {
+    let mut bytes = encodings.into_flattened();
+    for proof in &proofs {
+        bytes.extend(compress_points(&proof.points).as_flattened());
+        points.extend(&proof.points);
+    }
+    bytes.extend(masked_sums.as_flattened());
+    for response in proofs.iter().flat_map(|proof| &proof.responses) {
         bytes.extend(response.declassify().to_bytes());
     }
+    bytes.extend(statement.format.compute_hints(&points).as_flattened());
     bytes
+}
+
+struct Proof {
+    points: Vec<G1Affine>,
+    responses: Vec<SecretScalar>,
 }
 
 struct Prover<'input> {
@@ -107,36 +120,33 @@ struct Prover<'input> {
 struct Masking {
     /// `β_k`.
     randomness: Vec<SecretScalar>,
-    /// `X_0`.
-    key: G1Affine,
     /// `X_0`, `U` and `V`.
-    points: Vec<PointBytes>,
+    points: Vec<G1Affine>,
     challenge: BitChallenge,
     masked_sums: [[u8; 8]; REPETITION_COUNT],
 }
 
 impl Prover<'_> {
     /// Returns `F, A, Y` and `u, v`.
-    fn prove_sharing(&self, rng: &mut RandomGenerator) -> (Vec<PointBytes>, Vec<SecretScalar>) {
+    fn prove_sharing(&self, rng: &mut RandomGenerator) -> Proof {
         let weights = self.statement.derive_receiver_weights(&self.digest);
         let mut nonces = generate_secrets(2, rng);
         let mut points = multiply_generator_secrets(&nonces);
         let combined_key = sum_products_vartime(&self.keys, &weights);
         points.push((combined_key.multiply_secret(&nonces[0]) + points[1]).to_affine());
-        let points = compress_points(&points);
 
-        let challenge = derive_sharing_challenge(&self.digest, &points);
+        let challenge = derive_sharing_challenge(&self.digest, &compress_points(&points));
         nonces[0] += &(&SecretScalar::sum_products(&self.randomness, &compute_radix_powers()) * &challenge);
         nonces[1] += &(&SecretScalar::sum_products(&join_chunks(self.chunks), &weights) * &challenge);
-        (points, nonces)
+        Proof { points, responses: nonces }
     }
 
-    /// Returns `X_0 || U || V || D || W || z` and `t`.
+    /// Returns `X_0, U, V, D, W` and `t`, and `z`.
     fn prove_chunking(
         &self,
         sample_mask: &dyn Fn(&mut RandomGenerator) -> i64,
         rng: &mut RandomGenerator,
-    ) -> (Vec<u8>, Vec<SecretScalar>) {
+    ) -> (Proof, [[u8; 8]; REPETITION_COUNT]) {
         let mask_secret = SecretScalar::generate(rng);
         let masking = loop {
             if let Some(masking) = self.attempt_masking(&mask_secret, sample_mask, rng) {
@@ -145,17 +155,33 @@ impl Prover<'_> {
         };
         let mut nonces = generate_secrets(1 + self.keys.len(), rng);
         let mut points = multiply_generator_secrets(&nonces);
-        points.push(sum_products_secret(&[&[masking.key], &self.keys[..]].concat(), &nonces).to_affine());
-        let points = compress_points(&points);
+        points
+            .push(sum_products_secret(&[&masking.points[..1], &self.keys[..]].concat(), &nonces).to_affine());
 
-        let challenge = masking.challenge.derive_weights(&masking.masked_sums, &points);
+        let challenge = masking.challenge.derive_weights(&masking.masked_sums, &compress_points(&points));
         nonces[0] += &SecretScalar::sum_products(&masking.randomness, &challenge.repetition_weights);
         for (nonce, weights) in nonces[1..].iter_mut().zip(challenge.chunk_weights.chunks(CHUNK_COUNT)) {
             *nonce += &SecretScalar::sum_products(&self.randomness, weights);
         }
-        let sections =
-            [masking.points.as_flattened(), points.as_flattened(), masking.masked_sums.as_flattened()];
-        (sections.concat(), nonces)
+        (Proof { points: [masking.points, points].concat(), responses: nonces }, masking.masked_sums)
+    }
+
+    /// Returns `T` and `o`.
+    fn prove_knowledge(
+        &self,
+        randomizers: &[PointBytes],
+        ciphertexts: &[PointBytes],
+        rng: &mut RandomGenerator,
+    ) -> Proof {
+        let statements =
+            Vec::from_iter(self.statement.iterate_knowledge_statements(randomizers, ciphertexts));
+        let mut nonces = generate_secrets(statements.len(), rng);
+        let points = multiply_generator_secrets(&nonces);
+        for ((nonce, point), statement) in nonces.iter_mut().zip(&points).zip(statements) {
+            let factors = statement.derive_factors(&point.to_compressed(), Scalar::ONE);
+            *nonce += &SecretScalar::sum_products(&self.randomness, &factors);
+        }
+        Proof { points, responses: nonces }
     }
 
     /// With honest chunks and masks, the probability of `None` does not depend on the chunks.
@@ -173,9 +199,8 @@ impl Prover<'_> {
         let exponents: Vec<_> =
             once(mask_secret).chain(&randomness).cloned().chain(masked_exponents).collect();
         let points = multiply_generator_secrets(&exponents);
-        let (key, points) = (points[0], compress_points(&points));
 
-        let challenge = BitChallenge::derive(&self.digest, &points, self.keys.len());
+        let challenge = BitChallenge::derive(&self.digest, &compress_points(&points), self.keys.len());
         for (chunk, &row) in self.chunks.iter().zip(&challenge.rows) {
             for (sums, word) in sums.chunks_exact_mut(64).zip([row as i64, (row >> 64) as i64]) {
                 for (bit, sum) in sums.iter_mut().enumerate() {
@@ -187,7 +212,6 @@ impl Prover<'_> {
         let signs = sums.iter().fold(0, |signs, sum| signs | sum | (max_sum - sum));
         (signs >= 0).then(|| Masking {
             randomness,
-            key,
             points,
             challenge,
             masked_sums: sums.map(i64::to_be_bytes),

@@ -9,11 +9,14 @@ use pelagic_crypto::schnorr::AuthenticationKey;
 use pelagic_crypto::transcript::Transcript;
 
 use super::encoding::PointBytes;
+use super::knowledge::KnowledgeStatement;
 use super::{CHUNK_COUNT, RADIX, REPETITION_COUNT};
+use crate::Format;
 
-/// What both proofs are bound to.
+/// What the proofs are bound to.
 #[derive(Clone)]
 pub(crate) struct Statement {
+    pub format: Format,
     pub ceremony_id: [u8; 32],
     pub dealer: u16,
     pub dealing_hash: [u8; 32],
@@ -35,6 +38,22 @@ impl Statement {
             .append(randomizers.as_flattened())
             .append(ciphertexts.as_flattened())
             .finalize()
+    }
+
+    /// Yields the statement of each proof of knowledge.
+    pub(super) fn iterate_knowledge_statements<'bytes>(
+        &self,
+        randomizers: &'bytes [PointBytes],
+        ciphertexts: &'bytes [PointBytes],
+    ) -> impl Iterator<Item = KnowledgeStatement<'bytes>> {
+        (0..self.format.count_knowledge_proofs(self.receivers.len())).map(move |index| KnowledgeStatement {
+            ceremony_id: self.ceremony_id,
+            dealer: self.dealer,
+            receiver: self.receivers[index],
+            key: self.keys[index].to_bytes(),
+            randomizers,
+            ciphertexts: &ciphertexts[index * CHUNK_COUNT..][..CHUNK_COUNT],
+        })
     }
 
     /// Returns `x^i` for each receiver.

@@ -8,7 +8,7 @@ use pelagic_crypto::schnorr::AuthenticationKey;
 use serde::Deserialize;
 
 use super::*;
-use crate::DecryptionKey;
+use crate::{DecryptionKey, Format};
 
 #[derive(Deserialize)]
 struct Vector {
@@ -49,7 +49,14 @@ fn matches_the_independent_vectors() {
     for vector in vectors {
         let Vector { name, ceremony_id, dealer, dealing_hash, receivers, encoding, .. } = vector;
         let keys = vector.keys.as_chunks().0.iter().map(|key| AuthenticationKey::from_bytes(key).unwrap());
-        let statement = Statement { ceremony_id, dealer, dealing_hash, receivers, keys: keys.collect() };
+        let statement = Statement {
+            format: Format::V1,
+            ceremony_id,
+            dealer,
+            dealing_hash,
+            receivers,
+            keys: keys.collect(),
+        };
         let commitments = decompress_points_unchecked(vector.commitments.as_chunks().0).unwrap();
         let verdict = verify_encryption(&statement, &commitments, &encoding, &mut rng);
         assert_eq!(verdict.is_ok(), vector.is_valid, "{name}: {verdict:?}");
@@ -57,18 +64,34 @@ fn matches_the_independent_vectors() {
         let Some(Decryption { receiver, secret_key, bundle_digest, sub_share }) = vector.decryption else {
             continue;
         };
-        let bundle = build_bundle(receiver, [(dealer, &statement.receivers[..], &encoding[..])]);
+        let bundle =
+            build_bundle(statement.format, receiver, [(dealer, &statement.receivers[..], &encoding[..])]);
         assert_eq!(compute_bundle_digest(&ceremony_id, receiver, &bundle), bundle_digest, "{name}");
         let key = DecryptionKey::from_bytes(&secret_key).unwrap();
-        let sub_shares = decrypt_bundle(&bundle, &key, statement.receivers.len()).expect(&name);
-        assert_eq!((sub_shares[0].0, *sub_shares[0].1.to_bytes()), (dealer, sub_share), "{name}");
+        assert_eq!(*decrypt_sub_share(&statement, &encoding, receiver, &key).to_bytes(), sub_share, "{name}");
     }
 }
 
 fn create_statement(receivers: Vec<u16>, rng: &mut RandomGenerator) -> (Statement, Vec<DecryptionKey>) {
     let decryption_keys: Vec<_> = receivers.iter().map(|_| DecryptionKey::generate(rng)).collect();
     let keys = decryption_keys.iter().map(|key| key.0.derive_public_key()).collect();
-    (Statement { ceremony_id: [1; 32], dealer: 5, dealing_hash: [2; 32], receivers, keys }, decryption_keys)
+    (
+        Statement {
+            format: Format::V2,
+            ceremony_id: [1; 32],
+            dealer: 5,
+            dealing_hash: [2; 32],
+            receivers,
+            keys,
+        },
+        decryption_keys,
+    )
+}
+
+fn check_bundle(statement: &Statement, encoding: &[u8], receiver: u16, key: &DecryptionKey) -> CheckedBundle {
+    let Statement { format, ceremony_id, dealer, .. } = *statement;
+    let bundle = build_bundle(format, receiver, [(dealer, &statement.receivers[..], encoding)]);
+    CheckedBundle::check_bundle(format, ceremony_id, receiver, key.get_encryption_key(), &bundle).unwrap()
 }
 
 fn decrypt_sub_share(
@@ -77,8 +100,10 @@ fn decrypt_sub_share(
     receiver: u16,
     key: &DecryptionKey,
 ) -> SecretScalar {
-    let bundle = build_bundle(receiver, [(statement.dealer, &statement.receivers[..], encoding)]);
-    decrypt_bundle(&bundle, key, statement.receivers.len()).unwrap().remove(0).1
+    let bundle = check_bundle(statement, encoding, receiver, key);
+    let (dealer, sub_share) = bundle.decrypt_sub_shares(key, statement.receivers.len()).unwrap().remove(0);
+    assert_eq!(dealer, statement.dealer);
+    sub_share
 }
 
 #[test]
@@ -135,8 +160,8 @@ fn oversized_chunks_need_the_search_for_victims_only() {
     let sub_shares = [(); 2].map(|()| SecretScalar::generate(rng));
     let encoding = encrypt_oversized_chunks(&statement, &sub_shares, &[1], u64::MAX, rng);
     let decrypts_with_zero_bound = |receiver: u16| {
-        let bundle = build_bundle(receiver, [(5, &statement.receivers[..], &encoding[..])]);
-        decrypt_bundle(&bundle, &keys[usize::from(receiver)], 0).is_some()
+        let key = &keys[usize::from(receiver)];
+        check_bundle(&statement, &encoding, receiver, key).decrypt_sub_shares(key, 0).is_some()
     };
     assert_eq!([0, 1].map(decrypts_with_zero_bound), [true, false]);
 }

@@ -1,8 +1,8 @@
-//! Checks all equations of both proofs with one multi-scalar multiplication.
+//! Checks all equations of an encryption with one multi-scalar multiplication.
 
 use std::iter::repeat_with;
 
-use pelagic_crypto::batch::{decompress_points_unchecked, sum_products_vartime};
+use pelagic_crypto::batch::sum_products_vartime;
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::sum_weighted_powers;
 use pelagic_crypto::random::RandomGenerator;
@@ -19,9 +19,11 @@ pub(crate) fn verify_encryption(
     encoding: &[u8],
     rng: &mut RandomGenerator,
 ) -> Result<(), EncryptionError> {
-    let Some(sections) = Sections::parse(encoding, statement.receivers.len())? else { return Ok(()) };
+    let Some(sections) = Sections::parse(statement.format, encoding, statement.receivers.len())? else {
+        return Ok(());
+    };
     let factors = combine_equations(statement, &sections, commitments.len(), rng)?;
-    let mut points = decompress_points_unchecked(sections.points)?;
+    let mut points = statement.format.decompress_points(sections.points, sections.hints)?;
     points.extend(statement.keys.iter().map(|key| key.get_point()).chain(commitments));
     points.push(G1Affine::GENERATOR);
     let is_valid = sum_products_vartime(&points, &factors).clear_cofactor().is_identity();
@@ -83,6 +85,15 @@ fn combine_equations(
     factors.extend(repetition_weights.iter().map(|weight| weight_4 * weight)); // U
     factors.extend(repetition_weights); // V
     factors.extend([weight_4].into_iter().chain(weights_5).chain([Scalar::ONE])); // D, W
+    let statements = statement.iterate_knowledge_statements(sections.randomizers, sections.ciphertexts);
+    for (index, statement) in statements.enumerate() {
+        let response = Scalar::from_bytes(&sections.knowledge_responses[index]);
+        let weight_7 = Scalar::generate_weight(rng);
+        let terms = statement.derive_factors(&sections.knowledge_points[index], weight_7);
+        factors.iter_mut().zip(terms).for_each(|(factor, term)| *factor += term); // R
+        factors.push(weight_7); // T
+        generator_factor += weight_7 * response.ok_or(EncryptionError::InvalidScalar)?;
+    }
     factors.extend(key_factors);
     let scale = weight_2 * sharing_challenge;
     let scaled_weights: Vec<_> = receiver_weights.iter().map(|weight| scale * weight).collect();

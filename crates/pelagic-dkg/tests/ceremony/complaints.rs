@@ -8,13 +8,13 @@ use pelagic_crypto::transcript::Transcript;
 use pelagic_dkg::{Complaint, ComplaintError, Dealing, ShareError};
 
 use crate::fixture::{
-    Fixture, MEMBER_COUNT, add_torsion, decode_point, encode_identity, list_invalid_keys,
+    Fixture, MEMBER_COUNT, THRESHOLD, add_torsion, decode_point, encode_identity, list_invalid_keys,
     recover_acknowledged_share,
 };
 
 /// Returns dealer 1's dealing with an invalid sub-share for receiver 4, and that receiver's complaint.
 fn create_valid_complaint(fixture: &mut Fixture) -> (Dealing, Complaint) {
-    let dealing = fixture.verify_edited(1, |content| content.ciphertexts[4][31] ^= 1).unwrap();
+    let dealing = fixture.create_faulty_dealing(1, &[4]);
     let complaints =
         fixture.ceremony.check_sub_shares(4, &fixture.decryption_keys[4], &[&dealing], &mut fixture.rng);
     let [complaint] = complaints.try_into().unwrap();
@@ -26,18 +26,18 @@ fn create_valid_complaint(fixture: &mut Fixture) -> (Dealing, Complaint) {
 fn exactly_the_cheated_receivers_complain_and_every_complaint_is_upheld() {
     for mut fixture in Fixture::create_both_kinds() {
         let mut dealings = fixture.create_dealings(0..4);
-        // A wrong scalar, a plaintext above the group order, and a commitment that is wrong for everyone.
-        dealings.push(fixture.verify_edited(4, |content| content.ciphertexts[0][31] ^= 1).unwrap());
-        dealings.push(fixture.verify_edited(5, |content| content.ciphertexts[9][0] ^= 0x80).unwrap());
+        // Wrong scalars, a plaintext above the group order, and a commitment that is wrong for everyone.
+        dealings.push(fixture.create_faulty_dealing(4, &[0, 5, 6]));
+        dealings.push(fixture.verify_edited(5, |content| content.ciphertexts[3][0] ^= 0x80).unwrap());
         dealings
-            .push(fixture.verify_edited(6, |content| content.commitments[3] = encode_identity()).unwrap());
+            .push(fixture.verify_edited(6, |content| content.commitments[4] = encode_identity()).unwrap());
         let dealings: Vec<_> = dealings.iter().collect();
         let Fixture { ceremony, decryption_keys, rng, .. } = &mut fixture;
         let sharing = ceremony.derive_public_sharing(&dealings).unwrap();
         for (receiver, key) in (0..).zip(decryption_keys.iter()) {
             let complaints = ceremony.check_sub_shares(receiver, key, &dealings, rng);
             let expected: &[u16] = match receiver {
-                0 => &[4, 6],
+                0 | 5 | 6 => &[4, 6],
                 9 => &[5, 6],
                 _ => &[6],
             };
@@ -124,14 +124,14 @@ fn a_replayed_complaint_blames_neither_dealer_nor_receiver() {
 #[test]
 fn a_disclosed_key_decrypts_only_its_own_ciphertext() {
     let mut fixture = Fixture::create_genesis();
-    // Each entry holds a disclosed key, the pad's salt, the ciphertext, and the sub-share times g1.
+    // Each entry holds a disclosed key, the pad's salt, any ciphertext, and the sub-share times g1.
     let mut entries = Vec::new();
     // The second attempt reuses every long-lived key and every encryption key.
     for ceremony_id in [[8; 32], [9; 32]] {
         fixture.ceremony = fixture.rebuild_ceremony(ceremony_id, |_| ()).unwrap();
         for dealing in fixture.create_dealings(0..2) {
             let content = dealing.to_content();
-            for (receiver, key) in (0u16..3).zip(&fixture.decryption_keys) {
+            for (receiver, key) in (0u16..8).zip(&fixture.decryption_keys).skip(4) {
                 let salt = Transcript::new("PELAGIC-SUB-SHARE-PAD-V1")
                     .append(ceremony_id)
                     .append(content.dealer.to_be_bytes())
@@ -144,15 +144,21 @@ fn a_disclosed_key_decrypts_only_its_own_ciphertext() {
                 let commitments: Vec<_> =
                     content.commitments.iter().map(|bytes| decode_point(bytes).to_affine()).collect();
                 let expected = evaluate_polynomials_vartime(&[&commitments], receiver)[0];
-                entries.push((shared_key, salt, content.ciphertexts[usize::from(receiver)], expected));
+                let ciphertext =
+                    usize::from(receiver).checked_sub(THRESHOLD - 1).map(|index| content.ciphertexts[index]);
+                entries.push((shared_key, salt, ciphertext, expected));
             }
         }
     }
     for (key_index, (shared_key, ..)) in entries.iter().enumerate() {
         for (ciphertext_index, (_, salt, ciphertext, expected)) in entries.iter().enumerate() {
-            let pad = derive_key::<32>(salt, shared_key, &[]);
-            let plaintext =
-                SecretScalar::from_bytes(&std::array::from_fn(|index| pad[index] ^ ciphertext[index]));
+            let pad = derive_key::<64>(salt, shared_key, &[]);
+            let plaintext = match ciphertext {
+                Some(ciphertext) => {
+                    SecretScalar::from_bytes(&std::array::from_fn(|index| pad[index] ^ ciphertext[index]))
+                }
+                None => Some(SecretScalar::from_wide_bytes(&pad)),
+            };
             let is_sub_share = plaintext.is_some_and(|scalar| {
                 G1Projective::multiply_generator_secret(&scalar).to_affine() == *expected
             });

@@ -2,24 +2,17 @@
 
 use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::g1::G1Projective;
-use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::scalar::SecretScalar;
-use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_dkg::{CeremonyError, DealingError};
 
 use crate::fixture::{Fixture, MEMBER_COUNT, THRESHOLD, add_torsion, decode_point, list_invalid_keys};
 
 #[test]
-fn rejects_consistent_dealings_of_another_degree() {
+fn rejects_dealings_of_another_degree() {
     for mut fixture in Fixture::create_both_kinds() {
         for actual in [1, THRESHOLD - 1, THRESHOLD, THRESHOLD + 1, usize::from(MEMBER_COUNT) + 1] {
-            let Fixture { ceremony, source, rng, .. } = &mut fixture;
-            let secret = source
-                .as_ref()
-                .map_or_else(|| SecretScalar::generate(rng), |source| source.shares[2].clone());
-            let polynomial = SecretPolynomial::generate(secret, actual, rng);
-            let content =
-                ceremony.create_dealing_content(2, &polynomial, &AuthenticationSecretKey::generate(rng), rng);
+            let mut content = fixture.create_dealing(2).to_content();
+            content.commitments.resize(actual, content.ephemeral_key);
             let expected = (actual != THRESHOLD)
                 .then_some(DealingError::WrongCommitmentCount { actual, expected: THRESHOLD });
             assert_eq!(fixture.verify_content(&content).err(), expected);
@@ -32,14 +25,14 @@ fn rejects_consistent_dealings_of_another_degree() {
 #[test]
 fn rejects_missing_and_surplus_ciphertexts() {
     let mut fixture = Fixture::create_genesis();
-    for actual in [0, 9, 11] {
+    for actual in [0, 3, 5, 10] {
         let error =
             fixture.verify_edited(1, |content| content.ciphertexts.resize(actual, [0; 32])).unwrap_err();
-        assert_eq!(error, DealingError::WrongCiphertextCount { actual, expected: 10 });
+        assert_eq!(error, DealingError::WrongCiphertextCount { actual, expected: 4 });
     }
-    fixture.ceremony = fixture.rebuild_ceremony([9; 32], |keys| keys[4] = None).unwrap();
-    let error = fixture.verify_edited(1, |content| content.ciphertexts[4][0] = 1).unwrap_err();
-    assert_eq!(error, DealingError::UnexpectedCiphertext(4));
+    fixture.ceremony = fixture.rebuild_ceremony([9; 32], |keys| keys[7] = None).unwrap();
+    let error = fixture.verify_edited(1, |content| content.ciphertexts[1][0] = 1).unwrap_err();
+    assert_eq!(error, DealingError::UnexpectedCiphertext(7));
 }
 
 #[test]
@@ -186,7 +179,7 @@ fn a_dealing_replayed_into_another_ceremony_is_rejected_without_blaming_its_deal
     for mut fixture in Fixture::create_both_kinds() {
         let dealing = fixture.create_dealing(1);
         fixture.ceremony = fixture.rebuild_ceremony([9; 32], |_| ()).unwrap();
-        let mut bytes = dealing.encode_compact();
+        let mut bytes = dealing.encode();
         assert_eq!(fixture.verify_encoding(&bytes).unwrap_err(), DealingError::WrongCeremony);
         assert!(!DealingError::WrongCeremony.is_dealer_fault());
         bytes[1..33].fill(9);

@@ -35,15 +35,10 @@ fn generate_mutations(original: &[u8], seed: u8) -> Vec<Vec<u8>> {
 fn mutated_dealings_are_rejected_without_blaming_the_dealer() {
     for mut fixture in Fixture::create_both_kinds() {
         let dealing = fixture.create_dealing(1);
-        let compact = dealing.encode_compact();
-        let mutations =
-            [generate_mutations(&compact, 1), generate_mutations(&dealing.encode_expanded(), 2)].concat();
+        let mutations = generate_mutations(&dealing.encode(), 1);
         let encodings: Vec<_> = mutations.iter().map(Vec::as_slice).collect();
-        for (bytes, verdict) in
-            encodings.iter().zip(fixture.ceremony.verify_dealings(&encodings, &mut fixture.rng))
-        {
-            // Truncating an expanded dealing can leave exactly the compact one.
-            assert!(verdict.map_or_else(|error| !error.is_dealer_fault(), |_| *bytes == compact));
+        for verdict in fixture.ceremony.verify_dealings(&encodings, &mut fixture.rng) {
+            assert!(!verdict.unwrap_err().is_dealer_fault());
         }
     }
 }
@@ -52,16 +47,11 @@ fn mutated_dealings_are_rejected_without_blaming_the_dealer() {
 fn signed_mutated_dealings_are_rejected_or_reencode_identically() {
     for mut fixture in Fixture::create_both_kinds() {
         let mut accepted_count = 0;
-        for mutation in generate_mutations(&fixture.create_dealing(1).encode_compact(), 3) {
+        for mutation in generate_mutations(&fixture.create_dealing(1).encode(), 3) {
             let Ok(content) = DealingContent::decode_unchecked(&mutation) else { continue };
             let bytes = content.sign_and_encode(&fixture.dealer_keys[1]);
             if let Ok(dealing) = fixture.ceremony.verify_dealings(&[&bytes], &mut fixture.rng).remove(0) {
-                assert_eq!(dealing.encode_compact(), bytes);
-                let reparsed = fixture
-                    .ceremony
-                    .verify_dealings(&[&dealing.encode_expanded()], &mut fixture.rng)
-                    .remove(0);
-                assert_eq!(reparsed.unwrap().get_hash(), dealing.get_hash());
+                assert_eq!(dealing.encode(), bytes);
                 accepted_count += 1;
             }
         }
@@ -70,60 +60,37 @@ fn signed_mutated_dealings_are_rejected_or_reencode_identically() {
 }
 
 #[test]
-fn rejects_an_expansion_with_a_negated_y_coordinate() {
+fn a_signed_wrong_hint_or_sign_bit_is_the_dealers_fault() {
     let mut fixture = Fixture::create_genesis();
-    let dealing = fixture.create_dealing(1);
-    let mut content = dealing.to_content();
-    content.commitments[THRESHOLD - 1][0] ^= 0x20;
-    let negated = fixture.verify_content(&content).unwrap().encode_expanded();
-    let mut bytes = dealing.encode_expanded();
-    *bytes.last_chunk_mut::<48>().unwrap() = *negated.last_chunk().unwrap();
-    assert_eq!(fixture.verify_encoding(&bytes).unwrap_err(), DealingError::InvalidExpansion);
-}
-
-#[test]
-fn both_encodings_accept_the_same_flag_bits() {
-    let mut fixture = Fixture::create_genesis();
-    let mut content = fixture.create_dealing(1).to_content();
-    let mut accepted_count = 0;
-    for point in [content.commitments[1], encode_identity(), add_torsion(encode_identity())] {
-        content.commitments[1] = point;
-        let valid = fixture.verify_content(&content).unwrap();
-        let expansion = valid.encode_expanded().split_off(valid.encode_compact().len());
-        for flags in 0..8 {
-            content.commitments[1][0] = point[0] & 0x1f | flags << 5;
-            let compact = content.sign_and_encode(&fixture.dealer_keys[1]);
-            let expanded = [compact.as_slice(), &expansion].concat();
-            let is_valid =
-                fixture.verify_encoding(&compact).is_ok_and(|dealing| dealing.encode_expanded() == expanded);
-            assert_eq!(fixture.verify_encoding(&expanded).is_ok(), is_valid, "flags {flags:03b}");
-            accepted_count += usize::from(is_valid);
-        }
+    let original = fixture.create_dealing(1).to_content();
+    let [mut wrong_hint, mut wrong_sign] = [original.clone(), original];
+    wrong_hint.hints[0][47] ^= 1;
+    wrong_sign.commitments[3][0] ^= 0x20;
+    for content in [wrong_hint, wrong_sign] {
+        let error = fixture.verify_encoding(&content.sign_and_encode(&fixture.dealer_keys[1])).unwrap_err();
+        assert!(error == DealingError::InvalidCommitment(PointError::InvalidHint) && error.is_dealer_fault());
     }
-    assert_eq!(accepted_count, 3);
 }
 
 #[test]
-fn identity_and_order_3_commitments_survive_both_encodings() {
+fn only_a_commitment_without_a_hint_may_be_the_identity() {
     let mut fixture = Fixture::create_genesis();
-    let points = [encode_identity(), add_torsion(encode_identity())];
-    let dealing =
-        fixture.verify_edited(1, |content| content.commitments[1..3].copy_from_slice(&points)).unwrap();
-    assert_eq!(
-        fixture.verify_encoding(&dealing.encode_expanded()).unwrap().to_content().commitments[1..3],
-        points
-    );
+    let points = [add_torsion(encode_identity()), encode_identity()];
+    let dealing = fixture.verify_edited(1, |content| content.commitments[3..5].copy_from_slice(&points));
+    assert_eq!(dealing.unwrap().to_content().commitments[3..5], points);
+    let result = fixture.verify_edited(1, |content| content.commitments[3] = encode_identity());
+    assert_eq!(result.unwrap_err(), DealingError::InvalidCommitment(PointError::Identity));
 }
 
 #[test]
 fn names_the_cause_of_a_framing_error() {
     let mut fixture = Fixture::create_genesis();
-    let mut bytes = fixture.create_dealing(1).encode_compact();
+    let mut bytes = fixture.create_dealing(1).encode();
     assert_eq!(fixture.verify_encoding(&[]).unwrap_err(), DealingError::Malformed(0));
     bytes.push(0);
     assert_eq!(fixture.verify_encoding(&bytes).unwrap_err(), DealingError::Malformed(bytes.len()));
-    bytes[0] = 2;
-    assert_eq!(fixture.verify_encoding(&bytes).unwrap_err(), DealingError::UnsupportedVersion(2));
+    bytes[0] = 3;
+    assert_eq!(fixture.verify_encoding(&bytes).unwrap_err(), DealingError::UnsupportedVersion(3));
 }
 
 #[test]
@@ -162,7 +129,7 @@ fn names_the_cause_of_an_invalid_sharing() {
 #[test]
 fn rejects_mutated_complaints() {
     let mut fixture = Fixture::create_genesis();
-    let dealing = fixture.verify_edited(1, |content| content.ciphertexts.fill([0; 32])).unwrap();
+    let dealing = fixture.create_faulty_dealing(1, &[4]);
     let original =
         fixture.ceremony.create_complaint(4, &fixture.decryption_keys[4], &dealing, &mut fixture.rng);
     let is_upheld = |bytes: &[u8]| {

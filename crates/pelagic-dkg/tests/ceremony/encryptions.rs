@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use pelagic_crypto::batch::{compute_point_hints, decompress_points_unchecked};
 use pelagic_crypto::bls::PointError;
 use pelagic_crypto::g1::G1Projective;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{
-    Dealing, EncryptionError, ShareError, ShareSources, build_bundle, compute_bundle_digest,
-    compute_ciphertext_size, compute_encryption_size,
+    Dealing, EncryptionError, Format, ShareError, ShareSources, build_bundle, compute_bundle_digest,
+    compute_bundle_size, compute_encryption_size,
 };
 
 use crate::fixture::{
@@ -15,9 +16,14 @@ use crate::fixture::{
 };
 
 const RECEIVERS: [u16; 3] = [0, 4, 9];
-/// The offsets of `z` and `u` in an encryption to [`RECEIVERS`].
-const SUMS_OFFSET: usize = (278 + 17 * 3) * 48;
+/// The offsets of `z`, `u` and the hints in an encryption to [`RECEIVERS`].
+const SUMS_OFFSET: usize = (278 + 18 * 3) * 48;
 const RESPONSES_OFFSET: usize = SUMS_OFFSET + 128 * 8;
+const HINTS_OFFSET: usize = RESPONSES_OFFSET + (3 + 2 * 3) * 32;
+/// The size of a bundle record, and the offsets of its `C_i` and `T_i`.
+const RECORD_SIZE: usize = 1619;
+const CIPHERTEXT_OFFSET: usize = 771;
+const PROOF_OFFSET: usize = 1539;
 
 /// Dealer 1's valid encryption to [`RECEIVERS`].
 struct Encryption {
@@ -46,8 +52,14 @@ impl Encryption {
         self.fixture.ceremony.verify_encryption(&self.dealing, receivers, &encoding, &mut self.fixture.rng)
     }
 
+    /// Recomputes the hints, unless a point is invalid.
     fn verify_overwritten(&mut self, offset: usize, bytes: &[u8]) -> Result<(), EncryptionError> {
-        self.verify_edited(&RECEIVERS, |encoding| encoding[offset..][..bytes.len()].copy_from_slice(bytes))
+        self.verify_edited(&RECEIVERS, |encoding| {
+            encoding[offset..][..bytes.len()].copy_from_slice(bytes);
+            if let Ok(points) = decompress_points_unchecked(encoding[..SUMS_OFFSET].as_chunks().0) {
+                encoding[HINTS_OFFSET..].copy_from_slice(compute_point_hints(&points).as_flattened());
+            }
+        })
     }
 }
 
@@ -67,22 +79,24 @@ fn visit_share_sources(mut fixture: Fixture, check: impl Fn(&Fixture, &[&Dealing
     let dealings: Vec<_> = dealings.iter().collect();
     let encryptions = [0, 1, 3, 4, 6].map(|dealer| {
         let (dealing, secret) = (dealings[dealer], &secrets[dealer]);
-        let mut encoding = match dealer {
+        let encoding = match dealer {
             1 => ceremony.encrypt_oversized_chunks(dealing, secret, &RECEIVERS, &[4, 9], 0, rng),
             3 => ceremony.encrypt_oversized_chunks(dealing, secret, &RECEIVERS, &[4, 9], u64::MAX, rng),
             4 => ceremony.encrypt_oversized_chunks(dealing, secret, &RECEIVERS, &[4], u64::MAX, rng),
             _ => ceremony.encrypt_verifiably(dealing, secret, &RECEIVERS, rng),
         };
         assert_eq!(ceremony.verify_encryption(dealing, &RECEIVERS, &encoding, rng), Ok(()));
-        encoding.truncate(compute_ciphertext_size(RECEIVERS.len()));
         (dealer as u16, encoding)
     });
     for receiver in RECEIVERS {
         let bundle = build_bundle(
+            Format::V2,
             receiver,
             encryptions.iter().map(|(dealer, bytes)| (*dealer, &RECEIVERS[..], &bytes[..])),
         );
+        assert_eq!(bundle.len(), compute_bundle_size(Format::V2, encryptions.len()));
         let sources = ShareSources {
+            format: Format::V2,
             ceremony_id: ceremony.get_id(),
             is_genesis: fixture.source.is_none(),
             receiver,
@@ -114,10 +128,10 @@ fn recovery_names_each_wrong_source() {
     visit_share_sources(Fixture::create_reshare(), |fixture, _, sources| {
         let key = &fixture.decryption_keys[usize::from(sources.receiver)];
         let mut modified_bundle = sources.bundle.to_vec();
-        let chunk = modified_bundle.last_chunk_mut().unwrap();
+        let chunk = modified_bundle[CIPHERTEXT_OFFSET..].first_chunk_mut().unwrap();
         *chunk = add_torsion(*chunk);
         let mut corrupt = sources.acknowledged.to_vec();
-        corrupt[0].ciphertext[31] ^= 1;
+        corrupt[0].ephemeral_key = corrupt[1].ephemeral_key;
         for (sources, expected) in [
             (ShareSources { bundle: &modified_bundle, ..sources }, ShareError::WrongBundle),
             (ShareSources { bundle: &[], ..sources }, ShareError::WrongBundle),
@@ -128,6 +142,7 @@ fn recovery_names_each_wrong_source() {
                 ShareSources { receiver: 10, bundle: &[], bundle_digest: None, ..sources },
                 ShareError::UnknownReceiver(10),
             ),
+            (ShareSources { format: Format::V1, ..sources }, ShareError::InvalidBundle),
             (ShareSources { dealings: &[], ..sources }, ShareError::InvalidDealers),
             (ShareSources { dealings: &[sources.dealings[0]; 2], ..sources }, ShareError::InvalidDealers),
             (ShareSources { acknowledged: &corrupt[1..], ..sources }, ShareError::MissingSubShare(5)),
@@ -135,12 +150,48 @@ fn recovery_names_each_wrong_source() {
         ] {
             assert_eq!(sources.recover_share(key), Err(expected));
         }
-        assert_eq!(sources.recover_share(&fixture.decryption_keys[1]), Err(ShareError::UndecryptableBundle));
+        assert_eq!(sources.recover_share(&fixture.decryption_keys[1]), Err(ShareError::InvalidBundle));
 
         // The same dealer's ciphertext from another dealing is ignored.
         corrupt[0].dealing_hash[0] ^= 1;
         corrupt.push(sources.acknowledged[0]);
         assert!(ShareSources { acknowledged: &corrupt, ..sources }.recover_share(key).is_ok());
+    });
+}
+
+/// More than `f` dishonest members can activate a bundle that no correct member has verified.
+#[test]
+fn an_agreed_bundle_is_not_decrypted_without_valid_proofs_of_knowledge() {
+    visit_share_sources(Fixture::create_reshare(), |fixture, _, sources| {
+        let key = &fixture.decryption_keys[usize::from(sources.receiver)];
+        let assert_refused = |sources: ShareSources, edit: &dyn Fn(&mut Vec<u8>)| {
+            let mut bundle = sources.bundle.to_vec();
+            edit(&mut bundle);
+            let bundle_digest = Some(compute_bundle_digest(&sources.ceremony_id, sources.receiver, &bundle));
+            let result = ShareSources { bundle: &bundle, bundle_digest, ..sources }.recover_share(key);
+            assert_eq!(result, Err(ShareError::InvalidBundle));
+        };
+        let offset_point = |bytes: &mut [u8], term: G1Projective| {
+            let point = bytes.first_chunk_mut().unwrap();
+            *point = (decode_point(point) + term).to_affine().to_compressed();
+        };
+        for offset in (3..=PROOF_OFFSET).step_by(48) {
+            assert_refused(sources, &|bundle| offset_point(&mut bundle[offset..], G1Projective::GENERATOR));
+        }
+        // Dealer 1 copies the record of dealer 0.
+        assert_refused(sources, &|bundle| bundle.copy_within(3..RECORD_SIZE, RECORD_SIZE + 3));
+        // Without weights, the errors of two swapped responses would cancel.
+        assert_refused(sources, &|bundle| {
+            (RECORD_SIZE - 32..RECORD_SIZE).for_each(|index| bundle.swap(index, RECORD_SIZE + index));
+        });
+        // The same ciphertexts, as records of version 1.
+        assert_refused(sources, &|bundle| {
+            *bundle =
+                bundle.chunks(RECORD_SIZE).flat_map(|record| record[1..PROOF_OFFSET].to_vec()).collect();
+        });
+        assert_refused(sources, &|bundle| bundle.truncate(bundle.len() - 1));
+        assert_refused(ShareSources { ceremony_id: [9; 32], ..sources }, &|_| ());
+        assert_refused(ShareSources { receiver: 1, ..sources }, &|_| ());
     });
 }
 
@@ -150,13 +201,13 @@ fn encrypts_to_at_most_133_of_400_members() {
     let secret = fixture.select_secret(7);
     let Fixture { ceremony, dealer_keys, rng, .. } = &mut fixture;
     let dealing = ceremony.derive_dealing(7, &dealer_keys[7], &secret);
-    for (receiver_count, size) in [(0, 0), (1, 15_312), (10, 22_944), (133, 127_248)] {
+    for (receiver_count, size) in [(0, 0), (1, 18_944), (10, 29_216), (133, 169_952)] {
         let receivers: Vec<u16> =
             (0..receiver_count).map(|index| if index + 1 == receiver_count { 399 } else { index }).collect();
         let encoding = ceremony.encrypt_verifiably(&dealing, &secret, &receivers, rng);
-        assert_eq!([encoding.len(), compute_encryption_size(receivers.len())], [size; 2]);
+        assert_eq!([encoding.len(), compute_encryption_size(Format::V2, receivers.len())], [size; 2]);
         assert_eq!(ceremony.verify_encryption(&dealing, &receivers, &encoding, rng), Ok(()));
-        assert_eq!(build_bundle(200, [(7, &receivers[..], &encoding[..])]), [0u8; 0]);
+        assert_eq!(build_bundle(Format::V2, 200, [(7, &receivers[..], &encoding[..])]), [0u8; 0]);
     }
     assert_eq!(
         ceremony.verify_encryption(&dealing, &Vec::from_iter(0..134), &[], rng),
@@ -167,7 +218,7 @@ fn encrypts_to_at_most_133_of_400_members() {
 #[test]
 fn a_restarted_dealer_repeats_its_dealing_but_no_nonce() {
     let Encryption { mut fixture, dealing, encoding } = Encryption::new();
-    assert_eq!(fixture.create_dealing(1).encode_expanded(), dealing.encode_expanded());
+    assert_eq!(fixture.create_dealing(1).encode(), dealing.encode());
     let encodings = [encoding, encrypt_share(&mut fixture, &dealing, 1)];
     let points: BTreeSet<_> =
         encodings.iter().flat_map(|encoding| encoding[..SUMS_OFFSET].chunks(48)).collect();
@@ -206,7 +257,7 @@ fn rejects_a_change_to_any_element() {
         assert_eq!(verdict, Err(EncryptionError::InvalidProof), "offset {offset}");
     }
     let sum_ends = (SUMS_OFFSET + 7..RESPONSES_OFFSET).step_by(8);
-    for offset in sum_ends.chain((RESPONSES_OFFSET + 31..encryption.encoding.len()).step_by(32)) {
+    for offset in sum_ends.chain((RESPONSES_OFFSET + 31..HINTS_OFFSET).step_by(32)) {
         let verdict = encryption.verify_edited(&RECEIVERS, |encoding| encoding[offset] ^= 1);
         assert_eq!(verdict, Err(EncryptionError::InvalidProof), "offset {offset}");
     }
@@ -243,7 +294,7 @@ fn rejects_wrong_receivers() {
         (&[4, 0, 9], EncryptionError::UnorderedReceivers),
         (&[0, 4, 4], EncryptionError::UnorderedReceivers),
         (&[0, 4, u16::MAX], EncryptionError::UnknownReceiver(u16::MAX)),
-        (&[0, 4], EncryptionError::WrongSize { actual, expected: actual - 848 }),
+        (&[0, 4], EncryptionError::WrongSize { actual, expected: actual - 1168 }),
         (&[], EncryptionError::WrongSize { actual, expected: 0 }),
     ] {
         assert_eq!(encryption.verify_edited(receivers, |_| ()), Err(expected));
@@ -265,12 +316,15 @@ fn rejects_noncanonical_and_degenerate_encodings() {
             bound.to_be_bytes().to_vec(),
             EncryptionError::MaskedSumOutOfRange { value: bound, bound },
         ),
-        (size - 32, vec![0xff], EncryptionError::InvalidScalar),
-        (0, repeat_point(encode_identity()), EncryptionError::InvalidProof),
+        (RESPONSES_OFFSET, vec![0xff], EncryptionError::InvalidScalar),
+        (HINTS_OFFSET - 32, vec![0xff], EncryptionError::InvalidScalar),
+        (0, repeat_point(encode_identity()), PointError::Identity.into()),
         (0, repeat_point(add_torsion(encode_identity())), EncryptionError::InvalidProof),
     ] {
         assert_eq!(encryption.verify_overwritten(offset, &bytes), Err(expected));
     }
+    let verdict = encryption.verify_edited(&RECEIVERS, |encoding| encoding[size - 1] ^= 1);
+    assert_eq!(verdict, Err(PointError::InvalidHint.into()));
     for actual in [0, size - 1, size + 1] {
         let verdict = encryption.verify_edited(&RECEIVERS, |encoding| encoding.resize(actual, 0));
         assert_eq!(verdict, Err(EncryptionError::WrongSize { actual, expected: size }));

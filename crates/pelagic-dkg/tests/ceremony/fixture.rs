@@ -3,12 +3,14 @@
 use std::array::from_fn;
 use std::sync::Arc;
 
+use pelagic_crypto::batch::{compute_point_hints, decompress_points_unchecked};
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_dkg::{
-    Ceremony, Dealing, DealingContent, DealingError, DecryptionKey, PublicSharing, ShareError, ShareSources,
+    Ceremony, Dealing, DealingContent, DealingError, DecryptionKey, Format, PublicSharing, ShareError,
+    ShareSources,
 };
 
 /// The default committee size. Its quorum is [`THRESHOLD`].
@@ -22,6 +24,8 @@ pub struct Outcome {
 }
 
 pub struct Fixture {
+    /// The format of the result of [`Self::rebuild_ceremony`].
+    pub format: Format,
     pub ceremony: Ceremony,
     pub dealer_keys: Vec<AuthenticationSecretKey>,
     pub decryption_keys: Vec<DecryptionKey>,
@@ -35,12 +39,13 @@ impl Fixture {
             (0..member_count).map(|_| AuthenticationSecretKey::generate(&mut rng)).collect();
         let decryption_keys: Vec<_> = (0..member_count).map(|_| DecryptionKey::generate(&mut rng)).collect();
         let ceremony = Ceremony::new(
+            Format::V2,
             rng.generate_array(),
             dealer_keys.iter().map(AuthenticationSecretKey::derive_public_key).collect(),
             &decryption_keys.iter().map(|key| Some(key.get_encryption_key())).collect::<Vec<_>>(),
             source.as_ref().map(|source| source.sharing.clone()),
         );
-        Self { ceremony: ceremony.unwrap(), dealer_keys, decryption_keys, source, rng }
+        Self { format: Format::V2, ceremony: ceremony.unwrap(), dealer_keys, decryption_keys, source, rng }
     }
 
     pub fn create_genesis() -> Self {
@@ -68,6 +73,7 @@ impl Fixture {
         edit(&mut receiver_keys);
         let dealer_keys = self.dealer_keys.iter().map(AuthenticationSecretKey::derive_public_key).collect();
         Ceremony::new(
+            self.format,
             ceremony_id,
             dealer_keys,
             &receiver_keys,
@@ -91,14 +97,14 @@ impl Fixture {
     /// Returns honest dealings, as their receivers decode them.
     pub fn create_dealings(&mut self, dealers: impl IntoIterator<Item = u16>) -> Vec<Dealing> {
         let encodings: Vec<_> =
-            dealers.into_iter().map(|dealer| self.create_dealing(dealer).encode_expanded()).collect();
+            dealers.into_iter().map(|dealer| self.create_dealing(dealer).encode()).collect();
         let encodings: Vec<_> = encodings.iter().map(Vec::as_slice).collect();
         self.ceremony.verify_dealings(&encodings, &mut self.rng).into_iter().map(Result::unwrap).collect()
     }
 
     /// Verifies `bytes` alone and amid valid dealings, and asserts that both give one verdict.
     pub fn verify_encoding(&mut self, bytes: &[u8]) -> Result<Dealing, DealingError> {
-        let valid_bytes = self.create_dealing(0).encode_compact();
+        let valid_bytes = self.create_dealing(0).encode();
         let mut batch = [valid_bytes.as_slice(); 12];
         batch[5] = bytes;
         let mut verdicts = self.ceremony.verify_dealings(&batch, &mut self.rng);
@@ -109,8 +115,10 @@ impl Fixture {
         verdict
     }
 
-    /// Signs `content` with its dealer's key and verifies it.
+    /// Recomputes the hints of `content`, signs it with its dealer's key and verifies it.
     pub fn verify_content(&mut self, content: &DealingContent) -> Result<Dealing, DealingError> {
+        let hints = compute_point_hints(&decompress_points_unchecked(&content.commitments).unwrap());
+        let content = DealingContent { hints, ..content.clone() };
         self.verify_encoding(&content.sign_and_encode(&self.dealer_keys[usize::from(content.dealer)]))
     }
 
@@ -123,6 +131,13 @@ impl Fixture {
         let mut content = self.create_dealing(dealer).to_content();
         edit(&mut content);
         self.verify_content(&content)
+    }
+
+    /// Returns a second dealing of `dealer`, in which the sub-shares of `victims` are invalid.
+    pub fn create_faulty_dealing(&mut self, dealer: u16, victims: &[u16]) -> Dealing {
+        let secret = self.select_secret(dealer);
+        let (content, _) = self.ceremony.create_faulty_content(dealer, &secret, victims, &mut self.rng);
+        self.verify_encoding(&content.sign_and_encode(&self.dealer_keys[usize::from(dealer)])).unwrap()
     }
 
     /// Asserts that no receiver complains about `dealings`, and combines them.
@@ -149,6 +164,7 @@ pub fn recover_acknowledged_share(
         Vec::from_iter(dealings.iter().map(|dealing| (dealing.get_dealer(), dealing.get_hash())));
     hashes.sort_unstable();
     let sources = ShareSources {
+        format: content.format,
         ceremony_id: content.ceremony_id,
         is_genesis: content.genesis_term.is_some(),
         receiver,

@@ -53,9 +53,7 @@ fn chained_reshares_with_sparse_permuted_dealers_keep_the_group_key() {
 #[test]
 fn genesis_with_400_members_names_a_dealer_that_cheats_120_receivers() {
     let mut fixture = Fixture::new(400, None, RandomGenerator::from_seed([2; 32]));
-    let cheating = fixture
-        .verify_edited(399, |content| content.ciphertexts[280..].iter_mut().for_each(|bytes| bytes[31] ^= 1));
-    let cheating = cheating.unwrap();
+    let cheating = fixture.create_faulty_dealing(399, &Vec::from_iter(280..400));
     let honest = fixture.create_dealings(0..267);
     let mut dealings: Vec<_> = honest.iter().collect();
     let Fixture { ceremony, decryption_keys, rng, .. } = &mut fixture;
@@ -73,17 +71,15 @@ fn genesis_with_400_members_names_a_dealer_that_cheats_120_receivers() {
 }
 
 #[test]
-fn both_encodings_give_the_same_dealing() {
+fn a_dealing_survives_its_encoding() {
     for mut fixture in Fixture::create_both_kinds() {
         let dealing = fixture.create_dealing(3);
-        let (compact, expanded) = (dealing.encode_compact(), dealing.encode_expanded());
-        assert_eq!(compact.len(), fixture.ceremony.get_compact_dealing_size());
-        assert_eq!(dealing.get_hash(), compute_sha256(&compact));
-        for bytes in [&compact, &expanded] {
-            let decoded = fixture.verify_encoding(bytes).unwrap();
-            assert_eq!((decoded.get_dealer(), decoded.get_hash()), (3, dealing.get_hash()));
-            assert_eq!(decoded.encode_expanded(), expanded);
-        }
+        let bytes = dealing.encode();
+        assert_eq!(bytes.len(), fixture.ceremony.get_dealing_size());
+        assert_eq!(dealing.get_hash(), compute_sha256(&bytes));
+        let decoded = fixture.verify_encoding(&bytes).unwrap();
+        assert_eq!((decoded.get_dealer(), decoded.get_hash()), (3, dealing.get_hash()));
+        assert_eq!(decoded.encode(), bytes);
     }
 }
 
@@ -91,11 +87,7 @@ fn both_encodings_give_the_same_dealing() {
 fn an_equivocating_dealer_cannot_leave_an_inconsistent_share() {
     let mut fixture = Fixture::create_reshare();
     let mut dealings = fixture.create_dealings(0..THRESHOLD as u16);
-    let share = fixture.select_secret(0);
-    let (polynomial, ephemeral_secret) = fixture.ceremony.derive_dealer_secrets(1, &share);
-    let content =
-        fixture.ceremony.create_dealing_content(0, &polynomial, &ephemeral_secret, &mut fixture.rng);
-    dealings.insert(0, fixture.verify_content(&content).unwrap());
+    dealings.insert(0, fixture.create_faulty_dealing(0, &[]));
     assert_ne!(dealings[0].get_hash(), dealings[1].get_hash());
     let mut selected: Vec<_> = dealings[1..].iter().collect();
     let (ceremony, key) = (&fixture.ceremony, &fixture.decryption_keys[2]);

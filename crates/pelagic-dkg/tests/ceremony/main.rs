@@ -5,5 +5,6 @@ mod dealings;
 mod decoders;
 mod encryptions;
 mod fixture;
+mod formats;
 mod lifecycle;
 mod registrations;

@@ -13,8 +13,6 @@ use crate::types::entry::CompleteDealing;
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 
-/// No valid completion is larger than the first number of bytes, plus the second per member.
-const MAX_COMPLETION_SIZE: (usize, usize) = (16 << 10, 300);
 /// Beyond this many items per member, those that no announcement or current draft names are dropped.
 const MAX_ITEMS_PER_MEMBER: usize = 3;
 
@@ -88,15 +86,13 @@ impl ItemStore {
 
     /// Stores `payload` if it has the hash that `request` names. A correct peer's late response may not.
     pub fn insert_payload(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
-        let compact_size = self.parameters.compact_dealing_size;
-        let completion_limit = MAX_COMPLETION_SIZE.0 + MAX_COMPLETION_SIZE.1 * self.announcements.len();
         match request {
-            Request::Dealing(hash) if payload.get(..compact_size).map(compute_sha256) == Some(hash.0) => {
-                Misbehavior::check_count("dealing", payload.len(), 2 * compact_size)?;
+            Request::Dealing(hash) if compute_sha256(&payload) == hash.0 => {
+                Misbehavior::check_count("dealing", payload.len(), self.parameters.dealing_size)?;
                 self.dealings.entry(hash).or_insert(Item::Unverified(Arc::new(payload)));
             }
             Request::Completion(hash) => {
-                Misbehavior::check_count("completion", payload.len(), completion_limit)?;
+                Misbehavior::check_count("completion", payload.len(), self.parameters.max_completion_size)?;
                 let completion = HashedCompletion::decode(&payload)?;
                 if completion.get_hash() == hash {
                     self.completions.entry(hash).or_insert(Item::Unverified(completion));
@@ -119,7 +115,7 @@ impl ItemStore {
 
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
         match request {
-            Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode_expanded()),
+            Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode()),
             Request::Completion(hash) => {
                 Some(self.completions.get(hash)?.get_valid()?.get_completion().encode())
             }

@@ -171,7 +171,7 @@ impl Session {
                 self.offenses.extend(valid.iter().filter_map(|complaint| {
                     Some(Offense::InvalidDealing {
                         open_hash: self.parameters.open_hash,
-                        dealing: self.board.items.find_announced_dealing(complaint.dealer)?.encode_compact(),
+                        dealing: self.board.items.find_announced_dealing(complaint.dealer)?.encode(),
                         complaint: Box::new(complaint.clone()),
                     })
                 }));

@@ -138,7 +138,7 @@ fn derive_share(
         Some((_, id)) => Some((id, objects.request_by_id(context, id, None)?)),
         None => None,
     };
-    let is_genesis = source.get_open()?.header.kind == CeremonyKind::Genesis;
+    let header = source.get_open()?.header;
     let dealings: Vec<_> =
         transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
     let (ceremony_hash, acknowledged) =
@@ -151,8 +151,9 @@ fn derive_share(
             _ => (&[][..], None),
         };
         let sources = ShareSources {
+            format: header.get_format(),
             ceremony_id: ceremony_hash.0,
-            is_genesis,
+            is_genesis: header.kind == CeremonyKind::Genesis,
             receiver,
             dealings: &dealings,
             acknowledged: &acknowledged,

@@ -84,7 +84,7 @@ impl TestCeremony {
         DealerItems {
             name: CompleteDealing { dealer, dealing_hash, completion_hash: completion.get_hash() },
             responses: [
-                (Request::Dealing(dealing_hash), dealing.encode_expanded()),
+                (Request::Dealing(dealing_hash), dealing.encode()),
                 (Request::Completion(completion.get_hash()), completion.encode()),
             ],
         }

@@ -14,7 +14,7 @@ use crate::types::store::Store;
 const ARCHIVE_PREFIX: &str = "transcript-";
 const RETAINED_ARCHIVE_COUNT: usize = 4;
 
-/// The compact dealings of a sharing with their completions, and accused ones with their complaints.
+/// The dealings of a sharing with their completions, and accused ones with their complaints.
 pub(crate) type Archive = (Vec<(Vec<u8>, Completion)>, Vec<(Vec<u8>, Complaint)>);
 
 pub(crate) fn read_archive(store: &dyn Store, ceremony: CeremonyId) -> io::Result<Option<Archive>> {
@@ -38,12 +38,10 @@ pub(super) fn write_archive(
             complete
                 .iter()
                 .map(CheckedCompletion::get_items)
-                .map(|(dealing, completion)| encode_value(&(dealing.encode_compact(), completion))),
+                .map(|(dealing, completion)| encode_value(&(dealing.encode(), completion))),
         )
         .chain(encode_length(accused.len()))
-        .chain(
-            accused.iter().map(|(dealing, complaint)| encode_value(&(dealing.encode_compact(), complaint))),
-        );
+        .chain(accused.iter().map(|(dealing, complaint)| encode_value(&(dealing.encode(), complaint))));
     store.write_blob_parts(&format!("{ARCHIVE_PREFIX}{ceremony}"), &mut parts)?;
     let mut names = store.list_blobs(ARCHIVE_PREFIX)?;
     names.sort_unstable();

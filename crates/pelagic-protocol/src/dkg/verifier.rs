@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_dkg::DealingError;
-
 use super::item_store::ItemStore;
 use crate::context::Context;
 use crate::job::SessionResult;
@@ -72,14 +70,6 @@ impl Verifier {
             context.spawn_session_job(items.get_parameters(), move |parameters, rng| {
                 let encodings: Vec<&[u8]> = batch.iter().map(|(_, encoded)| encoded.as_slice()).collect();
                 let verdicts = parameters.ceremony.verify_dealings(&encodings, rng);
-                let verdicts = batch.iter().zip(verdicts).map(|((_, encoded), verdict)| match verdict {
-                    // The hash does not cover the expansion, so a wrong one says nothing about the dealing.
-                    Err(DealingError::InvalidExpansion | DealingError::Malformed(_)) => {
-                        let compact = &encoded[..parameters.compact_dealing_size];
-                        parameters.ceremony.verify_dealings(&[compact], rng).remove(0)
-                    }
-                    verdict => verdict,
-                });
                 let verdicts = batch
                     .iter()
                     .zip(verdicts)

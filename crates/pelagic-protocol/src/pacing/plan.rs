@@ -157,7 +157,7 @@ mod tests {
     #[test]
     fn goes_no_faster_than_the_lead_needs() {
         for (handoff_lead, phase_window_ms, expected) in
-            [(3600, 120_000, 200..270), (260, 8125, 600..800), (72, 2250, 3000..5001)]
+            [(3600, 120_000, 200..270), (260, 8125, 650..850), (72, 2250, 3000..5001)]
         {
             let rate = create_plan(handoff_lead, phase_window_ms)(0, 0, 1, 0);
             assert!(expected.contains(&rate), "handoff_lead {handoff_lead}: {rate} kB/s");

@@ -149,7 +149,14 @@ impl CheckedEntry {
                 rng,
             )
             .contains(&None)
-            && Ceremony::new([0; 32], dealer_keys, &open.list_encryption_keys(), None).is_ok();
+            && Ceremony::new(
+                open.header.get_format(),
+                [0; 32],
+                dealer_keys,
+                &open.list_encryption_keys(),
+                None,
+            )
+            .is_ok();
         if !is_valid {
             return Ok(None);
         }

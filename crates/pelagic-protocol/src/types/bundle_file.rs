@@ -51,14 +51,17 @@ mod tests {
 
     #[test]
     fn stores_the_common_part_of_two_bundles_once() {
-        let store = MemoryStore::default();
-        let bundles = [1, 2].map(|fill| {
-            (format!("bundle-{fill}"), [&[7; 770][..], &[fill; 768], &[8; 770], &[fill + 2; 768]].concat())
-        });
-        write_bundles(&store, bundles.clone()).unwrap();
-        for (name, bundle) in bundles {
-            assert_eq!(BundleFile::read_from(&store, &name).unwrap().unwrap().bundle, bundle);
+        for (common_fill, common_size, own_size) in [(1, 770, 768), (0x82, 771, 848)] {
+            let store = MemoryStore::default();
+            let bundles = [1, 2].map(|fill| {
+                let record = [vec![common_fill; common_size], vec![fill; own_size]].concat();
+                (format!("bundle-{fill}"), [record, vec![8; common_size], vec![fill + 2; own_size]].concat())
+            });
+            write_bundles(&store, bundles.clone()).unwrap();
+            for (name, bundle) in bundles {
+                assert_eq!(BundleFile::read_from(&store, &name).unwrap().unwrap().bundle, bundle);
+            }
+            assert_eq!(store.list_blobs(BUNDLE_PREFIX).unwrap().len(), 3);
         }
-        assert_eq!(store.list_blobs(BUNDLE_PREFIX).unwrap().len(), 3);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::{Ceremony, CeremonyError, Dealing, PublicSharing, compute_encryption_size};
+use pelagic_dkg::{Ceremony, CeremonyError, Dealing, Format, PublicSharing, compute_encryption_size};
 
 use super::bytes::{Bytes, Hash, encode_value};
 use super::committee::Committee;
@@ -48,8 +48,10 @@ pub struct CeremonyParameters {
     pub dealers: Arc<Committee>,
     /// The committee that receives the shares.
     pub receivers: Arc<Committee>,
-    /// The size in bytes of the hashed part of every valid dealing.
-    pub compact_dealing_size: usize,
+    /// The size in bytes of every valid dealing.
+    pub dealing_size: usize,
+    /// The size in bytes of the largest valid completion.
+    pub max_completion_size: usize,
     /// The dealers' and receivers' decoded keys, and the source sharing.
     pub ceremony: Ceremony,
 }
@@ -58,6 +60,19 @@ impl Completion {
     /// Returns the hash by which an `encoded` completion is announced, fetched and named in a transcript.
     pub fn compute_hash(encoded: &[u8]) -> Hash {
         Hash::compute_tagged("PELAGIC-COMPLETION-HASH-V1", &encoded)
+    }
+
+    fn compute_max_size(format: Format, receivers: &Committee) -> usize {
+        let member_count = receivers.get_members().len();
+        let without_encryption = Self {
+            dealing_hash: Bytes([0; 32]),
+            bitmap: vec![0; member_count.div_ceil(8)],
+            acknowledgements: Bytes([0; 48]),
+            encryption: Vec::new(),
+            signature: Bytes([0; 80]),
+        };
+        encode_value(&without_encryption).len()
+            + compute_encryption_size(format, member_count - receivers.get_quorum())
     }
 
     /// Returns the digest that the dealer signs.
@@ -108,13 +123,24 @@ impl CeremonyParameters {
         let (open_hash, dealer_keys) =
             (Entry::Open(open.clone()).compute_hash(), dealers.get_authentication_keys());
         let ceremony = Ceremony::new(
+            open.header.get_format(),
             compute_ceremony_hash(&open_hash).0,
             dealer_keys.to_vec(),
             &open.list_encryption_keys(),
             source,
         )?;
-        let compact_dealing_size = ceremony.get_compact_dealing_size();
-        Ok(Self { genesis_hash, open, open_hash, dealers, receivers, compact_dealing_size, ceremony })
+        let dealing_size = ceremony.get_dealing_size();
+        let max_completion_size = Completion::compute_max_size(ceremony.get_format(), &receivers);
+        Ok(Self {
+            genesis_hash,
+            open,
+            open_hash,
+            dealers,
+            receivers,
+            dealing_size,
+            max_completion_size,
+            ceremony,
+        })
     }
 
     /// Returns the position of the Open.
@@ -153,6 +179,7 @@ impl CeremonyParameters {
         dealing.get_hash() == dealing_hash.0
             && dealer_key.verify_signature(&completion.compute_signed_digest().0, &signature.0)
             && self.receivers.verify_quorum_signature(&claim, bitmap, acknowledgements, None)
-            && encryption.len() == compute_encryption_size(self.list_unacknowledged(bitmap).len())
+            && encryption.len()
+                == compute_encryption_size(self.ceremony.get_format(), self.list_unacknowledged(bitmap).len())
     }
 }

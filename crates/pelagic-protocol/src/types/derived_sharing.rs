@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 use std::io;
 
-use pelagic_dkg::{CeremonyError, Dealing, build_bundle, compute_bundle_digest};
+use pelagic_dkg::{CeremonyError, Dealing, Format, build_bundle, compute_bundle_digest};
 
 use super::bundle_file::write_bundles;
 use super::bytes::Bytes;
@@ -17,12 +17,14 @@ use super::store::Store;
 pub(crate) struct DerivedSharing<'a> {
     pub activation: Activation,
     record: SharingRecord,
+    format: Format,
     /// Each dealer with the receivers to which it encrypts, and its encryption.
     encryptions: Vec<(u16, Vec<u16>, &'a [u8])>,
 }
 
-fn assemble_bundle(receiver: u16, encryptions: &[(u16, Vec<u16>, &[u8])]) -> Vec<u8> {
+fn assemble_bundle(format: Format, receiver: u16, encryptions: &[(u16, Vec<u16>, &[u8])]) -> Vec<u8> {
     build_bundle(
+        format,
         receiver,
         encryptions.iter().map(|(dealer, receivers, encoding)| (*dealer, &receivers[..], *encoding)),
     )
@@ -42,8 +44,10 @@ impl<'a> DerivedSharing<'a> {
             (dealing.borrow().get_dealer(), parameters.list_unacknowledged(bitmap), encryption.as_slice())
         });
         let encryptions: Vec<_> = encryptions.filter(|(_, receivers, _)| !receivers.is_empty()).collect();
+        let format = parameters.ceremony.get_format();
         let bundle_digests = parameters.iterate_keyed_receivers().filter_map(|receiver| {
-            let bundle = Some(assemble_bundle(receiver, &encryptions)).filter(|bundle| !bundle.is_empty())?;
+            let bundle =
+                Some(assemble_bundle(format, receiver, &encryptions)).filter(|bundle| !bundle.is_empty())?;
             Some((receiver, Bytes(compute_bundle_digest(&parameters.ceremony.get_id(), receiver, &bundle))))
         });
         let record = SharingRecord {
@@ -60,13 +64,14 @@ impl<'a> DerivedSharing<'a> {
             transcript_root: record.encode().0,
             group_key: Bytes(public.get_group_key().to_bytes()),
         };
-        Ok(Self { activation, record, encryptions })
+        Ok(Self { activation, record, format, encryptions })
     }
 
     /// Makes the sharing and every bundle durable, with one bundle in memory at a time.
     pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
-        let bundles = ObjectId::iterate_bundles(&self.record.transcript)
-            .map(|(receiver, id)| (id.get_blob_name(), assemble_bundle(receiver, &self.encryptions)));
+        let bundles = ObjectId::iterate_bundles(&self.record.transcript).map(|(receiver, id)| {
+            (id.get_blob_name(), assemble_bundle(self.format, receiver, &self.encryptions))
+        });
         write_bundles(store, bundles)?;
         let (root, encoded) = self.record.encode();
         store.write_blob(&ObjectId::Sharing(root).get_blob_name(), &encoded)

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_dkg::{Complaint, Registration};
+use pelagic_dkg::{Complaint, Format, Registration};
 
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::{CeremonyId, LogPosition, PeerId};
@@ -183,6 +183,11 @@ impl OpenHeader {
     /// Returns the root of the source sharing, which a genesis lacks.
     pub fn get_source(&self) -> Option<Hash> {
         (self.kind != CeremonyKind::Genesis).then_some(self.source)
+    }
+
+    /// Returns the format of the ceremony's dealings, encryptions and bundles.
+    pub fn get_format(&self) -> Format {
+        if self.identity_table.is_some() { Format::V2 } else { Format::V1 }
     }
 }
 

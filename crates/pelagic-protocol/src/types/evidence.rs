@@ -51,7 +51,7 @@ pub(crate) enum RivalVote {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Offense {
     DoubleVote(Box<DoubleVote>),
-    /// `dealing` is the compact encoding, and `open_hash` names the ceremony's Open.
+    /// `dealing` is the encoding, and `open_hash` names the ceremony's Open.
     InvalidDealing {
         open_hash: Hash,
         dealing: Vec<u8>,

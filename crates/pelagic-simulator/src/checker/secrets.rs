@@ -121,6 +121,7 @@ impl Secrets {
             return Ok(());
         }
         let sources = ShareSources {
+            format: header.get_format(),
             ceremony_id: compute_ceremony_hash(&transcript.open_hash).0,
             is_genesis: header.kind == CeremonyKind::Genesis,
             receiver,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pelagic_crypto::bls::sign_message;
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_dishonest::create_ticket;
-use pelagic_dkg::compute_encryption_size;
+use pelagic_dkg::{Format, compute_encryption_size};
 use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::{CompleteDealing, Draft};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
@@ -63,7 +63,7 @@ impl Forger {
             dealing_hash: self.dealing_hash.unwrap(),
             bitmap: build_bitmap(committee_size as u16, self.acknowledgements.keys().copied()),
             acknowledgements: Bytes(sum.to_affine().to_compressed()),
-            encryption: vec![0; compute_encryption_size(script.dishonest.len())],
+            encryption: vec![0; compute_encryption_size(Format::V2, script.dishonest.len())],
             signature: Bytes([0; 80]),
         };
         loop {

@@ -94,9 +94,14 @@ fn dealers_announce_identical_dealings_after_a_restart_of_all() {
         wait_until(&mut simulation, |_| collect_dealings(&traffic, log).len() == 4);
         simulation.parameters.max_backlog = 0;
         simulation.execute_steps(&[Step::RestartAll]);
-        let resent = record_traffic(&mut simulation, |_| true);
-        wait_until(&mut simulation, |simulation| simulation.get_committee(log).is_some());
+        // With acknowledgements, a quorum could complete the ceremony before the last dealer has announced.
+        let resent =
+            record_traffic(&mut simulation, |message| !MessageClass::Acknowledgements.contains(message));
+        wait_until(&mut simulation, |_| collect_dealings(&resent, log).len() == 4);
         assert_eq!(collect_dealings(&resent, log), collect_dealings(&traffic, log));
+        let remainder = record_traffic(&mut simulation, |_| true);
+        wait_until(&mut simulation, |simulation| simulation.get_committee(log).is_some());
+        assert!(collect_dealings(&remainder, log).is_subset(&collect_dealings(&traffic, log)));
         assert_eq!(simulation.get_counter("carry_overs"), 0);
     }
 }
