@@ -29,6 +29,8 @@ const MAX_BACKOFF_MULTIPLE: u32 = 4;
 const MAX_RECEIVED_COUNT: u16 = 16;
 /// After how many attempts the least time between them grows by its base value.
 const ATTEMPTS_PER_BACKOFF: u32 = 4;
+/// How often a refused item of [`Priority::Finality`] is requested again without a delay.
+const IMMEDIATE_RETRY_COUNT: u32 = 2;
 /// The bytes in flight and awaiting verification are at most those of this many `max_round_trip` at the current rate.
 const WINDOW_ROUND_TRIP_COUNT: u32 = 16;
 
@@ -207,6 +209,12 @@ impl Downloader {
         self.deliveries.record_delivery(context.now, size);
         let awaited = item.transfer.as_mut().and_then(|transfer| transfer.remove_peer(context.now, peer));
         item.transfer.take_if(|transfer| transfer.is_finished());
+        if size == 0
+            && item.download.priority == Priority::Finality
+            && item.attempt_count <= IMMEDIATE_RETRY_COUNT
+        {
+            item.retry_at = context.now;
+        }
         let (expected_size, duration) = awaited.unwrap_or((0, Duration::MAX));
         item.correct_cost(context, &mut self.limiter, expected_size, size);
         Some(duration)
