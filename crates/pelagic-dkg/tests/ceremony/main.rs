@@ -8,3 +8,4 @@ mod fixture;
 mod formats;
 mod lifecycle;
 mod registrations;
+mod vectors;
