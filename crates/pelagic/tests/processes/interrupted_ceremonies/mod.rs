@@ -1,10 +1,11 @@
-//! Networks of version 0.1 that were killed in each phase of a ceremony.
+//! Networks of versions 0.1 and 0.2 that were killed in each phase of a ceremony.
 
 mod snapshots;
 mod writer;
 
 use std::{fs, thread};
 
+use pelagic_protocol::types::entry::Entry;
 use snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, Snapshot};
 
 use crate::stored_data::unpack_archive;
@@ -12,7 +13,7 @@ use crate::support::devnet::format_audit_line;
 use crate::support::network::{DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
 use crate::support::{TIMEOUT, wait_until};
 
-/// What `pelagic audit --list` of version 0.1 printed, in each member's directory.
+/// What `pelagic audit --list` of that version printed, in each member's directory.
 const AUDIT_FILE: &str = "expected-audit.txt";
 const CONCURRENT_NETWORK_COUNT: usize = 4;
 
@@ -88,6 +89,13 @@ fn resume_snapshot(snapshot: &Snapshot) {
     let binding_locks = locks.clone().filter(|lock| locks.clone().filter(|other| other == lock).count() >= 2);
     for (position, entry) in old_disks.iter().flat_map(|disk| &disk.decided).chain(binding_locks) {
         assert_eq!(decided.get(position), Some(entry), "position {position}");
+    }
+    // A ceremony that version 0.2 opened completes in its format. It is not opened again.
+    if let Some((position, entry)) = old_disks[2].decided.last_key_value()
+        && matches!(**entry, Entry::Open(_))
+    {
+        let (_, next_entry) = decided.range(position..).nth(1).unwrap();
+        assert!(next_entry.get_activation().is_some(), "{next_entry:?} follows the Open");
     }
 }
 

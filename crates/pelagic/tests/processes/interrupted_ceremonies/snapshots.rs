@@ -1,6 +1,7 @@
-//! The states in which a network of version 0.1 was killed, as conditions on its disks.
+//! The states in which a network of version 0.1 or 0.2 was killed, as conditions on its disks.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use pelagic_protocol::types::record::Record;
 
 use self::Agreement::{Decided, Locked};
 use self::Scenario::{CollectorChange, Genesis, Handoff, MissedGenesis, MissedHandoff, Refresh};
-use self::Step::{Activate, Close, Open, Qualify};
+use self::Step::{Acknowledgements, Activate, Close, Open, Qualify};
 use crate::support::{PortBlock, TIMEOUT, wait_until};
 
 pub const MEMBER_COUNT: usize = 4;
@@ -24,7 +25,7 @@ pub const FAULTY_MEMBER: usize = 3;
 const BASE_PORT: u16 = 3701;
 
 /// A snapshot's index determines its ports, so new ones go last.
-const SNAPSHOTS: [(&str, Scenario, Step, Agreement); 16] = [
+const SNAPSHOTS_0_1: [(&str, Scenario, Step, Agreement); 16] = [
     ("genesis-open", Genesis, Open, Decided(4)),
     ("genesis-qualify", Genesis, Qualify, Decided(3)),
     ("genesis-activate-locked", Genesis, Activate, Locked(3)),
@@ -42,6 +43,10 @@ const SNAPSHOTS: [(&str, Scenario, Step, Agreement); 16] = [
     ("refresh-activate-locked", Refresh, Activate, Locked(3)),
     ("reservation-and-term", CollectorChange, Activate, Decided(4)),
 ];
+const SNAPSHOTS_0_2: [(&str, Scenario, Step, Agreement); 2] = [
+    ("genesis-acknowledged", MissedGenesis, Acknowledgements, Decided(3)),
+    ("handoff-acknowledged", MissedHandoff, Acknowledgements, Decided(3)),
+];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scenario {
@@ -54,13 +59,15 @@ pub enum Scenario {
     CollectorChange,
 }
 
-/// The entries of a ceremony of version 0.1.
+/// The entries of a ceremony of version 0.1, and a phase of version 0.2.
 #[derive(Clone, Copy)]
 enum Step {
     Open,
     Close,
     Qualify,
     Activate,
+    /// The Open is the last entry, and two members have journaled acknowledgements of a quorum of dealings.
+    Acknowledgements,
 }
 
 /// The number of members' disks on which an entry has this state.
@@ -72,6 +79,7 @@ enum Agreement {
 }
 
 pub struct Snapshot {
+    pub version: &'static str,
     pub name: &'static str,
     pub scenario: Scenario,
     pub peer_port: u16,
@@ -87,6 +95,8 @@ pub struct DiskState {
     pub decided: Entries,
     /// The entries whose vote quorum is in the journal, with a lock.
     pub locked: Entries,
+    /// The ceremony of each acknowledgement in the journal.
+    acknowledgements: Vec<LogPosition>,
     has_reservation: bool,
     has_term: bool,
 }
@@ -117,6 +127,7 @@ impl DiskState {
                 }
                 Record::LegacyReservation(_) => state.has_reservation = true,
                 Record::LegacyTerm { proof, .. } => state.has_term = proof.is_some(),
+                Record::Acknowledgement { ceremony, .. } => state.acknowledgements.push(ceremony),
                 _ => {}
             }
         }
@@ -127,7 +138,9 @@ impl DiskState {
 impl Snapshot {
     pub fn iterate_all() -> impl Iterator<Item = Self> {
         let ports = (BASE_PORT..).step_by(MEMBER_COUNT + 1);
-        SNAPSHOTS.into_iter().zip(ports).map(|((name, scenario, step, agreement), peer_port)| Self {
+        let snapshots = repeat("0.1.0").zip(SNAPSHOTS_0_1).chain(repeat("0.2.0").zip(SNAPSHOTS_0_2));
+        snapshots.zip(ports).map(|((version, (name, scenario, step, agreement)), peer_port)| Self {
+            version,
             name,
             scenario,
             peer_port,
@@ -141,8 +154,8 @@ impl Snapshot {
     }
 
     pub fn locate_archive(&self) -> PathBuf {
-        format!("{}/tests/stored-data/interrupted-0.1.0/{}.tar.xz", env!("CARGO_MANIFEST_DIR"), self.name)
-            .into()
+        let Self { version, name, .. } = self;
+        format!("{}/tests/stored-data/interrupted-{version}/{name}.tar.xz", env!("CARGO_MANIFEST_DIR")).into()
     }
 
     /// Returns whether the members' `disks` are in this state.
@@ -153,6 +166,7 @@ impl Snapshot {
                 matches!(
                     (self.step, &**entry),
                     (Open, Entry::Legacy(LegacyEntry::Open { .. }))
+                        | (Acknowledgements, Entry::Open(_))
                         | (Close, Entry::Legacy(LegacyEntry::Close(_)))
                         | (Qualify, Entry::Legacy(LegacyEntry::Qualify(_)))
                         | (Activate, Entry::Legacy(LegacyEntry::Activate(_)))
@@ -164,6 +178,11 @@ impl Snapshot {
             decided_count => Decided(decided_count),
         };
         let journal_count = disks.iter().filter(|disk| disk.has_reservation && disk.has_term).count();
-        agreement == self.agreement && (self.scenario != CollectorChange || journal_count == MEMBER_COUNT - 1)
+        let has_acknowledged = |disk: &&DiskState| {
+            disk.acknowledgements.iter().filter(|ceremony| ceremony.log == log).count() >= MEMBER_COUNT - 1
+        };
+        agreement == self.agreement
+            && (!matches!(self.step, Acknowledgements) || disks.iter().filter(has_acknowledged).count() >= 2)
+            && (self.scenario != CollectorChange || journal_count == MEMBER_COUNT - 1)
     }
 }

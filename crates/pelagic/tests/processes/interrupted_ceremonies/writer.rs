@@ -1,6 +1,7 @@
-//! Writes the archives, by running the validators of version 0.1 in turns until their disks match a snapshot.
+//! Writes the archives, by running the validators of a release in turns until their disks match a snapshot.
 
 use std::os::unix::fs::symlink;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -71,7 +72,6 @@ fn step_until_match(network: &Network, snapshot: &Snapshot) {
 /// Returns a killed network, unless this run of it skipped the state of `snapshot`.
 fn capture_snapshot(binary: &str, snapshot: &Snapshot) -> Option<Network> {
     let mut network = Network::create(binary, MEMBER_COUNT, Some(snapshot.peer_port));
-    assert_eq!(network.run_binary("--version").trim(), "pelagic 0.1.0");
     prepare_scenario(&mut network, snapshot.scenario);
     step_until_match(&network, snapshot);
     network.kill_nodes(0..=JOINER);
@@ -83,7 +83,10 @@ fn capture_snapshot(binary: &str, snapshot: &Snapshot) -> Option<Network> {
 fn write_missing_archives() {
     let binary = std::env::var("PELAGIC_RELEASE_BINARY").expect("PELAGIC_RELEASE_BINARY is not set");
     let _ports = Snapshot::reserve_ports();
-    for snapshot in Snapshot::iterate_all().filter(|snapshot| !snapshot.locate_archive().exists()) {
+    let version = String::from_utf8(Command::new(&binary).arg("--version").output().unwrap().stdout).unwrap();
+    let snapshots = Snapshot::iterate_all()
+        .filter(|snapshot| version.split_whitespace().nth(1) == Some(snapshot.version));
+    for snapshot in snapshots.filter(|snapshot| !snapshot.locate_archive().exists()) {
         let network = (0..MAX_ATTEMPT_COUNT).find_map(|_| capture_snapshot(&binary, &snapshot));
         let network = network.unwrap_or_else(|| panic!("no attempt reached the state {}", snapshot.name));
         for index in 0..MEMBER_COUNT {
