@@ -19,9 +19,10 @@ const KEYLESS_RECEIVERS: [usize; 2] = [2, 8];
 const VICTIMS: [u16; 2] = [5, 6];
 
 type NamedEdit<Value> = (&'static str, fn(&mut Value));
+type PointsAndHints = [[u8; 48]];
 
 fn generate_hint_cases() -> Vec<Value> {
-    let cases: [(&[i64], NamedEdit<[[u8; 48]]>); 13] = [
+    let cases: [(&[i64], NamedEdit<PointsAndHints>); 13] = [
         (&[1, 2, 3, 4, -5, 6, -7, 8, 9], ("two groups and a remainder", |_| ())),
         (&[1, 2, 3, 4, 0], ("identity in the remainder", |_| ())),
         (&[1, 1, 2, 3], ("equal points", |_| ())),
