@@ -75,4 +75,4 @@ Two guesses in that run were changed afterwards:
   nice value. On a busy machine they then made almost no progress: clippy was unfinished after 14 minutes. They are now kept
   off a quarter of the cores instead.
 - The JavaScript networks ran beside the scenarios. Three scenarios failed, with 90 to 250 ms per step at a round of 100 ms.
-  The outside load may explain that, but the four stages with many networks now take turns.
+  Those three passed by themselves at the same load average, on a later commit. The four stages with many networks now take turns.
