@@ -5,7 +5,6 @@
 //! | the caller of [`run_node`] | normal | the state machine, the journal, Certification sockets, the chain API |
 //! | `listener` | normal | accepting peers, Certification handshakes, signals, upgrades, diagnostics |
 //! | `resolver` | its caller's | one lookup of a host name |
-//! | `fan-out` | normal | the socket writes of a Certification broadcast |
 //! | `background` | low | Background sockets and handshakes, rosters, relays |
 //! | `arithmetic`, `storage`, `serving` | low | the protocol's jobs |
 //! | those of `pelagic-http` | | the client API |

@@ -10,6 +10,7 @@ use super::limits::LaneLimits;
 const MAX_IDLE_DELAY: Duration = Duration::from_secs(30);
 
 /// The recent failures of one peer's connections.
+#[derive(Clone, Copy)]
 pub(super) struct Backoff {
     failure_count: u32,
     failed_at: Instant,

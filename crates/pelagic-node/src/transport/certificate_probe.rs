@@ -2,9 +2,9 @@
 
 use tokio::sync::Semaphore;
 
-use super::address::Address;
-use super::handshake::{Credentials, Purpose};
-use super::socket::SegmentSize;
+use super::session::handshake::{Credentials, Purpose};
+use super::stream::address::Address;
+use super::stream::socket::SegmentSize;
 
 /// Returns the unverified certificate that the node at `address` announces to the wire version of `credentials`.
 pub(crate) async fn fetch_announced_certificate(credentials: &Credentials, address: &str) -> Option<Vec<u8>> {

@@ -4,11 +4,11 @@ use std::io;
 
 use pelagic_protocol::PeerId;
 
-use super::announcement::{HANDSHAKE_VERSION, Version};
+use super::session::announcement::{HANDSHAKE_VERSION, Version};
 
 /// Why a connection failed or was closed.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum TransportError {
+pub(crate) enum TransportError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("preamble {preamble:02x?} is not of this protocol")]

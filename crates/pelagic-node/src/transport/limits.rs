@@ -21,7 +21,7 @@ pub(super) const TOTAL_GUEST_RATE: Rate = Rate { cost_per_second: 4 << 20, burst
 pub(super) const RECORD_COST: usize = 1 << 10;
 
 /// The limits that differ between the lanes.
-pub(super) struct LaneLimits {
+pub(crate) struct LaneLimits {
     /// Whether every admitted peer is dialed, even with nothing to send.
     pub(super) is_full_mesh: bool,
     /// Whether too few segments are in flight for TCP's fast retransmission to detect a loss.

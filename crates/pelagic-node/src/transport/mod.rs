@@ -1,47 +1,22 @@
-//! Best-effort, authenticated message delivery between validators: Noise XX over TCP.
+//! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
+//! T1 to T9 that the comments cite.
 //!
-//! Each [`Lane`] has its own [`Router`], sockets and thread. The Certification lane is polled by the
-//! protocol thread, so a vote costs no hop between threads; its handshakes run on the listener thread.
+//! Each [`Lane`] has its own [`Router`], TCP connections and thread. The protocol thread polls the Certification lane
+//! and its [`Datagrams`], so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
 //! The Background lane does everything on a low-priority thread.
-//!
-//! # Invariants
-//! - T1: sending never blocks. A full queue drops its oldest message.
-//! - T2: a socket is read only when the protocol's input queue has room and the peer is within its rate,
-//!   so excess traffic waits in the sender's socket. The sender replaces a connection whose receive window stays
-//!   closed for 2 s on the Certification lane, or for at least 140 s on the Background lane.
-//! - T3: only admitted peers use the Certification lane.
-//! - T4: the Certification lane dials every admitted peer until it is connected. Each new connection, on either
-//!   lane, delivers `Input::PeerConnected` before its messages.
-//! - T5: no peer is dialed while this validator's listed address awaits the check for a duplicate, because a new
-//!   connection replaces the one that the peer has with that identity.
-//! - T6: a Certification stream takes no copy of a message that it has yet to deliver, so retries add no load to a
-//!   congested path.
 
-mod address;
-mod announcement;
 mod backoff;
 mod certificate_probe;
-mod connected_peers;
-mod connection;
-mod copies;
 mod datagram;
-mod dialer;
 mod error;
-mod fan_out;
-mod framing;
-mod handshake;
-mod lane;
 mod limits;
-mod listener;
 mod monitor;
-mod noise;
 mod own_address;
-mod peer;
+mod peer_set;
+mod peers;
 mod queue;
-mod router;
-mod seeds;
-mod serving;
-mod socket;
+mod session;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -54,20 +29,21 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-pub use self::announcement::Version;
 pub(crate) use self::certificate_probe::fetch_announced_certificate;
-use self::connected_peers::ConnectedPeers;
 use self::datagram::Datagrams;
 pub(crate) use self::datagram::bind_datagram_socket;
-pub(crate) use self::handshake::{ChainState, Credentials};
-use self::lane::LaneContext;
 use self::limits::{RateLimiter, get_limits};
-pub(crate) use self::listener::accept_connection;
 pub(crate) use self::monitor::{PeerMonitor, PeerReport};
-pub(crate) use self::noise::KeyPair;
 use self::own_address::OwnAddress;
-use self::router::Router;
-use self::socket::{SegmentSize, prepare_socket};
+use self::peer_set::PeerSet;
+pub use self::session::announcement::Version;
+pub(crate) use self::session::handshake::{ChainState, Credentials};
+pub(crate) use self::session::noise::KeyPair;
+use self::stream::lane::LaneContext;
+pub(crate) use self::stream::listener::accept_connection;
+use self::stream::router::Router;
+use self::stream::socket::{SegmentSize, prepare_socket};
+use self::stream::{address, listener, seeds};
 use crate::descriptors::ConnectionLimits;
 use crate::telemetry::metrics::Metrics;
 
@@ -117,9 +93,6 @@ pub(crate) struct Transport {
     unflushed_commands: Vec<BackgroundCommand>,
     command_bytes: Arc<AtomicUsize>,
     metrics: Arc<Metrics>,
-    /// Certification peers with messages that [`Self::flush_messages`] has yet to write.
-    unflushed_peers: Vec<Arc<peer::Peer>>,
-    fan_out: fan_out::FanOut,
     monitor: Arc<PeerMonitor>,
     max_pending_handshakes: usize,
 }
@@ -135,32 +108,37 @@ impl Transport {
         let datagrams = Datagrams::new(config.datagram_socket, stream_events, metrics.clone())?;
         let spare_sockets = Arc::new(Semaphore::new(config.connection_limits.spare_dial_sockets));
         let own_address = Arc::new(OwnAddress::default());
-        let create_router = |lane, runtime: &Handle, handshake_runtime: &Handle, stream_events| {
-            let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
-            let router = Router::new(LaneContext {
-                lane,
-                limits: get_limits(lane),
-                credentials: config.credentials.clone(),
-                own_address: own_address.clone(),
-                runtime: runtime.clone(),
-                handshake_runtime: handshake_runtime.clone(),
-                inbox: sender,
-                stream_events,
-                announced_certificates: config.announced_certificates.clone(),
-                connected_peers: ConnectedPeers::new(metrics.get_lane(lane).connected_peers.clone()),
-                metrics: metrics.get_lane(lane).clone(),
-                duplicate_handshakes: metrics.duplicate_handshakes.clone(),
-                max_guest_count: config.connection_limits.guests,
-                spare_sockets: spare_sockets.clone(),
-                guest_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
-                warning_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
-            });
-            (Arc::new(router), receiver)
-        };
+        let create_router =
+            |lane, runtime: &Handle, handshake_runtime: &Handle, stream_events, max_guest_count| {
+                let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
+                let context = LaneContext {
+                    lane,
+                    limits: get_limits(lane),
+                    credentials: config.credentials.clone(),
+                    own_address: own_address.clone(),
+                    runtime: runtime.clone(),
+                    handshake_runtime: handshake_runtime.clone(),
+                    inbox: sender,
+                    stream_events,
+                    announced_certificates: config.announced_certificates.clone(),
+                    connected_peers: PeerSet::new(metrics.get_lane(lane).connected_peers.clone()),
+                    metrics: metrics.get_lane(lane).clone(),
+                    duplicate_handshakes: metrics.duplicate_handshakes.clone(),
+                    spare_sockets: spare_sockets.clone(),
+                    guest_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
+                    warning_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
+                };
+                (Arc::new(Router::new(context, max_guest_count)), receiver)
+            };
         let (certification, certification_inbox) =
-            create_router(Lane::Certification, &runtimes.protocol, &runtimes.listener, Some(event_sender));
-        let (background, background_inbox) =
-            create_router(Lane::Background, &runtimes.background, &runtimes.background, None);
+            create_router(Lane::Certification, &runtimes.protocol, &runtimes.listener, Some(event_sender), 0);
+        let (background, background_inbox) = create_router(
+            Lane::Background,
+            &runtimes.background,
+            &runtimes.background,
+            None,
+            config.connection_limits.guests,
+        );
 
         let (background_commands, commands) = mpsc::unbounded_channel();
         let command_bytes = Arc::new(AtomicUsize::new(0));
@@ -170,7 +148,7 @@ impl Transport {
         let transport = Self {
             monitor: Arc::new(PeerMonitor::new(
                 certification.clone(),
-                background.context.clone(),
+                background.clone(),
                 datagrams.get_confirmed_peers().clone(),
                 config.address_overrides,
             )),
@@ -182,8 +160,6 @@ impl Transport {
             unflushed_commands: Vec::new(),
             command_bytes,
             metrics,
-            unflushed_peers: Vec::new(),
-            fan_out: fan_out::FanOut::default(),
         };
         Ok((transport, Inbox { certification: certification_inbox, background: background_inbox }))
     }
@@ -274,10 +250,7 @@ impl Transport {
 
     /// Sends the queued messages: the datagrams that are due with one system call, and each stream's with another.
     pub(crate) fn flush_messages(&mut self) {
-        for (recipients, payload) in self.datagrams.flush_messages() {
-            self.certification.queue_message(&recipients, &payload, &mut self.unflushed_peers);
-        }
-        self.fan_out.flush_peers(&self.certification, &mut self.unflushed_peers);
+        self.certification.send_messages(self.datagrams.flush_messages());
         if !self.unflushed_commands.is_empty() {
             let _ = self.background_commands.send(std::mem::take(&mut self.unflushed_commands));
         }
@@ -289,17 +262,20 @@ async fn execute_commands(
     mut commands: mpsc::UnboundedReceiver<Vec<BackgroundCommand>>,
     command_bytes: Arc<AtomicUsize>,
 ) {
-    let mut unflushed_peers = Vec::new();
     while let Some(batch) = commands.recv().await {
+        let mut messages = Vec::new();
         for command in batch {
             match command {
-                BackgroundCommand::SetPeers(peers) => router.set_peers(&peers),
+                BackgroundCommand::SetPeers(peers) => {
+                    router.send_messages(std::mem::take(&mut messages));
+                    router.set_peers(&peers);
+                }
                 BackgroundCommand::Send { recipients, payload } => {
                     command_bytes.fetch_sub(payload.len(), Ordering::Relaxed);
-                    router.queue_message(&recipients, &payload, &mut unflushed_peers);
+                    messages.push((recipients, payload));
                 }
             }
         }
-        unflushed_peers.drain(..).for_each(|peer| peer.flush_queue(&router.context.metrics));
+        router.send_messages(messages);
     }
 }

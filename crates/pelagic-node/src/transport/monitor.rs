@@ -9,16 +9,15 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::address::Address;
-use super::announcement::Announcement;
-use super::connected_peers::ConnectedPeers;
-use super::connection::Direction;
-use super::dialer::{CONNECT_TIMEOUT, open_session};
 use super::error::TransportError;
-use super::handshake::Purpose;
-use super::lane::LaneContext;
 use super::own_address::OwnAddress;
-use super::router::Router;
+use super::peer_set::PeerSet;
+use super::peers::Direction;
+use super::session::announcement::Announcement;
+use super::session::handshake::Purpose;
+use super::stream::address::Address;
+use super::stream::dialer::{CONNECT_TIMEOUT, open_session};
+use super::stream::router::Router;
 
 const MAX_CONCURRENT_PROBES: usize = 16;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,8 +38,8 @@ pub(crate) struct PeerReport {
 /// Its work runs on the listener thread, so a low-priority caller holds no lock that the protocol thread needs.
 pub(crate) struct PeerMonitor {
     router: Arc<Router>,
-    background: Arc<LaneContext>,
-    datagram_peers: Arc<ConnectedPeers>,
+    background: Arc<Router>,
+    datagram_peers: Arc<PeerSet>,
     address_overrides: BTreeMap<PeerId, String>,
     probe_permits: Semaphore,
 }
@@ -48,8 +47,8 @@ pub(crate) struct PeerMonitor {
 impl PeerMonitor {
     pub(super) fn new(
         router: Arc<Router>,
-        background: Arc<LaneContext>,
-        datagram_peers: Arc<ConnectedPeers>,
+        background: Arc<Router>,
+        datagram_peers: Arc<PeerSet>,
         address_overrides: BTreeMap<PeerId, String>,
     ) -> Self {
         Self {
@@ -74,27 +73,31 @@ impl PeerMonitor {
     pub(crate) async fn list_peers(&self) -> Vec<PeerReport> {
         let (router, datagram_peers) = (self.router.clone(), self.datagram_peers.clone());
         let task = self.router.context.handshake_runtime.spawn(async move {
-            let (peers, datagram_peers) = (router.list_admitted_peers(), datagram_peers.list_peers());
-            let reports = peers.iter().filter_map(|peer| {
-                let state = peer.state.lock();
-                Some(PeerReport {
-                    id: peer.id,
-                    address: state.address.as_ref()?.text.clone(),
-                    is_connected: !state.connections.is_empty(),
-                    uses_datagrams: datagram_peers.contains(&peer.id),
-                    announcement: state.announcement.clone(),
-                })
-            });
-            reports.collect()
+            let datagram_peers = datagram_peers.list_peers();
+            router.access_table(|table| {
+                let reports = table.iterate_peers().filter_map(|(id, peer)| {
+                    Some(PeerReport {
+                        id: *id,
+                        address: peer.get_address()?.text.clone(),
+                        is_connected: peer.get_connection().is_some(),
+                        uses_datagrams: datagram_peers.contains(id),
+                        announcement: peer.announcement.clone(),
+                    })
+                });
+                reports.collect()
+            })
         });
         task.await.unwrap_or_default()
     }
 
     /// Returns the admitted peers with a connection on either lane.
     pub(crate) async fn list_connected_peers(&self) -> HashSet<PeerId> {
-        let (context, mut ids) = (self.router.context.clone(), self.background.connected_peers.list_peers());
-        let task =
-            self.router.context.handshake_runtime.spawn(async move { context.connected_peers.list_peers() });
+        let (router, mut ids) = (self.router.clone(), self.background.context.connected_peers.list_peers());
+        let task = self
+            .router
+            .context
+            .handshake_runtime
+            .spawn(async move { router.context.connected_peers.list_peers() });
         ids.extend(task.await.unwrap_or_default());
         ids
     }

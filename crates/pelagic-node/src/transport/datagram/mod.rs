@@ -27,8 +27,8 @@ use self::packet::Rejection;
 pub(super) use self::packet::SessionId;
 pub(crate) use self::socket::bind_datagram_socket;
 use self::socket::{BATCH_SIZE, DatagramSocket};
-use super::connected_peers::ConnectedPeers;
 use super::limits::{Rate, RateLimiter};
+use super::peer_set::PeerSet;
 use crate::telemetry::metrics::Metrics;
 
 /// The most datagrams that are read before the thread's other tasks run.
@@ -46,7 +46,7 @@ pub(super) struct Datagrams {
     socket: DatagramSocket,
     endpoint: Endpoint,
     stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
-    confirmed_peers: Arc<ConnectedPeers>,
+    confirmed_peers: Arc<PeerSet>,
     rejection_limiter: RateLimiter,
     polled_at: Instant,
     paused_until: Option<Instant>,
@@ -66,7 +66,7 @@ impl Datagrams {
             socket: DatagramSocket::new(socket)?,
             endpoint: Endpoint::new(now),
             stream_events,
-            confirmed_peers: Arc::new(ConnectedPeers::new(metrics.datagrams.confirmed_peers.clone())),
+            confirmed_peers: Arc::new(PeerSet::new(metrics.datagrams.confirmed_peers.clone())),
             rejection_limiter: RateLimiter::new(now),
             polled_at: now,
             paused_until: None,
@@ -76,7 +76,7 @@ impl Datagrams {
     }
 
     /// Returns the peers whose datagrams work in both directions.
-    pub(super) fn get_confirmed_peers(&self) -> &Arc<ConnectedPeers> {
+    pub(super) fn get_confirmed_peers(&self) -> &Arc<PeerSet> {
         &self.confirmed_peers
     }
 
@@ -160,8 +160,7 @@ impl Datagrams {
             self.metrics.get_lane(Lane::Certification).sent_bytes.inc_by(size as u64);
         }
         for (peer, is_confirmed) in self.endpoint.output.path_changes.drain(..) {
-            self.confirmed_peers
-                .update_peers(|ids| if is_confirmed { ids.insert(peer) } else { ids.remove(&peer) });
+            self.confirmed_peers.set_member(peer, is_confirmed);
         }
         std::mem::take(&mut self.endpoint.output.stream_messages)
     }

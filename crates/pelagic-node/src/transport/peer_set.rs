@@ -1,4 +1,4 @@
-//! The admitted peers that have a connection on one lane.
+//! A set of peers that other threads read, with a gauge of its size.
 
 use std::collections::HashSet;
 
@@ -7,19 +7,23 @@ use pelagic_protocol::PeerId;
 use prometheus_client::metrics::gauge::Gauge;
 
 /// It has its own lock, so that a reader on another thread does not wait for the lane's peer table.
-pub(super) struct ConnectedPeers {
+pub(crate) struct PeerSet {
     ids: Mutex<HashSet<PeerId>>,
     gauge: Gauge,
 }
 
-impl ConnectedPeers {
+impl PeerSet {
     pub(super) fn new(gauge: Gauge) -> Self {
         Self { ids: Mutex::default(), gauge }
     }
 
-    pub(super) fn update_peers<T>(&self, update: impl FnOnce(&mut HashSet<PeerId>) -> T) {
+    pub(super) fn set_member(&self, id: PeerId, is_member: bool) {
         let mut ids = self.ids.lock();
-        update(&mut ids);
+        if is_member {
+            ids.insert(id);
+        } else {
+            ids.remove(&id);
+        }
         self.gauge.set(ids.len() as i64);
     }
 

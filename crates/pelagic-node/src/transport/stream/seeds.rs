@@ -6,17 +6,17 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::address::Address;
-use super::connection::Direction;
 use super::dialer::{CONNECT_TIMEOUT, open_session};
-use super::handshake::Purpose;
 use super::router::Router;
+use crate::transport::peers::Direction;
+use crate::transport::session::handshake::Purpose;
 
 const MIN_DELAY: Duration = Duration::from_millis(250);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Keeps a connection to whichever validator listens on `address`.
-pub(super) async fn maintain_seed(router: Arc<Router>, address: Address) {
+pub(crate) async fn maintain_seed(router: Arc<Router>, address: Address) {
     let (context, mut delay) = (&router.context, MIN_DELAY);
     loop {
         context.own_address.wait_until_checked().await;
@@ -30,7 +30,7 @@ pub(super) async fn maintain_seed(router: Arc<Router>, address: Address) {
         match result {
             Ok(peer_id) if peer_id == context.credentials.get_peer_id() => return,
             Ok(peer_id) => {
-                while router.is_connected(&peer_id) {
+                while router.access_table(|table| table.is_connected(peer_id)) {
                     sleep(CHECK_INTERVAL).await;
                 }
                 delay = MIN_DELAY;

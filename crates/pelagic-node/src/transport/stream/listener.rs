@@ -13,11 +13,11 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::connection::Direction;
-use super::error::TransportError;
-use super::handshake::{Purpose, read_preamble};
 use super::router::Router;
 use super::socket::configure_socket;
+use crate::transport::error::TransportError;
+use crate::transport::peers::Direction;
+use crate::transport::session::handshake::{Purpose, read_preamble};
 
 /// The pause after `accept` fails, which it does while the process is out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -61,7 +61,7 @@ impl PendingHandshakes {
 }
 
 /// Accepts connections for both lanes, forever. At most `max_pending_count` are unauthenticated at a time.
-pub(super) async fn accept_connections(
+pub(crate) async fn accept_connections(
     listener: TcpListener,
     certification: Arc<Router>,
     background: Arc<Router>,

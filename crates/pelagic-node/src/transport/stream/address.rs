@@ -18,8 +18,8 @@ const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// An address and the socket addresses that it last resolved to.
-pub(super) struct Address {
-    pub(super) text: String,
+pub(crate) struct Address {
+    pub(crate) text: String,
     lookup: watch::Sender<Lookup>,
     resolve_name: fn(&str) -> io::Result<Vec<SocketAddr>>,
 }
@@ -33,13 +33,13 @@ struct Lookup {
 }
 
 impl Address {
-    pub(super) fn new(text: &str) -> Self {
+    pub(crate) fn new(text: &str) -> Self {
         let resolve_name = |name: &str| Ok(name.to_socket_addrs()?.collect());
         Self { text: text.into(), lookup: watch::Sender::default(), resolve_name }
     }
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
-    pub(super) async fn connect_socket(
+    pub(crate) async fn connect_socket(
         &self,
         spare_sockets: &Semaphore,
         segment_size: SegmentSize,
@@ -71,7 +71,7 @@ impl Address {
     }
 
     /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats a failed lookup.
-    pub(super) async fn resolve_nearest(&self, ip: IpAddr) -> SocketAddr {
+    pub(crate) async fn resolve_nearest(&self, ip: IpAddr) -> SocketAddr {
         let ip = ip.to_canonical();
         let compute_distance = |address: &SocketAddr| (address.ip() != ip, address.is_ipv4() != ip.is_ipv4());
         loop {

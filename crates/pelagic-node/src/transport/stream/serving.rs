@@ -4,84 +4,102 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pelagic_protocol::Input;
+use pelagic_protocol::{Input, PeerId};
 use snow::StatelessTransportState;
 use tokio::time::{Instant, sleep};
 
-use super::connection::{Closure, Connection, Direction, Reader};
-use super::datagram::{Control, SessionId, StreamEvent};
-use super::error::TransportError;
+use super::connection::{Connection, Reader};
 use super::lane::LaneContext;
-use super::limits::{GUEST_MESSAGE_LIMIT, GUEST_RATE, GUEST_READ_SIZE, RECORD_COST, TOTAL_GUEST_RATE};
-use super::peer::Peer;
+use super::router::Router;
+use crate::transport::datagram::{Control, SessionId, StreamEvent};
+use crate::transport::error::TransportError;
+use crate::transport::limits::{
+    GUEST_MESSAGE_LIMIT, GUEST_RATE, GUEST_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_GUEST_RATE,
+};
+use crate::transport::peers::{Closure, Direction};
+use crate::transport::queue::MessageQueue;
 
 /// Serves `connection` until it fails or either side closes it.
 pub(super) async fn serve_connection(
-    context: &LaneContext,
-    peer: &Peer,
-    connection: &Arc<Connection>,
+    router: Arc<Router>,
+    peer: PeerId,
+    connection: Arc<Connection>,
     mut reader: Reader,
     (session_id, cipher): (SessionId, Arc<StatelessTransportState>),
-) -> Result<(), TransportError> {
+) {
+    let (router, context, connection) = (&router, &router.context, &connection);
     let share_session = async {
         if let Some(events) = &context.stream_events
-            && let Some(address) = find_datagram_address(context, peer, connection).await
+            && let Some(address) = find_datagram_address(router, peer, connection).await
         {
-            let _ = events.send((peer.id, StreamEvent::Opened { session_id, cipher, address }));
+            let _ = events.send((peer, StreamEvent::Opened { session_id, cipher, address }));
         }
         std::future::pending().await
     };
     let result = tokio::select! {
         biased;
-        result = resume_writes(context, peer, connection) => result.map_err(TransportError::from),
+        result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
         result = share_session => result,
-        result = read_messages(context, peer, connection.direction, &mut reader) => result,
+        result = read_messages(router, peer, connection.direction, &mut reader) => result,
         result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
     };
     if let Some(events) = &context.stream_events {
-        let _ = events.send((peer.id, StreamEvent::Closed { session_id }));
+        let _ = events.send((peer, StreamEvent::Closed { session_id }));
     }
-    result
+    if let Err(error) = &result {
+        tracing::debug!(%peer, lane = ?context.lane, %error, "a peer connection failed");
+        if !matches!(error, TransportError::Io(_)) {
+            context.metrics.invalid_frames.inc();
+        }
+    }
+    let is_ended = |other: &Arc<Connection>| Arc::ptr_eq(other, connection);
+    router
+        .access_table(|table| table.remove_connection(Instant::now(), peer, is_ended, result.err().as_ref()));
 }
 
 /// Returns where `peer` listens. The source of a datagram is never used, so no one can redirect the traffic.
 async fn find_datagram_address(
-    context: &LaneContext,
-    peer: &Peer,
+    router: &Arc<Router>,
+    peer: PeerId,
     connection: &Connection,
 ) -> Option<SocketAddr> {
     let remote = connection.get_remote_address()?;
     if connection.direction == Direction::Outbound {
         return Some(remote);
     }
-    let address = peer.state.lock().address.clone()?;
-    context.handshake_runtime.spawn(async move { address.resolve_nearest(remote.ip()).await }).await.ok()
+    let address = router.access_table(|table| table.find_peer(peer)?.get_address().cloned())?;
+    router
+        .context
+        .handshake_runtime
+        .spawn(async move { address.resolve_nearest(remote.ip()).await })
+        .await
+        .ok()
 }
 
 /// Enforces `acknowledgement_timeout` where the kernel does not. The peer sees a reset, so whichever side dials next
 /// uses small segments.
 async fn abort_on_stall(
     context: &LaneContext,
-    peer: &Peer,
+    peer: PeerId,
     connection: &Connection,
 ) -> Result<(), TransportError> {
     connection.wait_for_stall(context.limits.acknowledgement_timeout).await?;
-    context.report_stall(peer.id, connection.get_remote_address());
+    context.report_stall(peer, connection.get_remote_address());
     connection.reset_on_close()?;
     Err(TransportError::create_timeout())
 }
 
 /// Continues the writes that found the socket full, and carries out [`Connection::close_socket`].
-async fn resume_writes(context: &LaneContext, peer: &Peer, connection: &Arc<Connection>) -> io::Result<()> {
+async fn resume_writes(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connection>) -> io::Result<()> {
     loop {
         let (error, closure) = connection.poll_writer();
         if closure == Some(Closure::Immediate) {
             return Ok(());
         }
-        match error.map_or_else(|| peer.flush_connection(connection, &context.metrics), Err) {
+        match error.map_or_else(|| flush_connection(router, peer, connection), Err) {
             Ok(()) if closure.is_some() => {
                 connection.shut_down_writes()?;
-                sleep(context.limits.handshake_timeout).await;
+                sleep(router.context.limits.handshake_timeout).await;
                 return Ok(());
             }
             Ok(()) => connection.wait_for_change().await,
@@ -94,24 +112,39 @@ async fn resume_writes(context: &LaneContext, peer: &Peer, connection: &Arc<Conn
     }
 }
 
+/// Writes the remaining ciphertext, and the queue if `connection` is the one that carries outgoing messages.
+fn flush_connection(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connection>) -> io::Result<()> {
+    router.access_table(|table| match table.find_peer(peer) {
+        Some(peer) if peer.get_connection().is_some_and(|sender| Arc::ptr_eq(sender, connection)) => {
+            connection.write_messages(&mut peer.queue, &router.context.metrics)
+        }
+        _ => connection.write_messages(&mut MessageQueue::default(), &router.context.metrics),
+    })
+}
+
 async fn read_messages(
-    context: &LaneContext,
-    peer: &Peer,
+    router: &Arc<Router>,
+    peer: PeerId,
     direction: Direction,
     reader: &mut Reader,
 ) -> Result<(), TransportError> {
-    let lane = context.lane;
-    let _ = context.inbox.send(vec![Input::PeerConnected { peer: peer.id, lane }]).await;
+    let (context, lane) = (&router.context, router.context.lane);
+    // It applies once the table has removed the peer, and the connection is closing.
+    let mut closing_limiter = RateLimiter::new(Instant::now());
+    let _ = context.inbox.send(vec![Input::PeerConnected { peer, lane }]).await;
     loop {
         reader.wait_until_readable().await?;
-        let is_guest = direction == Direction::Inbound && peer.state.lock().address.is_none();
+        let is_guest =
+            direction == Direction::Inbound && !router.access_table(|table| table.is_admitted(peer));
         let (rate, message_limit) = if is_guest {
             (GUEST_RATE, GUEST_MESSAGE_LIMIT)
         } else {
             (context.limits.rate, lane.get_message_limit())
         };
         let now = Instant::now();
-        let mut delay = peer.state.lock().rate_limiter.compute_delay(now, rate);
+        let mut delay = router.access_table(|table| {
+            table.find_peer(peer).map_or(&closing_limiter, |peer| &peer.rate_limiter).compute_delay(now, rate)
+        });
         if is_guest {
             delay = delay.max(context.guest_rate_limiter.lock().compute_delay(now, TOTAL_GUEST_RATE));
         }
@@ -135,20 +168,22 @@ async fn read_messages(
         if is_guest {
             context.guest_rate_limiter.lock().charge_cost(now, TOTAL_GUEST_RATE, cost);
         }
-        {
-            let mut state = peer.state.lock();
-            state.last_received = now;
-            state.rate_limiter.charge_cost(now, rate, cost);
-        }
+        router.access_table(|table| match table.find_peer(peer) {
+            Some(peer) => {
+                peer.last_received = now;
+                peer.rate_limiter.charge_cost(now, rate, cost);
+            }
+            None => closing_limiter.charge_cost(now, rate, cost),
+        });
         if let Some(events) = &context.stream_events {
             payloads.retain(|payload| {
                 Control::decode(payload)
-                    .map(|control| events.send((peer.id, StreamEvent::Control(control))))
+                    .map(|control| events.send((peer, StreamEvent::Control(control))))
                     .is_none()
             });
         }
         if !payloads.is_empty() {
-            let create_input = |payload| Input::Message { peer: peer.id, lane, payload };
+            let create_input = |payload| Input::Message { peer, lane, payload };
             permit.send(payloads.into_iter().map(create_input).collect());
         }
     }

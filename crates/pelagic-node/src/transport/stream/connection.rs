@@ -1,4 +1,4 @@
-//! One established connection: nonblocking writes from any thread, and reads.
+//! One established connection: nonblocking writes and reads.
 
 use std::future::poll_fn;
 use std::io;
@@ -20,12 +20,13 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::copies::CopyFilter;
-use super::error::TransportError;
 use super::framing::{Decoder, Encoder};
-use super::limits::MAX_READ_SIZE;
-use super::queue::MessageQueue;
 use super::socket::read_send_state;
 use crate::telemetry::metrics::LaneMetrics;
+use crate::transport::error::TransportError;
+use crate::transport::limits::MAX_READ_SIZE;
+use crate::transport::peers::{Closure, Direction};
+use crate::transport::queue::MessageQueue;
 
 /// Records are added to one write until it has this size, which fits a dealing for 400 members.
 const WRITE_SIZE: usize = 40 << 10;
@@ -34,17 +35,9 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 /// How often [`Connection::wait_for_stall`] asks the kernel about pending data.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Which side opened a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Direction {
-    Inbound,
-    Outbound,
-}
-
 /// The sending half of a connection.
-pub(super) struct Connection {
+pub(crate) struct Connection {
     pub(super) direction: Direction,
-    pub(super) established: Instant,
     socket: OwnedWriteHalf,
     writer: Mutex<Writer>,
     /// Wakes the task after a change to `writer`.
@@ -69,14 +62,6 @@ struct Writer {
     written_size: u64,
     error: Option<io::Error>,
     closure: Option<Closure>,
-}
-
-/// How this node ends a connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Closure {
-    /// Stops sending, and receives what the peer has already sent.
-    Graceful,
-    Immediate,
 }
 
 /// The receiving half of a connection.
@@ -109,14 +94,7 @@ impl Connection {
             closure: None,
         };
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
-        let connection = Self {
-            direction,
-            established: Instant::now(),
-            socket,
-            writer,
-            writer_changed,
-            data_written: Notify::new(),
-        };
+        let connection = Self { direction, socket, writer, writer_changed, data_written: Notify::new() };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })
     }
 
@@ -234,20 +212,14 @@ impl Connection {
         self.writer_changed.notify_one();
     }
 
-    /// Ends the connection, and returns the messages that it will not finish to `queue`.
-    pub(super) fn close_socket(&self, closure: Closure, queue: &mut MessageQueue) {
+    /// Ends the connection, and returns the messages that it will not finish, in order.
+    pub(super) fn close_socket(&self, closure: Closure) -> Vec<Arc<[u8]>> {
         let writer = &mut *self.writer.lock();
-        if let Some((message, _)) = writer.message.take() {
-            queue.restore_message(Instant::now(), message);
-        }
-        // A graceful closure still writes the remaining ciphertext.
-        if closure == Closure::Immediate {
-            for (message, _) in writer.unsent_messages.drain(..).rev() {
-                queue.restore_message(Instant::now(), message);
-            }
-        }
         writer.closure = Some(closure);
         self.wake_task();
+        // A graceful closure still writes the remaining ciphertext.
+        let encrypted = writer.unsent_messages.extract_if(.., |_| closure == Closure::Immediate);
+        encrypted.chain(writer.message.take()).map(|(message, _)| message).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use pelagic_crypto::aead::TAG_SIZE;
 use snow::StatelessTransportState;
 
-use super::error::TransportError;
+use crate::transport::error::TransportError;
 
 /// The largest plaintext of one record, which bounds the ciphertext buffered for a blocked socket.
 const MAX_PLAINTEXT_SIZE: usize = 16 << 10;

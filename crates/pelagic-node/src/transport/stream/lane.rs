@@ -11,44 +11,43 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
-use super::connected_peers::ConnectedPeers;
-use super::datagram::StreamEvent;
-use super::error::TransportError;
-use super::handshake::Credentials;
-use super::limits::{LaneLimits, Rate, RateLimiter};
-use super::own_address::OwnAddress;
 use crate::telemetry::metrics::LaneMetrics;
+use crate::transport::datagram::StreamEvent;
+use crate::transport::error::TransportError;
+use crate::transport::limits::{LaneLimits, Rate, RateLimiter};
+use crate::transport::own_address::OwnAddress;
+use crate::transport::peer_set::PeerSet;
+use crate::transport::session::handshake::Credentials;
 
 /// With [`WARNING_COST`], one warning per 10 s after the first three.
 const WARNING_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(20) };
 const WARNING_COST: usize = 10;
 
-pub(super) struct LaneContext {
-    pub(super) lane: Lane,
-    pub(super) limits: &'static LaneLimits,
-    pub(super) credentials: Arc<Credentials>,
-    pub(super) own_address: Arc<OwnAddress>,
+pub(crate) struct LaneContext {
+    pub(crate) lane: Lane,
+    pub(crate) limits: &'static LaneLimits,
+    pub(crate) credentials: Arc<Credentials>,
+    pub(crate) own_address: Arc<OwnAddress>,
     /// Polls the established connections.
-    pub(super) runtime: Handle,
-    pub(super) handshake_runtime: Handle,
-    pub(super) inbox: mpsc::Sender<Vec<Input>>,
+    pub(crate) runtime: Handle,
+    pub(crate) handshake_runtime: Handle,
+    pub(crate) inbox: mpsc::Sender<Vec<Input>>,
     /// Present if this lane's sessions key the datagrams.
-    pub(super) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
+    pub(crate) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
-    pub(super) announced_certificates: mpsc::Sender<Vec<u8>>,
-    pub(super) connected_peers: ConnectedPeers,
-    pub(super) metrics: LaneMetrics,
-    pub(super) duplicate_handshakes: Counter,
-    pub(super) max_guest_count: usize,
+    pub(crate) announced_certificates: mpsc::Sender<Vec<u8>>,
+    pub(crate) connected_peers: PeerSet,
+    pub(crate) metrics: LaneMetrics,
+    pub(crate) duplicate_handshakes: Counter,
     /// Bounds the sockets of concurrent connection attempts, beyond one per peer.
-    pub(super) spare_sockets: Arc<Semaphore>,
-    pub(super) guest_rate_limiter: Mutex<RateLimiter>,
-    pub(super) warning_rate_limiter: Mutex<RateLimiter>,
+    pub(crate) spare_sockets: Arc<Semaphore>,
+    pub(crate) guest_rate_limiter: Mutex<RateLimiter>,
+    pub(crate) warning_rate_limiter: Mutex<RateLimiter>,
 }
 
 impl LaneContext {
     /// Logs a failed connection to or from `address`: a misconfiguration as a rate-limited warning.
-    pub(super) fn log_failure(&self, address: &str, error: &TransportError) {
+    pub(crate) fn log_failure(&self, address: &str, error: &TransportError) {
         if !matches!(error, TransportError::Io(_) | TransportError::Preamble { .. }) && self.admit_warning() {
             tracing::warn!(address, lane = ?self.lane, %error, "cannot connect to a peer");
         } else {
@@ -57,7 +56,7 @@ impl LaneContext {
     }
 
     /// Counts and logs a connection to `peer` whose data stayed unacknowledged.
-    pub(super) fn report_stall(&self, peer: PeerId, address: Option<SocketAddr>) {
+    pub(crate) fn report_stall(&self, peer: PeerId, address: Option<SocketAddr>) {
         self.metrics.stalled_connections.inc();
         if self.admit_warning() {
             tracing::warn!(

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of the handshake alone. It does not change with the wire version, so that nodes of different
 /// wire versions can still authenticate each other and exchange an [`Announcement`].
-pub(super) const HANDSHAKE_VERSION: u8 = 3;
+pub(crate) const HANDSHAKE_VERSION: u8 = 3;
 const MAX_SOFTWARE_VERSION_LENGTH: usize = 32;
 
 /// The versions of a binary. It is displayed as in `pelagic --version`.
@@ -53,7 +53,7 @@ pub(crate) struct Announcement {
 
 impl Announcement {
     /// Decodes a prefix of `bytes`.
-    pub(super) fn decode(mut bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn decode(mut bytes: &[u8]) -> Option<Self> {
         Self::deserialize(&mut bytes).ok().filter(|announcement| {
             let software = &announcement.version.software;
             software.len() <= MAX_SOFTWARE_VERSION_LENGTH

@@ -10,7 +10,7 @@ use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
-use super::limits::LaneLimits;
+use crate::transport::limits::LaneLimits;
 
 /// How many keepalive probes in a row must be lost before a connection is closed.
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
@@ -28,8 +28,8 @@ sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US,
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; TCP_INFO_SIZE]);
 
 /// The largest segment of a connection. The dialer's choice applies to both directions.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum SegmentSize {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SegmentSize {
     /// What the interfaces and path MTU discovery allow.
     Discovered,
     /// [`CONSERVATIVE_SEGMENT_SIZE`], which passes a path that drops larger packets without an ICMP error.
@@ -37,17 +37,17 @@ pub(super) enum SegmentSize {
 }
 
 /// What the kernel knows about the data written to a socket.
-pub(super) struct SendState {
-    pub(super) acknowledged_bytes: u64,
+pub(crate) struct SendState {
+    pub(crate) acknowledged_bytes: u64,
     /// The bytes that are unsent or unacknowledged.
-    pub(super) pending_bytes: u64,
+    pub(crate) pending_bytes: u64,
     /// Whether the retransmission timer has expired since the last progress. A zero window does not cause that.
-    pub(super) is_retransmitting: bool,
+    pub(crate) is_retransmitting: bool,
 }
 
 /// Sets the options that must precede TCP's own handshake. Accepted sockets inherit them from their listener.
 /// Returns whether the kernel has `TCP_RTO_MIN_US`, which Linux 6.15 added.
-pub(super) fn prepare_socket(socket: SockRef<'_>, segment_size: SegmentSize) -> io::Result<bool> {
+pub(crate) fn prepare_socket(socket: SockRef<'_>, segment_size: SegmentSize) -> io::Result<bool> {
     // Each step of a handshake acknowledges the preceding one, instead of a packet of its own doing so.
     socket.set_tcp_quickack(false)?;
     if segment_size == SegmentSize::Conservative {
@@ -57,7 +57,7 @@ pub(super) fn prepare_socket(socket: SockRef<'_>, segment_size: SegmentSize) -> 
 }
 
 /// Sets the options of a dialed or accepted socket, before its handshake.
-pub(super) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::Result<()> {
+pub(crate) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::Result<()> {
     let socket = SockRef::from(stream);
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(limits.unsent_limit)?;
@@ -67,7 +67,7 @@ pub(super) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::R
 }
 
 /// Slows the keepalive probes once the handshake is complete.
-pub(super) fn relax_keepalive(stream: &std::net::TcpStream, limits: &LaneLimits) -> io::Result<()> {
+pub(crate) fn relax_keepalive(stream: &std::net::TcpStream, limits: &LaneLimits) -> io::Result<()> {
     let socket = SockRef::from(stream);
     // The jitter keeps connections that were opened together from probing together.
     let idle_time = limits.keepalive_time.mul_f64(1.0 + fastrand::f64());
@@ -86,7 +86,7 @@ fn set_keepalive(socket: &SockRef<'_>, idle_time: Duration, interval: Duration) 
     socket.set_tcp_user_timeout(Some(idle_time + interval * KEEPALIVE_PROBE_COUNT))
 }
 
-pub(super) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
+pub(crate) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
     fn read_field<const SIZE: usize>(info: &[u8], offset: usize) -> [u8; SIZE] {
         *info[offset..].first_chunk().expect("TCP_INFO_SIZE covers the field")
     }
@@ -115,8 +115,8 @@ mod tests {
     use tokio::net::TcpListener;
     use tokio::time::Instant;
 
-    use super::super::limits::get_limits;
     use super::*;
+    use crate::transport::limits::get_limits;
 
     /// Returns how long an idle connection lasts if every probe is lost. The first is sent after 2 s in a handshake
     /// and after 1 s otherwise, and the others at intervals of 1 s.

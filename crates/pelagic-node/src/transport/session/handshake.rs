@@ -14,9 +14,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::announcement::{Announcement, HANDSHAKE_VERSION, Version};
-use super::datagram::SessionId;
-use super::error::TransportError;
 use super::noise::{KeyPair, start_handshake};
+use crate::transport::datagram::SessionId;
+use crate::transport::error::TransportError;
 
 const MAGIC: [u8; 4] = *b"PLGC";
 const PREAMBLE_SIZE: usize = 6;
@@ -26,7 +26,7 @@ const MAX_MESSAGE_SIZE: usize = 2 << 10;
 
 /// Why a connection is opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
+pub(crate) enum Purpose {
     Lane(Lane),
     /// Only the handshake, which tests an address and exchanges announcements.
     Probe,
@@ -49,18 +49,18 @@ pub(crate) struct Credentials {
 }
 
 /// An authenticated connection that no runtime polls yet.
-pub(super) struct Session {
-    pub(super) stream: std::net::TcpStream,
-    pub(super) id: SessionId,
-    pub(super) cipher: Arc<StatelessTransportState>,
-    pub(super) peer_id: PeerId,
-    pub(super) announcement: Announcement,
+pub(crate) struct Session {
+    pub(crate) stream: std::net::TcpStream,
+    pub(crate) id: SessionId,
+    pub(crate) cipher: Arc<StatelessTransportState>,
+    pub(crate) peer_id: PeerId,
+    pub(crate) announcement: Announcement,
     /// The dialer's last handshake message, which shares a packet with the first records.
-    pub(super) unsent_bytes: Vec<u8>,
+    pub(crate) unsent_bytes: Vec<u8>,
 }
 
 /// Reads the preamble of an accepted connection.
-pub(super) async fn read_preamble(stream: &mut TcpStream) -> Result<Purpose, TransportError> {
+pub(crate) async fn read_preamble(stream: &mut TcpStream) -> Result<Purpose, TransportError> {
     let mut preamble = [0; PREAMBLE_SIZE];
     stream.read_exact(&mut preamble).await?;
     if let Some(&[version, _]) = preamble.strip_prefix(&MAGIC)
@@ -81,7 +81,7 @@ impl Credentials {
     }
 
     /// Runs the dialer's side. With `expected_peer_id`, no other responder learns this node's identity.
-    pub(super) async fn initiate_handshake(
+    pub(crate) async fn initiate_handshake(
         &self,
         mut stream: TcpStream,
         purpose: Purpose,
@@ -105,7 +105,7 @@ impl Credentials {
     }
 
     /// Runs the listener's side, after [`read_preamble`].
-    pub(super) async fn answer_handshake(
+    pub(crate) async fn answer_handshake(
         &self,
         mut stream: TcpStream,
         purpose: Purpose,

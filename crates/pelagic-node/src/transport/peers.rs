@@ -1,0 +1,392 @@
+//! The peer table of one lane: admission, guests, outgoing queues, when to dial, and the choice between duplicate
+//! connections. It does no I/O and reads no clock; its owner executes the [`Action`]s after each call.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::PeerId;
+use tokio::time::Instant;
+
+use super::backoff::Backoff;
+use super::error::TransportError;
+use super::limits::{GUEST_QUEUE_LIMIT, LaneLimits, RateLimiter};
+use super::queue::MessageQueue;
+use super::session::announcement::Announcement;
+use super::stream::address::Address;
+use super::stream::socket::SegmentSize;
+
+/// A connection that ends sooner was probably refused, and does not reset the dial backoff.
+const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// A guest's queue may always grow to this size, whatever the other guests use of [`GUEST_QUEUE_LIMIT`].
+const GUEST_QUEUE_RESERVE: usize = 16 << 10;
+
+/// Which side opened a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Inbound,
+    Outbound,
+}
+
+/// How this node ends a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Closure {
+    /// Stops sending, and receives what the peer has already sent.
+    Graceful,
+    Immediate,
+}
+
+/// What the table's owner must do for a peer. `C` is its handle to a connection.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Action<C> {
+    /// Close the connection, and return its unfinished messages to the queue.
+    Close(C, Closure),
+    /// Write the queue to the sending connection.
+    Flush,
+    /// The address, the connections or the demand have changed, so [`PeerTable::plan_dial`] may have too.
+    Update,
+    /// Tell the protocol that messages may have been lost, although a connection remains.
+    ReportLoss,
+}
+
+/// How to dial a peer.
+pub(crate) struct DialPlan {
+    pub(super) address: Arc<Address>,
+    /// Whether a message awaits the connection, or was recently sent into a failed network path.
+    pub(super) has_demand: bool,
+    pub(super) backoff: Backoff,
+    pub(super) segment_size: SegmentSize,
+}
+
+struct ConnectionEntry<C> {
+    handle: C,
+    direction: Direction,
+    established_at: Instant,
+}
+
+pub(crate) struct Peer<C> {
+    /// From the last completed handshake.
+    pub(super) announcement: Option<Announcement>,
+    pub(super) queue: MessageQueue,
+    pub(super) rate_limiter: RateLimiter,
+    pub(super) last_received: Instant,
+    /// `None` for a guest, which is removed with its last connection.
+    address: Option<Arc<Address>>,
+    /// At most one per direction.
+    connections: Vec<ConnectionEntry<C>>,
+    last_queued: Option<Instant>,
+    backoff: Backoff,
+    /// Whether the last connection ended with a timeout or a reset, as a stalled one does on both sides.
+    has_aborted_connection: bool,
+}
+
+impl<C> Peer<C> {
+    fn new(now: Instant) -> Self {
+        Self {
+            announcement: None,
+            queue: MessageQueue::default(),
+            rate_limiter: RateLimiter::new(now),
+            last_received: now,
+            address: None,
+            connections: Vec::new(),
+            last_queued: None,
+            backoff: Backoff::new(now),
+            has_aborted_connection: false,
+        }
+    }
+
+    /// Returns `None` for a guest.
+    pub(super) fn get_address(&self) -> Option<&Arc<Address>> {
+        self.address.as_ref()
+    }
+
+    /// Returns the connection that carries outgoing messages.
+    pub(super) fn get_connection(&self) -> Option<&C> {
+        self.connections.last().map(|entry| &entry.handle)
+    }
+}
+
+pub(crate) struct PeerTable<C> {
+    own_id: PeerId,
+    limits: &'static LaneLimits,
+    max_guest_count: usize,
+    peers: HashMap<PeerId, Peer<C>>,
+    guests: HashSet<PeerId>,
+    actions: VecDeque<(PeerId, Action<C>)>,
+    dropped_count: u64,
+}
+
+impl<C> PeerTable<C> {
+    /// With a `max_guest_count` of 0, only admitted peers may connect (T3).
+    pub(super) fn new(own_id: PeerId, limits: &'static LaneLimits, max_guest_count: usize) -> Self {
+        let (peers, guests, actions) = Default::default();
+        Self { own_id, limits, max_guest_count, peers, guests, actions, dropped_count: 0 }
+    }
+
+    pub(super) fn poll_action(&mut self) -> Option<(PeerId, Action<C>)> {
+        self.actions.pop_front()
+    }
+
+    /// Returns how many messages were dropped since the last call.
+    pub(super) fn take_dropped_count(&mut self) -> u64 {
+        std::mem::take(&mut self.dropped_count)
+    }
+
+    pub(super) fn find_peer(&mut self, id: PeerId) -> Option<&mut Peer<C>> {
+        self.peers.get_mut(&id)
+    }
+
+    pub(super) fn iterate_peers(&self) -> impl Iterator<Item = (&PeerId, &Peer<C>)> {
+        self.peers.iter()
+    }
+
+    pub(super) fn is_admitted(&self, id: PeerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.address.is_some())
+    }
+
+    pub(super) fn is_connected(&self, id: PeerId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| !peer.connections.is_empty())
+    }
+
+    pub(super) fn count_admitted(&self) -> usize {
+        self.peers.len() - self.guests.len()
+    }
+
+    pub(super) fn count_guests(&self) -> usize {
+        self.guests.len()
+    }
+
+    /// Replaces the admitted peers. On a lane with guests, a removed peer stays connected as one.
+    pub(super) fn set_peers(&mut self, now: Instant, admitted: &[(PeerId, String)]) {
+        let mut removed: HashSet<PeerId> = self.peers.keys().copied().collect();
+        for (id, address) in admitted.iter().filter(|(id, _)| *id != self.own_id) {
+            removed.remove(id);
+            self.guests.remove(id);
+            let peer = self.peers.entry(*id).or_insert_with(|| Peer::new(now));
+            if peer.address.as_ref().is_none_or(|known| known.text != *address) {
+                (peer.address, peer.backoff) = (Some(Arc::new(Address::new(address))), Backoff::new(now));
+                self.actions.push_back((*id, Action::Update));
+            }
+        }
+        for id in removed {
+            if self.max_guest_count == 0 {
+                self.close_connections(id, Closure::Graceful, |_| true);
+            }
+            self.peers.entry(id).and_modify(|peer| peer.address = None);
+            self.update_peer(id);
+        }
+        self.evict_guests();
+    }
+
+    pub(super) fn queue_message(&mut self, now: Instant, id: PeerId, payload: &Arc<[u8]>) {
+        let get_size = |guest: &PeerId| self.peers[guest].queue.get_size();
+        let has_capacity = !self.guests.contains(&id)
+            || get_size(&id) + payload.len() <= GUEST_QUEUE_RESERVE
+            || self.guests.iter().map(get_size).sum::<usize>() < GUEST_QUEUE_LIMIT;
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| has_capacity) else {
+            self.dropped_count += 1;
+            return;
+        };
+        if peer.connections.is_empty() {
+            self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
+        }
+        // A nonempty queue is already waiting for a flush, a writable socket or a connection.
+        if peer.queue.is_empty() {
+            self.actions
+                .push_back((id, if peer.connections.is_empty() { Action::Update } else { Action::Flush }));
+        }
+        peer.queue.push_message(now, payload.clone());
+        peer.last_queued = Some(now);
+        self.dropped_count += peer.queue.drop_excess(self.limits.queue_limit);
+    }
+
+    /// Adds an authenticated connection. Returns whether the peer may connect.
+    pub(super) fn add_connection(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        direction: Direction,
+        handle: C,
+    ) -> bool {
+        if !self.is_admitted(id) && (self.max_guest_count == 0 || id == self.own_id) {
+            return false;
+        }
+        self.close_connections(id, Closure::Immediate, |entry| entry.direction == direction);
+        let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
+        peer.connections.push(ConnectionEntry { handle, direction, established_at: now });
+        peer.last_received = now;
+        // After simultaneous dials, the side with the higher identifier closes its own connection. It
+        // dialed because it had none, so the inbound one is not left over from before a restart.
+        if peer.connections.len() == 2 && self.own_id > id {
+            self.close_connections(id, Closure::Graceful, |entry| entry.direction == Direction::Outbound);
+            self.actions.push_back((id, Action::Flush));
+        }
+        self.update_peer(id);
+        self.evict_guests();
+        true
+    }
+
+    /// Removes the connection that satisfies `is_ended`, unless the table has closed it.
+    pub(super) fn remove_connection(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        is_ended: impl Fn(&C) -> bool,
+        error: Option<&TransportError>,
+    ) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(ended) = peer.connections.extract_if(.., |entry| is_ended(&entry.handle)).next() else {
+            return;
+        };
+        self.actions.push_back((id, Action::Close(ended.handle, Closure::Immediate)));
+        peer.has_aborted_connection = matches!(error, Some(TransportError::Io(_)));
+        if peer.connections.is_empty() {
+            let was_stable = now >= ended.established_at + STABLE_CONNECTION_AGE;
+            peer.backoff.record_failure(
+                now,
+                error.is_some_and(TransportError::is_network_failure),
+                was_stable,
+            );
+            self.update_peer(id);
+        } else {
+            self.actions.push_back((id, Action::Flush));
+            self.actions.extend(error.map(|_| (id, Action::ReportLoss)));
+        }
+    }
+
+    /// Returns a plan if `id` is admitted and lacks a connection that the lane needs. Drops its expired messages.
+    pub(super) fn plan_dial(&mut self, now: Instant, id: PeerId) -> Option<DialPlan> {
+        let peer = self.peers.get_mut(&id).filter(|peer| peer.connections.is_empty())?;
+        self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
+        let is_recent = peer.last_queued.is_some_and(|time| now < time + self.limits.redial_duration);
+        let has_demand = !peer.queue.is_empty() || (is_recent && peer.backoff.has_network_failure());
+        // A thin stream gains nothing from large segments.
+        let segment_size = match self.limits.is_thin_stream || peer.has_aborted_connection {
+            true => SegmentSize::Conservative,
+            false => SegmentSize::Discovered,
+        };
+        let address = peer.address.clone().filter(|_| has_demand || self.limits.is_full_mesh)?;
+        Some(DialPlan { address, has_demand, backoff: peer.backoff, segment_size })
+    }
+
+    pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.backoff.record_failure(now, error.is_network_failure(), false);
+        }
+    }
+
+    fn close_connections(
+        &mut self,
+        id: PeerId,
+        closure: Closure,
+        condition: impl Fn(&ConnectionEntry<C>) -> bool,
+    ) {
+        if let Some(peer) = self.peers.get_mut(&id) {
+            let closed = peer.connections.extract_if(.., |entry| condition(entry));
+            self.actions.extend(closed.map(|entry| (id, Action::Close(entry.handle, closure))));
+        }
+    }
+
+    /// Follows a change to the address or the connections of `id`.
+    fn update_peer(&mut self, id: PeerId) {
+        match (self.is_admitted(id), self.is_connected(id)) {
+            (true, _) => {}
+            (false, true) => drop(self.guests.insert(id)),
+            (false, false) => {
+                self.guests.remove(&id);
+                self.peers.remove(&id);
+            }
+        }
+        self.actions.push_back((id, Action::Update));
+    }
+
+    /// Disconnects the guests that have been idle the longest, until at most `max_guest_count` remain.
+    fn evict_guests(&mut self) {
+        while self.guests.len() > self.max_guest_count
+            && let Some(&id) = self.guests.iter().min_by_key(|id| self.peers[id].last_received)
+        {
+            self.close_connections(id, Closure::Immediate, |_| true);
+            self.update_peer(id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_protocol::Lane;
+
+    use super::Action::{Close, Flush, ReportLoss};
+    use super::Closure::{Graceful, Immediate};
+    use super::Direction::{Inbound, Outbound};
+    use super::*;
+    use crate::transport::limits::get_limits;
+
+    const LOWER: PeerId = PeerId([1; 32]);
+    const OWN: PeerId = PeerId([2; 32]);
+    const HIGHER: PeerId = PeerId([3; 32]);
+    const GUEST: PeerId = PeerId([4; 32]);
+
+    fn create_table(lane: Lane, max_guest_count: usize) -> (PeerTable<u8>, Instant) {
+        let (mut table, now) = (PeerTable::new(OWN, get_limits(lane), max_guest_count), Instant::now());
+        table.set_peers(now, &[LOWER, OWN, HIGHER].map(|id| (id, "host:1".into())));
+        (table, now)
+    }
+
+    /// Omits [`Action::Update`].
+    fn take_actions(table: &mut PeerTable<u8>) -> Vec<Action<u8>> {
+        table.actions.drain(..).map(|(_, action)| action).filter(|action| *action != Action::Update).collect()
+    }
+
+    #[test]
+    fn only_the_higher_side_closes_its_connection_after_simultaneous_dials() {
+        let (mut table, now) = create_table(Lane::Certification, 0);
+        for (id, expected) in [(LOWER, vec![Close(1, Graceful), Flush]), (HIGHER, vec![])] {
+            assert!(table.add_connection(now, id, Inbound, 0) && table.add_connection(now, id, Outbound, 1));
+            assert_eq!(take_actions(&mut table), expected);
+        }
+        table.add_connection(now, LOWER, Inbound, 2);
+        table.remove_connection(now, LOWER, |handle| *handle == 0, None);
+        assert_eq!(take_actions(&mut table), [Close(0, Immediate)]);
+        table.remove_connection(now, HIGHER, |handle| *handle == 1, Some(&TransportError::create_timeout()));
+        assert_eq!(take_actions(&mut table), [Close(1, Immediate), Flush, ReportLoss]);
+    }
+
+    #[test]
+    fn lane_without_guests_refuses_them_and_closes_removed_peers() {
+        let (mut table, now) = create_table(Lane::Certification, 0);
+        assert_eq!(
+            [LOWER, OWN, GUEST].map(|id| table.add_connection(now, id, Inbound, 0)),
+            [true, false, false]
+        );
+        assert_eq!([LOWER, OWN, HIGHER].map(|id| table.plan_dial(now, id).is_some()), [false, false, true]);
+        table.set_peers(now, &[]);
+        assert_eq!(take_actions(&mut table), [Close(0, Graceful)]);
+        assert_eq!(table.iterate_peers().count(), 0);
+    }
+
+    #[test]
+    fn removed_peer_stays_as_a_guest_until_a_newer_one_displaces_it() {
+        let (mut table, now) = create_table(Lane::Background, 1);
+        table.add_connection(now, LOWER, Inbound, 0);
+        table.set_peers(now, &[]);
+        assert_eq!((take_actions(&mut table), table.count_admitted(), table.count_guests()), (vec![], 0, 1));
+        table.add_connection(now + Duration::from_secs(1), GUEST, Inbound, 1);
+        assert_eq!(take_actions(&mut table), [Close(0, Immediate)]);
+        assert_eq!([LOWER, GUEST].map(|id| table.is_connected(id)), [false, true]);
+    }
+
+    #[test]
+    fn background_lane_dials_while_a_message_waits_and_with_small_segments_after_a_timeout() {
+        let (mut table, now) = create_table(Lane::Background, 1);
+        let plan_segment_size =
+            |table: &mut PeerTable<u8>, now| table.plan_dial(now, LOWER).map(|plan| plan.segment_size);
+        assert_eq!(plan_segment_size(&mut table, now), None);
+        table.queue_message(now, LOWER, &[0].into());
+        assert_eq!(plan_segment_size(&mut table, now), Some(SegmentSize::Discovered));
+        table.add_connection(now, LOWER, Outbound, 0);
+        table.remove_connection(now, LOWER, |_| true, Some(&TransportError::create_timeout()));
+        assert_eq!(plan_segment_size(&mut table, now), Some(SegmentSize::Conservative));
+        assert_eq!(plan_segment_size(&mut table, now + get_limits(Lane::Background).queue_timeout), None);
+        assert_eq!(table.take_dropped_count(), 1);
+    }
+}
