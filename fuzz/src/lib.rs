@@ -16,6 +16,7 @@ pub use ceremony::{check_bundle, check_complaint, check_completion, check_dealin
 pub use documents::{check_anchor, check_certificate, check_genesis, check_roster};
 pub use evidence::check_evidence;
 pub use files::{check_history, check_journal};
+pub use pelagic_node::check_datagram;
 pub use points::check_point;
 pub use protocol::{check_entry, check_message, check_record, check_sharing, check_validator};
 
@@ -26,6 +27,8 @@ pub type Seed = (&'static str, Vec<u8>);
 pub fn generate_seeds() -> Vec<Seed> {
     [
         ceremony::generate_seeds(),
+        // A probe, a fallback request and a message of the protocol.
+        vec![("datagram", vec![0, 9, 0xfd, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff, 0, 2, 1, 2])],
         documents::generate_seeds(),
         evidence::generate_seeds(),
         files::generate_seeds(),

@@ -140,6 +140,10 @@ impl StateMachine for DishonestValidator {
         self.validator.list_members(now)
     }
 
+    fn is_congested(&self) -> bool {
+        self.validator.is_congested()
+    }
+
     fn get_status(&self) -> StatusReport {
         self.validator.get_status()
     }

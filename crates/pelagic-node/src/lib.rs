@@ -29,6 +29,8 @@ use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
 pub use storage::{StoppedNode, files, identity_file, initial_key};
 pub use transport::Version;
+#[cfg(feature = "fuzzing")]
+pub use transport::check_datagram;
 
 /// Returns a generator seeded by the operating system.
 ///

@@ -27,6 +27,10 @@ pub trait StateMachine: Send + 'static {
     fn get_status(&self) -> StatusReport;
     /// Returns what this validator observes about each member, for `/v1/members`.
     fn list_members(&mut self, now: Duration) -> MemberList;
+    /// Returns whether the validator's own link or host has a standing queue, so that the driver adds no redundancy.
+    fn is_congested(&self) -> bool {
+        false
+    }
     /// Mixes fresh `entropy` into the random generator. A driver calls it regularly: a stale copy of
     /// [`crate::Startup::seed`] in memory would otherwise reproduce every erased key.
     /// A harness without secrets to protect may ignore it.

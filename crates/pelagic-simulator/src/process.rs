@@ -44,6 +44,10 @@ impl Process {
         }
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.validator.is_congested()
+    }
+
     pub fn get_status(&self) -> StatusReport {
         self.validator.get_status()
     }

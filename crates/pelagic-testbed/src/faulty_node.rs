@@ -190,6 +190,10 @@ impl StateMachine for FaultyLinks {
         self.machine.list_members(now)
     }
 
+    fn is_congested(&self) -> bool {
+        self.machine.is_congested()
+    }
+
     fn get_status(&self) -> StatusReport {
         self.machine.get_status()
     }

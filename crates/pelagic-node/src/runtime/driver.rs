@@ -189,7 +189,8 @@ impl<M: StateMachine> Driver<M> {
         let resources = &mut self.resources;
         match effect {
             Effect::Send { recipients, lane, payload } => {
-                resources.transport.send_message(recipients, lane, payload)
+                resources.transport.set_congested(self.machine.is_congested());
+                resources.transport.send_message(recipients, lane, payload);
             }
             Effect::WriteJournal(write) => self.commit_journal(write)?,
             Effect::RunJob(job) => resources.jobs.submit_job(job),

@@ -32,6 +32,8 @@ use tokio::time::Instant;
 pub(crate) use self::certificate_probe::fetch_announced_certificate;
 use self::datagram::Datagrams;
 pub(crate) use self::datagram::bind_datagram_socket;
+#[cfg(feature = "fuzzing")]
+pub use self::datagram::fixture::check_datagram;
 use self::limits::{RateLimiter, get_limits};
 pub(crate) use self::monitor::{PeerMonitor, PeerReport};
 use self::own_address::OwnAddress;
@@ -208,6 +210,11 @@ impl Transport {
         self.monitor.override_addresses(&mut peers);
         self.certification.set_peers(&peers);
         self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
+    }
+
+    /// Sets whether later messages are sent without redundancy.
+    pub(crate) fn set_congested(&mut self, is_congested: bool) {
+        self.datagrams.set_congested(is_congested);
     }
 
     /// Queues `payload` until [`Self::flush_messages`].

@@ -281,3 +281,31 @@ fn stays_under_a_memory_cap_during_floods() {
     kill_process(Pid::from_child(&child.0), Signal::TERM).unwrap();
     assert!(child.0.wait().unwrap().success(), "SIGTERM is a clean exit");
 }
+
+#[test]
+fn stream_takes_a_copy_of_a_message_only_once_the_first_is_acknowledged() {
+    let (network, peer) = (Network::create(), RawPeer::generate());
+    let member = &network.members[0];
+    let address = member.config.peer_listen;
+    let node = ScriptedNode::start_with_peers(&member.config, vec![peer.create_entry(address)]);
+    let mut connection = peer.connect(address, Certification, network.genesis_hash).unwrap();
+    let send_message = |payload: &[u8]| node.send_message(peer.get_peer_id(), Certification, payload);
+    let wait_for_sent_bytes =
+        |size| wait_until(|| member.fetch_lane_metric("peer_sent_bytes_total", "certification") >= size);
+    let (retry, other) = ([1; 1000], [2; 1000]);
+    wait_until(|| member.fetch_metric("pelagic_connected_peers") == 1);
+
+    // BPF_RET with the value 0 drops every packet.
+    SockRef::from(&connection.stream).attach_filter(&[SockFilter::new(6, 0, 0, 0)]).unwrap();
+    send_message(&retry);
+    wait_for_sent_bytes(1000);
+    [retry, other].iter().for_each(|payload| send_message(payload));
+    wait_for_sent_bytes(2000);
+    SockRef::from(&connection.stream).detach_filter().unwrap();
+    assert_eq!([(); 2].map(|()| connection.receive_message()), [retry, other]);
+
+    connection.send_message(b"acknowledgement").unwrap();
+    node.receive_message(peer.get_peer_id(), Certification);
+    send_message(&other);
+    assert_eq!(connection.receive_message(), other);
+}

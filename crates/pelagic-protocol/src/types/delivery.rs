@@ -14,7 +14,7 @@ pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// The redundancy of one message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Delivery {
-    /// In how many datagrams the message is sent; with 0, it uses the stream. In a fallback, the stream replaces one.
+    /// In how many datagrams the message is sent; with 0, it uses the stream.
     pub datagram_count: u8,
     /// Whether the message shows that a position is late, perhaps because datagrams are being dropped.
     pub starts_fallback: bool,
@@ -33,5 +33,12 @@ impl Delivery {
         };
         let is_small = payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
         Self { datagram_count: datagram_count * u8::from(is_small), starts_fallback }
+    }
+
+    /// Returns how many datagrams carry the message to one peer. In a fallback, the stream replaces one of them.
+    /// A congested sender adds no second copy, since that would feed its queue.
+    pub fn count_datagrams(self, is_in_fallback: bool, is_congested: bool) -> u8 {
+        let copy_count = if is_congested { self.datagram_count.min(1) } else { self.datagram_count };
+        copy_count.saturating_sub(is_in_fallback.into())
     }
 }

@@ -591,6 +591,10 @@ impl StateMachine for Validator {
         Ok(())
     }
 
+    fn is_congested(&self) -> bool {
+        self.context.is_congested()
+    }
+
     fn get_status(&self) -> StatusReport {
         let state = find_state(
             &self.context,

@@ -194,6 +194,7 @@ impl PacketNetwork {
     ) {
         // The keys are the recipient and the number of copies.
         let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
+        let is_congested = cluster.nodes[sender].is_congested();
         let mut written_streams = BTreeSet::new();
         for group in group_by_payload(batch) {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
@@ -209,7 +210,7 @@ impl PacketNetwork {
                 let is_in_fallback = cluster.now < endpoint.fallback_until;
                 let copy_count = delivery
                     .filter(|_| endpoint.stream.is_established())
-                    .map_or(0, |delivery| delivery.datagram_count.saturating_sub(is_in_fallback.into()));
+                    .map_or(0, |delivery| delivery.count_datagrams(is_in_fallback, is_congested));
                 if copy_count > 0 {
                     pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
                 }

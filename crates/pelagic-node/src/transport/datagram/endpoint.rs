@@ -50,6 +50,7 @@ pub(super) struct Endpoint {
     sweep: Sweep,
     pacer: Pacer,
     overloaded_until: Instant,
+    is_congested: bool,
 }
 
 impl Endpoint {
@@ -64,6 +65,7 @@ impl Endpoint {
             sweep: Sweep::new(now),
             pacer: Pacer::default(),
             overloaded_until: now,
+            is_congested: false,
         }
     }
 
@@ -76,6 +78,10 @@ impl Endpoint {
     /// datagrams get no answer.
     pub(super) fn record_overload(&mut self, now: Instant) {
         self.overloaded_until = now + FALLBACK_DURATION;
+    }
+
+    pub(super) fn set_congested(&mut self, is_congested: bool) {
+        self.is_congested = is_congested;
     }
 
     pub(super) fn handle_stream_event(&mut self, now: Instant, peer: PeerId, event: StreamEvent) {
@@ -191,7 +197,7 @@ impl Endpoint {
         let needs_probe = delivery.datagram_count > 0 && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
         let datagram_count = match link.path.is_confirmed() {
-            true => delivery.datagram_count.saturating_sub(is_in_fallback.into()),
+            true => delivery.count_datagrams(is_in_fallback, self.is_congested),
             false => 0,
         };
         if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {

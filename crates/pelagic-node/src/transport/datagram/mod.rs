@@ -4,12 +4,16 @@
 
 mod control;
 mod endpoint;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(super) mod fixture;
 mod link;
 mod pacer;
 mod packet;
 mod path;
 mod socket;
 mod sweep;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -143,6 +147,10 @@ impl Datagrams {
                 lane.received_bytes.inc_by(bytes.len() as u64);
             }
         })
+    }
+
+    pub(super) fn set_congested(&mut self, is_congested: bool) {
+        self.endpoint.set_congested(is_congested);
     }
 
     pub(super) fn send_message(&mut self, recipients: Vec<PeerId>, payload: Arc<[u8]>) {

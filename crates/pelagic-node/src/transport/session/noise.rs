@@ -25,7 +25,7 @@ impl KeyPair {
 }
 
 /// Starts a Noise XX handshake with the static key `key_pair`.
-pub(super) fn start_handshake(
+pub(crate) fn start_handshake(
     key_pair: &KeyPair,
     prologue: &[u8],
     is_initiator: bool,
