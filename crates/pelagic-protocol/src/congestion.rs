@@ -85,20 +85,10 @@ impl CongestionSignal {
 
     /// Returns the lower median of the recent samples, or zero without any.
     pub fn compute_queueing_delay(&self, now: Duration) -> Duration {
-        self.compute_percentile(now, 50)
-    }
-
-    /// Returns the delay that nine in ten recent samples reach. A third of the peers is the majority of 6% of the
-    /// samples of 21, but nine tenths of fewer than one in a million.
-    pub fn compute_shared_queueing_delay(&self, now: Duration) -> Duration {
-        self.compute_percentile(now, 10)
-    }
-
-    fn compute_percentile(&self, now: Duration, percent: usize) -> Duration {
         let samples = self.samples.iter().take_while(|sample| now < sample.sampled_at + SAMPLE_LIFETIME);
         let mut delays: Vec<Duration> = samples.map(|sample| sample.queueing_delay).collect();
         delays.sort_unstable();
-        delays.get(delays.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
+        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Returns about when `peer` was last sampled.

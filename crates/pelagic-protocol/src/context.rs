@@ -11,6 +11,7 @@ use crate::config::Config;
 use crate::congestion::CongestionSignal;
 use crate::io::{Effect, Event};
 use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
+use crate::overload_signal::OverloadSignal;
 use crate::pacing::{Broadcasts, Pace};
 use crate::safety::{SecretAccess, SecretName, Signer};
 use crate::timer::{Timer, TimerTable};
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     pub timers: TimerTable,
     pub pace: Pace,
     congestion: CongestionSignal,
+    overload: OverloadSignal,
     effects: VecDeque<Effect>,
     broadcasts: Broadcasts,
     /// Messages that this validator sent to itself. They are checked like any other.
@@ -62,6 +64,7 @@ impl Context {
             rng: RandomGenerator::from_seed(seed),
             timers: TimerTable::default(),
             congestion: CongestionSignal::default(),
+            overload: OverloadSignal::default(),
             effects: VecDeque::new(),
             broadcasts: Broadcasts::default(),
             local_messages: VecDeque::new(),
@@ -98,6 +101,14 @@ impl Context {
         for (peer, round_trip) in samples {
             if self.admitted_peers.binary_search(peer).is_ok() {
                 self.congestion.record_round_trip(self.now, *peer, *round_trip);
+                let delay =
+                    round_trip.saturating_sub(self.congestion.find_base_round_trip(peer).unwrap_or_default());
+                self.overload.record_sample(
+                    self.now,
+                    delay,
+                    self.get_queueing_delay(),
+                    self.config.max_round_trip / 5,
+                );
             }
         }
         self.update_brake();
@@ -137,9 +148,9 @@ impl Context {
         self.get_queueing_delay() > self.config.max_round_trip / 5
     }
 
-    /// Returns a lower bound on the queueing delay, which `f` peers practically never raise.
-    pub fn get_shared_queueing_delay(&self) -> Duration {
-        self.congestion.compute_shared_queueing_delay(self.now)
+    /// Returns the queueing delay if this validator is overloaded, which `f` peers cannot make it believe.
+    pub fn find_overload_delay(&self) -> Option<Duration> {
+        self.overload.find_delay(self.now)
     }
 
     /// Returns the `q`-th smallest base round trip to `members`, in which this validator counts as zero.

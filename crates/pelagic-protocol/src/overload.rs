@@ -7,15 +7,20 @@ use crate::context::Context;
 use crate::timer::Timer;
 
 /// The highest multiple of its configured value that a delay reaches.
-const MAX_DELAY_FACTOR: f64 = 8.0;
+const MAX_FACTOR: f64 = 16.0;
 
-/// Returns whether this validator has a standing queue on nearly every path.
 pub(crate) fn is_overloaded(context: &Context) -> bool {
-    context.get_shared_queueing_delay() > context.config.max_round_trip / 5
+    context.find_overload_delay().is_some()
 }
 
-/// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. The delay is scaled as if
-/// `max_round_trip` included the queueing delay.
+/// Returns by how much the delays grow and the pipeline shrinks. A message waits in more queues than a sample does,
+/// so the queueing delay counts twice.
+pub(crate) fn compute_overload_factor(context: &Context) -> f64 {
+    let delay = context.find_overload_delay().unwrap_or_default();
+    (1.0 + 2.0 * delay.div_duration_f64(context.config.max_round_trip)).min(MAX_FACTOR)
+}
+
+/// Returns whether `delay`, times the overload factor, has passed since `start`, and otherwise sets `timer`.
 pub(crate) fn poll_scaled_delay(
     context: &mut Context,
     timer: Timer,
@@ -25,13 +30,9 @@ pub(crate) fn poll_scaled_delay(
     if !context.poll_deadline(timer, start + delay) {
         return false;
     }
-    if !is_overloaded(context) {
-        return true;
-    }
-    let round_trip = context.config.max_round_trip;
-    let factor = 1.0 + context.get_shared_queueing_delay().div_duration_f64(round_trip);
     // The queue may drain before the scaled deadline.
-    let deadline = (start + delay.mul_f64(factor.min(MAX_DELAY_FACTOR))).min(context.now + round_trip);
+    let deadline = (start + delay.mul_f64(compute_overload_factor(context)))
+        .min(context.now + context.config.max_round_trip / 5);
     context.poll_deadline(timer, deadline)
 }
 
@@ -41,16 +42,16 @@ mod tests {
     use crate::test_support::Fixture;
 
     #[test]
-    fn only_a_queue_on_nearly_every_path_extends_a_delay() {
-        let fixture = Fixture::new(22);
-        for (peer_count, queueing_ms, expected_ms) in
-            [(21, 50, 400), (21, 500, 1200), (21, 9000, 3200), (18, 9000, 400)]
-        {
-            let mut context = fixture.create_context(0);
-            fixture.record_queueing_delay(&mut context, peer_count, Duration::from_millis(queueing_ms));
-            let start = context.now;
+    fn standing_queue_extends_a_delay_up_to_a_limit() {
+        let fixture = Fixture::new(4);
+        for (queueing_ms, expected_ms) in [(50, 400), (500, 2000), (9000, 6400)] {
+            let (mut context, start) = (fixture.create_context(0), Duration::from_secs(1));
             let expiry_ms = (0..).step_by(50).find(|elapsed_ms| {
-                context.now = start + Duration::from_millis(*elapsed_ms);
+                fixture.advance_with_queue(
+                    &mut context,
+                    start + Duration::from_millis(*elapsed_ms),
+                    queueing_ms,
+                );
                 poll_scaled_delay(&mut context, Timer::Agreement, start, Duration::from_millis(400))
             });
             assert_eq!(expiry_ms, Some(expected_ms));

@@ -166,12 +166,12 @@ pub fn run_jobs(context: &mut Context, store: &dyn SecretStore) -> Vec<JobResult
 }
 
 impl Fixture {
-    /// Lets a second pass, after which `delay` is added to the round trips to members 1 to `peer_count`.
-    pub fn record_queueing_delay(&self, context: &mut Context, peer_count: u16, delay: Duration) {
-        for (elapsed, delay) in [(Duration::ZERO, Duration::ZERO), (Duration::from_secs(1), delay)] {
-            context.now += elapsed;
-            let create_sample = |index| (self.get_peer(index), delay * u32::from(index <= peer_count));
-            context.record_round_trips(&Vec::from_iter((1..context.get_committee_size()).map(create_sample)));
+    /// Advances `context` to `end`. Every round trip but the first takes `queueing_ms` longer, in samples 10 ms apart.
+    pub fn advance_with_queue(&self, context: &mut Context, end: Duration, queueing_ms: u64) {
+        while context.now < end {
+            let round_trip = Duration::from_millis(if context.now.is_zero() { 0 } else { queueing_ms });
+            context.now += Duration::from_millis(10);
+            context.record_round_trips(&[(self.get_peer(1), round_trip)]);
         }
     }
 

@@ -93,22 +93,33 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
-    /// Returns the times of the first `count` expiries of a new timer, from its start.
-    fn list_expiries(
-        context: &mut Context,
-        backoff: &mut Backoff,
-        has_outcome: bool,
-        count: usize,
-    ) -> Vec<u64> {
-        let (start, mut pacemaker) = (context.now, Pacemaker::default());
-        pacemaker.start_timer(start);
-        context.trigger_timer(Timer::Agreement);
-        let expiries = (0..).step_by(20).filter(|elapsed_ms| {
-            context.now = start + Duration::from_millis(*elapsed_ms);
-            context.timers.poll_expired_timer(context.now).is_some()
-                && pacemaker.poll_expiry(context, backoff, has_outcome)
-        });
-        expiries.take(count).collect()
+    /// Member 0 of 4, whose round trips have `queueing_ms` of queueing delay.
+    struct Harness {
+        fixture: Fixture,
+        context: Context,
+        backoff: Backoff,
+        queueing_ms: u64,
+    }
+
+    impl Harness {
+        fn new() -> Self {
+            let fixture = Fixture::new(4);
+            Self { context: fixture.create_context(0), fixture, backoff: Backoff::default(), queueing_ms: 0 }
+        }
+
+        /// Returns the times of the first `count` expiries of a new timer, from its start.
+        fn list_expiries(&mut self, has_outcome: bool, count: usize) -> Vec<u64> {
+            let Self { fixture, context, backoff, queueing_ms } = self;
+            let (start, mut pacemaker) = (context.now, Pacemaker::default());
+            pacemaker.start_timer(start);
+            context.trigger_timer(Timer::Agreement);
+            let expiries = (0..10_000).step_by(10).filter(|elapsed_ms| {
+                fixture.advance_with_queue(context, start + Duration::from_millis(*elapsed_ms), *queueing_ms);
+                context.timers.poll_expired_timer(context.now).is_some()
+                    && pacemaker.poll_expiry(context, backoff, has_outcome)
+            });
+            expiries.take(count).collect()
+        }
     }
 
     #[test]
@@ -118,22 +129,21 @@ mod tests {
             (400, true, [900, 1400, 2400, 4400, 6400]),
             (0, false, [560, 1060, 2060, 4060, 6060]),
         ] {
-            let mut backoff = Backoff { finalized_at: Duration::from_millis(finalized_ms), expiry_count: 0 };
-            assert_eq!(
-                list_expiries(&mut Fixture::new(4).create_context(0), &mut backoff, has_outcome, 5),
-                expected
-            );
+            let mut harness = Harness::new();
+            harness.backoff.finalized_at = Duration::from_millis(finalized_ms);
+            assert_eq!(harness.list_expiries(has_outcome, 5), expected);
         }
     }
 
     #[test]
     fn backoff_persists_across_heights_until_the_queue_drains() {
-        let fixture = Fixture::new(4);
-        let (mut context, mut backoff) = (fixture.create_context(0), Backoff::default());
-        let first_expiries = [250, 250, 250, 0].map(|queueing_ms| {
-            fixture.record_queueing_delay(&mut context, 3, Duration::from_millis(queueing_ms));
-            backoff.record_finalization(&context);
-            list_expiries(&mut context, &mut backoff, true, 1)[0]
+        let mut harness = Harness::new();
+        let first_expiries = [125, 125, 125, 0].map(|queueing_ms| {
+            let end = harness.context.now + Duration::from_secs(1);
+            harness.queueing_ms = queueing_ms;
+            harness.fixture.advance_with_queue(&mut harness.context, end, queueing_ms);
+            harness.backoff.record_finalization(&harness.context);
+            harness.list_expiries(true, 1)[0]
         });
         assert_eq!(first_expiries, [1600, 2000, 4000, 800]);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::pacemaker::{Backoff, Pacemaker};
 use super::variants::Variants;
 use crate::collector::{Collector, VerifiedOutcome};
-use crate::consensus::{Consensus, Instance};
+use crate::consensus::{Consensus, Incumbency, Instance};
 use crate::context::Context;
 use crate::finality::Epoch;
 use crate::io::Event;
@@ -167,13 +167,13 @@ impl PositionState {
         replica: &mut Replica,
         collector: &mut Collector,
         instance: &Instance<'_>,
-        incumbent: &mut Option<PeerId>,
+        incumbency: &mut Incumbency,
     ) {
         let (id, committee, position) = (instance.id, instance.committee, instance.id.get_position());
         if replica.find_certified(position).is_some() {
             return;
         }
-        let output = self.consensus.advance_instance(context, &mut replica.signer, instance, incumbent);
+        let output = self.consensus.advance_instance(context, &mut replica.signer, instance, incumbency);
         let view = replica.signer.get_state(&id).rules.get_view();
         self.timeout_values = output.timeout_values;
         if let Some(index) = output.proposer {

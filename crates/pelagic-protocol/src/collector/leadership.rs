@@ -6,7 +6,7 @@ use super::targets::Targets;
 use crate::context::Context;
 use crate::io::Event;
 use crate::types::committee::Committee;
-use crate::types::identifiers::PeerId;
+use crate::types::identifiers::{Height, PeerId, Position};
 use crate::types::message::LeaderClaim;
 
 /// For how long a replaced leader makes no claim for its location. It may be near the quorum and still slow.
@@ -16,6 +16,8 @@ const CLAIM_SUSPENSION: Duration = Duration::from_secs(600);
 pub(super) struct Leadership {
     /// The leader, with its newest claim.
     leader: Option<(PeerId, LeaderClaim)>,
+    /// The previous leader, and the last height that it leads.
+    predecessor: (Option<PeerId>, Height),
     change_count: u64,
     /// This validator's figure at the end of the last final height, when all present members had signed.
     previous_claim: Option<LeaderClaim>,
@@ -23,8 +25,13 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn find_leader_index(&self, committee: &Committee) -> Option<u16> {
-        committee.find_index(&self.leader?.0)
+    pub fn find_leader_index(&self, position: Position, committee: &Committee) -> Option<u16> {
+        match (position, self.predecessor) {
+            (Position::Height(height), (peer, last_height)) if height <= last_height => {
+                committee.find_index(&peer?)
+            }
+            _ => committee.find_index(&self.leader?.0),
+        }
     }
 
     pub fn get_change_count(&self) -> u64 {
@@ -48,20 +55,28 @@ impl Leadership {
         (has_claimed || is_nearer && context.now >= self.suspended_until).then_some(claim)
     }
 
-    /// Applies the claims of a final height, at which this validator has `measured` its own if it collected.
+    /// Applies the claims of the final `height`, at which this validator has `measured` its own if it collected.
     /// Returns whether the leader has changed.
     pub fn close_height(
         &mut self,
         context: &mut Context,
+        height: Height,
         committee: &Committee,
         targets: &Targets,
         measured: Option<LeaderClaim>,
     ) -> bool {
         self.previous_claim = measured;
-        let leader_index = self.find_leader_index(committee);
+        if height <= self.predecessor.1 {
+            return false;
+        }
+        let leader_index = self.find_leader_index(Position::Height(height), committee);
         let successor = targets.choose_leader(leader_index);
         if successor.is_some() && self.leader.is_some_and(|(peer, _)| peer == context.own_peer) {
             self.suspended_until = context.now + CLAIM_SUSPENSION;
+        }
+        if successor.is_some() {
+            // Some members have already voted at the next height, and the successor would get their votes late.
+            self.predecessor = (self.leader.map(|(peer, _)| peer), height + 1);
         }
         if let Some(index) = successor.or(leader_index)
             && let Some(claim) = targets.find_claim(index)
@@ -80,7 +95,6 @@ impl Leadership {
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
-    use crate::types::identifiers::{Height, Position};
 
     #[test]
     fn claims_the_lead_when_clearly_nearer_unless_it_was_just_replaced() {
@@ -88,12 +102,19 @@ mod tests {
         let (mut context, mut leadership) = (fixture.create_context(0), Leadership::default());
         let [near, similar, far] =
             [160, 200, 220].map(|quorum_round_trip_ms| LeaderClaim { quorum_round_trip_ms });
-        for (claimant, expected) in [(1, Some(near)), (0, None), (1, None)] {
+        for (height, claimant, expected) in [(1, 1, Some(near)), (3, 0, None), (5, 1, None)] {
             let committee = &fixture.genesis.committee;
-            let mut targets = Targets::new(Position::Height(Height(1)), committee, 4);
-            targets.set_leader(leadership.find_leader_index(committee));
+            let [position, next, effective] =
+                [0, 1, 2].map(|offset| Position::Height(Height(height + offset)));
+            let (mut targets, previous) =
+                (Targets::new(position, committee, 4), leadership.find_leader_index(position, committee));
+            targets.set_leader(previous);
             targets.record_claim(claimant, far);
-            assert!(leadership.close_height(&mut context, committee, &targets, None));
+            assert!(leadership.close_height(&mut context, Height(height), committee, &targets, None));
+            assert_eq!(
+                [next, effective].map(|position| leadership.find_leader_index(position, committee)),
+                [previous, Some(claimant)]
+            );
             assert_eq!(
                 [near, similar].map(|claim| leadership.build_claim(&context, claim, false)),
                 [expected, None]

@@ -104,6 +104,20 @@ impl Blocks {
         children.filter(|value| Some(value.round) > parent_round).collect()
     }
 
+    /// Returns whether a branch of at least `length` blocks starts at `first_height`.
+    pub fn has_branch(&self, first_height: Height, length: u64) -> bool {
+        let mut tips: Vec<Hash> =
+            self.get_blocks(first_height).iter().map(|block| block.block_hash).collect();
+        for offset in 1..length {
+            let children = self
+                .get_blocks(first_height + offset)
+                .iter()
+                .filter(|block| tips.contains(&block.parent_hash));
+            tips = children.map(|block| block.block_hash).collect();
+        }
+        !tips.is_empty()
+    }
+
     pub fn iterate_blocks(&self) -> impl Iterator<Item = &Block> {
         self.by_height.values().flatten()
     }

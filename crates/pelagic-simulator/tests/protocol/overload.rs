@@ -11,13 +11,11 @@ fn assert_backlog_drains(overload: Overload) {
 }
 
 #[test]
-#[ignore = "known failure: retries sustain the overload"]
 fn backlog_drains_on_a_busy_link() {
     assert_backlog_drains(Overload::LinkBurst);
 }
 
 #[test]
-#[ignore = "known failure: retries sustain the overload"]
 fn backlog_drains_on_a_busy_processor() {
     assert_backlog_drains(Overload::ProcessorBurst);
 }
