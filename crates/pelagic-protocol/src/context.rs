@@ -153,7 +153,8 @@ impl Context {
         self.overload.find_delay(self.now)
     }
 
-    /// Returns the `q`-th smallest base round trip to `members`, in which this validator counts as zero.
+    /// Returns the base round trip within which `0.9 q` of `members` lie; this validator counts as zero.
+    /// With exactly `q` members, the `q`-th would be the worst or missing sample of all.
     pub fn find_quorum_round_trip(&self, members: impl IntoIterator<Item = PeerId>) -> Option<Duration> {
         let find_round_trip = |peer| match peer == self.own_peer {
             true => Some(Duration::ZERO),
@@ -161,7 +162,7 @@ impl Context {
         };
         let mut round_trips: Vec<Duration> = members.into_iter().filter_map(find_round_trip).collect();
         round_trips.sort_unstable();
-        round_trips.get(self.get_quorum() - 1).copied()
+        round_trips.get(self.get_quorum() - self.get_quorum() / 10 - 1).copied()
     }
 
     /// Makes `timer` expire at once.
