@@ -19,6 +19,7 @@ use pelagic_testbed::{
         layout::Layout,
         provision::{provision_with_program, renew_joiners},
         record_census, run_part,
+        shaper::enter_namespace,
     },
     scenario::Scenario,
 };
@@ -244,6 +245,9 @@ fn run_scenarios(
     let program = options.program.resolve_path()?;
     let scenarios: Vec<Scenario> =
         paths.iter().map(|path| options.load_scenario(path)).collect::<Result<_>>()?;
+    if scenarios.iter().any(Scenario::has_packet_faults) {
+        enter_namespace()?;
+    }
     let mut failures = Vec::new();
     for (path, scenario) in paths.iter().zip(scenarios) {
         let name = path.file_stem().unwrap_or_default().to_string_lossy();

@@ -61,6 +61,8 @@ pub enum Event {
     SecretsSearched { old_share_count: usize, findings: Vec<String> },
     /// The memory peak of a validator's last process, just before the runner ended it.
     Usage { validator: usize, peak_memory_kib: u64 },
+    /// What the link of member `index` has carried, with headers, from its first limit to the end.
+    LinkUsage { index: usize, sent_bytes: u64, received_bytes: u64, dropped_packet_count: u64 },
     /// A validator's metrics late in `round`.
     Metrics { validator: usize, round: u64, metrics: Metrics },
     /// A member was active with the present epoch's share, `elapsed_ms` after a fault on it ended.

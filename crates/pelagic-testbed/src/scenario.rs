@@ -264,6 +264,21 @@ pub enum Action {
         /// The delay in each direction.
         delay_ms: u64,
     },
+    /// Limits the rate of the target's link to the other validators.
+    LimitLink {
+        /// The rate in each direction, with headers.
+        rate_kbit_s: u64,
+        /// The size of the queue in each direction.
+        queue_kib: u64,
+    },
+    /// Drops packets that the target receives from other validators.
+    PacketLoss {
+        /// The share of the packets that is dropped.
+        percent: f64,
+        /// Spares the streams.
+        #[serde(default)]
+        only_datagrams: bool,
+    },
     /// Slows every sync.
     SlowDisk {
         /// The added time.
@@ -292,6 +307,11 @@ impl Action {
     /// Returns whether the action alters messages, which the testbed's own node does.
     pub fn is_link_fault(&self) -> bool {
         matches!(self, Self::Partition { .. } | Self::Delay { .. })
+    }
+
+    /// Returns whether the action delays or drops packets, which the kernel does. The target stays a correct member.
+    pub fn is_packet_fault(&self) -> bool {
+        matches!(self, Self::LimitLink { .. } | Self::PacketLoss { .. })
     }
 
     /// Returns whether the action needs the `LD_PRELOAD` library.
@@ -350,6 +370,8 @@ pub struct Expectations {
     pub recovery_ms: u64,
     /// The time after the last round in which every healthy server must become current.
     pub convergence_ms: u64,
+    /// The most bytes that a limited link may carry in either direction.
+    pub max_link_bytes: Option<u64>,
 }
 
 impl Default for Expectations {
@@ -361,6 +383,7 @@ impl Default for Expectations {
             overall_latency_ms: None,
             recovery_ms: 15_000,
             convergence_ms: 60_000,
+            max_link_bytes: None,
         }
     }
 }
@@ -400,6 +423,22 @@ impl Scenario {
             );
         }
         for fault in &self.faults {
+            match fault.action {
+                Action::LimitLink { rate_kbit_s, queue_kib } => {
+                    ensure!(
+                        (1..=10_000_000).contains(&rate_kbit_s),
+                        "rate_kbit_s {rate_kbit_s} is outside 1..=10000000"
+                    );
+                    ensure!(
+                        (2..=1_000_000).contains(&queue_kib),
+                        "queue_kib {queue_kib} is outside 2..=1000000"
+                    );
+                }
+                Action::PacketLoss { percent, .. } => {
+                    ensure!((0.0..=100.0).contains(&percent), "percent {percent} is outside 0..=100");
+                }
+                _ => {}
+            }
             let Some(count) = &fault.count else { continue };
             let (target, count) = (&fault.target, self.resolve_count(count).context("faults.count")?);
             ensure!(
@@ -455,6 +494,11 @@ impl Scenario {
             }
         }
         delays_ms
+    }
+
+    /// Returns whether the run needs a network namespace.
+    pub fn has_packet_faults(&self) -> bool {
+        self.faults.iter().any(|fault| fault.action.is_packet_fault())
     }
 
     /// Returns whether a link or a fault alters the messages of member `index`.

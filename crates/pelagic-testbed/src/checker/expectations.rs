@@ -18,6 +18,14 @@ pub fn check_expectations(history: &History) -> Verdict {
             Event::Exited { validator, status, expected: false } => {
                 violations.push(format!("validator {validator} ended unexpectedly: {status}"));
             }
+            Event::LinkUsage { index, sent_bytes, received_bytes, .. } => {
+                let size = *sent_bytes.max(received_bytes);
+                if let Some(limit) = scenario.expect.max_link_bytes.filter(|limit| size > *limit) {
+                    violations.push(format!(
+                        "the link of member {index} carried {size} bytes; max_link_bytes is {limit}"
+                    ));
+                }
+            }
             Event::Exited { .. } => exit_count += 1,
             Event::Disqualified { epoch, dealer } => {
                 let is_new = disqualified.insert(*dealer);

@@ -44,7 +44,24 @@ pub fn summarize_run(history: &History, latency: &LatencyReport) -> Vec<String> 
         _ => None,
     });
     lines.extend(describe_durations("returning member active with a share", share_delays));
+    lines.extend(describe_links(history));
     lines
+}
+
+fn describe_links(history: &History) -> Option<String> {
+    let usages = history.other_events.iter().filter_map(|event| match *event {
+        Event::LinkUsage { sent_bytes, received_bytes, dropped_packet_count, .. } => {
+            Some((sent_bytes, received_bytes, dropped_packet_count))
+        }
+        _ => None,
+    });
+    let (sent_bytes, received_bytes, dropped_packet_count) =
+        usages.reduce(|total, usage| (total.0.max(usage.0), total.1.max(usage.1), total.2 + usage.2))?;
+    Some(format!(
+        "limited links: at most {} KB sent and {} KB received; their queues dropped {dropped_packet_count} packets",
+        sent_bytes / 1000,
+        received_bytes / 1000,
+    ))
 }
 
 fn describe_latency(history: &History, latency: &LatencyReport) -> String {

@@ -14,7 +14,7 @@ use pelagic_devnet::{
     process::{ChildProcess, Signal},
 };
 
-use super::context::Context;
+use super::{context::Context, shaper::get_source_address};
 use crate::{
     disk::{
         damage::{copy_directory, corrupt_file, remove_directory},
@@ -74,9 +74,14 @@ impl Member {
             entry.command[0] = program.to_string_lossy().into_owned();
         }
         let mut shim = None;
+        let has_packet_faults = actions.iter().any(Action::is_packet_fault);
         if actions.iter().any(Action::needs_shim) {
             let shim = shim.insert(Shim::install(&directory.join("shim"), &entry.data_directory)?);
-            entry.command.splice(..0, shim.build_command_prefix(CRASH_EXEMPT_PATHS));
+            let source =
+                has_packet_faults.then(|| format!("PELAGIC_SHIM_SOURCE={}", get_source_address(index)));
+            entry
+                .command
+                .splice(..0, shim.build_command_prefix(CRASH_EXEMPT_PATHS).into_iter().chain(source));
         }
         Ok(Self {
             validator,
@@ -101,9 +106,9 @@ impl Member {
         self.process.is_some() && !self.actions.contains(&Action::Pause)
     }
 
-    /// Returns whether it is honest and no fault is in effect.
+    /// Returns whether it is honest, and no fault but a slow or lossy link is in effect.
     pub fn is_healthy(&self) -> bool {
-        self.is_honest && self.actions.is_empty()
+        self.is_honest && self.actions.iter().all(Action::is_packet_fault)
     }
 
     /// Returns whether a byte of its present disk was inverted.

@@ -13,6 +13,7 @@ mod member;
 mod metrics;
 mod observer;
 pub mod provision;
+pub mod shaper;
 mod status;
 mod supervisor;
 mod targets;
@@ -218,7 +219,8 @@ impl Part {
             }
         });
         let supervisor = has_validators
-            .then(|| Supervisor::new(Arc::clone(&context), Arc::clone(&deployment), resolver, &program));
+            .then(|| Supervisor::new(Arc::clone(&context), Arc::clone(&deployment), resolver, &program))
+            .transpose()?;
         let relays = Vec::new();
         Ok(Self {
             context,

@@ -15,8 +15,8 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    context::Context, member::Member, observer::measure_share_recovery, targets::TargetResolver,
-    triggers::Trigger,
+    context::Context, member::Member, observer::measure_share_recovery, shaper::Shaper,
+    targets::TargetResolver, triggers::Trigger,
 };
 use crate::{
     disk::{census::Census, secrets::find_forbidden_secrets},
@@ -41,6 +41,8 @@ pub struct Supervisor {
     program: PathBuf,
     triggers: Vec<Trigger>,
     resolver: Arc<TargetResolver>,
+    /// Present if the scenario has packet faults.
+    shaper: Option<Shaper>,
     /// The task that waits for the share of each member that returned from a fault.
     share_polls: BTreeMap<u32, AbortOnDropHandle<()>>,
     /// The lowest validator number that has not been considered for a start.
@@ -60,8 +62,13 @@ impl Supervisor {
         deployment: Arc<Deployment>,
         resolver: Arc<TargetResolver>,
         program: &Path,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        Ok(Self {
+            shaper: context
+                .scenario
+                .has_packet_faults()
+                .then(|| Shaper::new(deployment.get_plan()))
+                .transpose()?,
             members: BTreeMap::new(),
             anchor: None,
             triggers: context.scenario.faults.iter().map(|fault| Trigger::new(&context, fault)).collect(),
@@ -75,7 +82,7 @@ impl Supervisor {
             retirement_polls: JoinSet::new(),
             next_retirement_poll_ms: 0,
             next_secret_poll_ms: 0,
-        }
+        })
     }
 
     /// Does everything that is due. It may block for seconds, while disks are copied or audited.
@@ -101,6 +108,9 @@ impl Supervisor {
     pub fn stop_members(&mut self, group_public_key: &[u8]) -> Result<()> {
         self.share_polls.clear();
         self.members.values_mut().for_each(|member| member.kill_process(&self.context));
+        if let Some(shaper) = &self.shaper {
+            shaper.read_usage()?.into_iter().for_each(|event| self.context.recorder.record_event(event));
+        }
         let mut searches = Vec::new();
         for member in self.members.values_mut() {
             // A validator that is down or cut off cannot know that its share is superseded.
@@ -161,13 +171,11 @@ impl Supervisor {
             self.select_members(&indices)
                 .iter_mut()
                 .try_for_each(|member| member.end_action(&context, action))?;
-            self.update_link_faults()?;
-            self.restart_share_polls(&indices);
+            self.apply_fault_change(action, &indices)?;
         }
         if let Some(indices) = self.triggers[number].poll_start(&context, &self.resolver, number) {
             self.select_members(&indices).iter_mut().try_for_each(|member| member.start_action(action))?;
-            self.update_link_faults()?;
-            self.restart_share_polls(&indices);
+            self.apply_fault_change(action, &indices)?;
             let mut members = self.select_members(&indices);
             let indices = members.iter().map(|member| member.index).collect();
             context.recorder.record_event(Event::FaultStarted {
@@ -183,6 +191,19 @@ impl Supervisor {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Updates the links and polls after `action` has started or ended for the members at `indices`.
+    fn apply_fault_change(&mut self, action: Action, indices: &[usize]) -> Result<()> {
+        if let Some(shaper) = self.shaper.as_mut().filter(|_| action.is_packet_fault()) {
+            let faults = self.context.scenario.faults.iter().zip(&self.triggers);
+            return shaper.set_faults(faults.flat_map(|(fault, trigger)| {
+                trigger.active_indices.iter().flatten().map(|index| (fault.action, *index))
+            }));
+        }
+        self.update_link_faults()?;
+        self.restart_share_polls(indices);
         Ok(())
     }
 
