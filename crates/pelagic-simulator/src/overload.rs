@@ -9,7 +9,7 @@ use pelagic_protocol::Lane;
 
 use crate::hardware::{Hardware, Link};
 use crate::parameters::Parameters;
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, borrow_cluster};
 
 /// More than any run uses.
 const AMPLE_BITS_PER_SECOND: u64 = 10_000_000_000;
@@ -83,6 +83,25 @@ pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilizati
         Resource::Link => hardware.link.bits_per_second = (8.0 * usage.link_bytes as f64 / seconds) as u64,
         Resource::Processor => hardware.core_count = usage.core_time.as_secs_f64() / seconds,
     }
+}
+
+pub(crate) fn scale_capacity(hardware: &mut Hardware, resource: Resource, factor: f64) {
+    match resource {
+        Resource::Link => {
+            hardware.link.bits_per_second = (hardware.link.bits_per_second as f64 * factor) as u64
+        }
+        Resource::Processor => hardware.core_count *= factor,
+    }
+}
+
+/// Requires the backlog to drain. The usual load must be below the capacity.
+pub(crate) fn check_backlog_drains(simulation: &mut Simulation) {
+    let initial_backlog = measure_backlog(simulation);
+    let Some(duration) = measure_drain_time(simulation) else {
+        let backlog = measure_backlog(simulation);
+        panic!("overload: a backlog of {initial_backlog} heights has {backlog} after {DRAIN_TIMEOUT:?}");
+    };
+    borrow_cluster!(simulation).add_to_counter("drained_backlogs", (!duration.is_zero()).into());
 }
 
 /// Returns after how long every running correct member keeps up with the chain again, or `None` on a timeout.

@@ -7,6 +7,8 @@ use pelagic_dishonest::{Behavior, MessageClass, create_ticket};
 use pelagic_protocol::types::identifiers::{ControlLogId, Height, LogPosition, Position};
 use pelagic_protocol::{Config, Genesis, rank_members};
 
+use crate::overload::Resource;
+
 use crate::node::Nodes;
 
 /// Which faults a node may have besides crashes. At most `f` nodes are not `Correct`.
@@ -84,6 +86,14 @@ pub enum Step {
     WipeDisks,
     /// Stops the dishonest members for good.
     GoSilent,
+    /// Measures the usual load, and limits the resource so that the busiest host uses this portion of it.
+    LimitCapacity(Resource, f64),
+    /// Multiplies the capacity of the resource.
+    ScaleCapacity(Resource, f64),
+    /// Submits the blocks of this many rounds at once.
+    WithholdBlocks(u32),
+    /// Requires every running correct member to keep up with the chain again.
+    RequireDrain,
 }
 
 impl Plan {

@@ -2,6 +2,7 @@
 
 use crate::adversary::choose_correct_members;
 use crate::cluster::trace;
+use crate::overload::{check_backlog_drains, limit_capacity, scale_capacity};
 use crate::parameters::draw_duration;
 use crate::plan::{Role, Step};
 use crate::simulation::Simulation;
@@ -71,6 +72,12 @@ fn execute_step(simulation: &mut Simulation, step: Step) {
                 simulation.start_node(index);
             }
         }
+        Step::LimitCapacity(resource, utilization) => limit_capacity(simulation, resource, utilization),
+        Step::ScaleCapacity(resource, factor) => {
+            scale_capacity(simulation.parameters.get_hardware(), resource, factor)
+        }
+        Step::WithholdBlocks(round_count) => simulation.withhold_blocks(round_count),
+        Step::RequireDrain => check_backlog_drains(simulation),
         Step::GoSilent => {
             simulation.adversary.is_silent = true;
             dishonest.into_iter().for_each(|index| simulation.crash_node(index));
