@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use pelagic_dishonest::MessageClass;
 use pelagic_protocol::types::message::Message;
-use pelagic_protocol::{Input, JobQueue, Lane};
+use pelagic_protocol::{Input, Lane};
 
 use crate::cluster::Cluster;
 use crate::hardware::{PacketEvent, PacketNetwork, StreamId, Usage};
@@ -200,9 +200,21 @@ impl Network {
         }
     }
 
-    /// Returns for how long, at least, the job on `queue` of node `index` still needs its host's processor.
-    pub fn poll_job(&mut self, cluster: Cluster<'_>, index: usize, queue: JobQueue) -> Option<Duration> {
-        cluster.parameters.hardware.as_ref().and_then(|_| self.packets.poll_job(cluster, index, queue))
+    /// Returns for how long, at least, `event` of node `index` still waits for its host's processor.
+    pub fn poll_processor(
+        &mut self,
+        cluster: Cluster<'_>,
+        index: usize,
+        event: &ProcessEvent,
+    ) -> Option<Duration> {
+        let process = cluster.parameters.hardware.as_ref().and(cluster.nodes[index].process.as_ref())?;
+        match event {
+            ProcessEvent::RunJob(queue) => self.packets.poll_job(cluster, index, *queue),
+            ProcessEvent::PollEffects if process.is_poll_due(cluster.now) => {
+                self.packets.poll_thread(cluster, index)
+            }
+            _ => None,
+        }
     }
 
     /// Returns, and forgets, the most that any host has used.

@@ -83,6 +83,10 @@ impl Process {
         }
     }
 
+    pub fn is_poll_due(&self, now: Duration) -> bool {
+        self.poll_at.is_some_and(|poll_at| poll_at <= now)
+    }
+
     /// Returns whether a poll is due at `now`, and if so clears it.
     pub fn take_due_poll(&mut self, now: Duration) -> bool {
         self.poll_at.take_if(|poll_at| *poll_at <= now).is_some()

@@ -292,9 +292,7 @@ impl Simulation {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Process(id, event) if self.nodes[id.index].id == id => {
-                if let ProcessEvent::RunJob(queue) = event
-                    && let Some(delay) = self.network.poll_job(borrow_cluster!(self), id.index, queue)
-                {
+                if let Some(delay) = self.network.poll_processor(borrow_cluster!(self), id.index, &event) {
                     return self.scheduler.schedule_process_event(id, delay, event);
                 }
                 self.handle_process_event(id.index, event)

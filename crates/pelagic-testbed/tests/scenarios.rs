@@ -124,6 +124,9 @@ fn every_scenario_is_tested_and_valid_at_full_size() {
     for path in paths.iter().chain(&host_paths) {
         let scenario = Scenario::load(path).unwrap();
         scenario.validate().unwrap();
+        if path.starts_with(directory.join("overload")) {
+            continue;
+        }
         let expected_size = match path.file_stem().unwrap().to_str().unwrap() {
             "fork-backlog-burst" => 10,
             "thousand-validators" => 1000,
@@ -154,6 +157,14 @@ fn rejects_invalid_targets() {
         ("faults = [{ target = 'all', count = 1, action.kind = 'pause' }]", "faults.count needs the target"),
         ("faults = [{ target = 'busiest', count = 401, action.kind = 'pause' }]", "401 is outside 1..=400"),
         ("links = [{ between = ['all', 'b'], round_trip_ms = 1 }]", "group \"b\" is not defined"),
+        (
+            "faults = [{ target = 'all', action = { kind = 'packet_loss', percent = 101 } }]",
+            "percent 101 is outside",
+        ),
+        (
+            "faults = [{ target = 'all', action = { kind = 'limit_link', rate_kbit_s = 0, queue_kib = 9 } }]",
+            "rate_kbit_s 0 is outside",
+        ),
         ("groups.a = { count = 2, indices = [1, 400] }", "groups.a does not have 2 distinct indices"),
     ] {
         let scenario: Scenario =
@@ -179,6 +190,46 @@ fn checker_catches_disks_that_ignore_syncs() {
         !passed && report.contains("P4 FAIL") && report.contains("height 20 on 0 of 7 disks"),
         "{report}"
     );
+}
+
+/// One copy of the missed certificates is 70 KB. A member that repeats slow downloads receives 1 MB.
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn limited_link_carries_the_history_about_once() {
+    let directory = create_directory(
+        r#"description = "the member that completes the quorum returns on a slow link"
+        seed = 1
+        rounds = 230
+        clients.relays = 0
+        groups = { returning = { count = 1 }, leaving = { first = 1, count = 2 } }
+        faults = [
+            { target = "returning", action.kind = "kill", at_round = 10, duration_rounds = 218 },
+            { target = "returning", action = { kind = "limit_link", rate_kbit_s = 200, queue_kib = 256 }, at_round = 20 },
+            { target = "leaving", action.kind = "kill", at_round = 226 },
+        ]
+        expect.max_link_bytes = 400000"#,
+    );
+    let (passed, report) = run_scenario(&directory);
+    assert!(passed && report.contains("limited links: "), "{report}");
+}
+
+/// The chain ends soon after the burst, so a lasting overload shows as excess bytes.
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn limited_links_with_loss_drain_a_burst() {
+    let directory = create_directory(
+        r#"description = "a burst on busy links"
+        seed = 1
+        rounds = 100
+        feed = { burst_every_rounds = 51, burst_rounds = 20 }
+        faults = [
+            { target = "all", action = { kind = "limit_link", rate_kbit_s = 1000, queue_kib = 256 }, at_round = 1 },
+            { target = "all", action = { kind = "packet_loss", percent = 1 }, at_round = 1 },
+        ]
+        expect.max_link_bytes = 2500000"#,
+    );
+    let (passed, report) = run_scenario(&directory);
+    assert!(passed && report.contains("limited links: "), "{report}");
 }
 
 #[test]

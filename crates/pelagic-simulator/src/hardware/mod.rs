@@ -18,12 +18,12 @@ pub(crate) use self::hosts::Usage;
 use self::hosts::{Direction, Hosts};
 pub use self::link::Link;
 use self::packet::{Content, Packet, SEGMENT_HEADER_SIZE, pack_message};
-use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST, SIGNATURE_COST};
+use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST};
 use self::stream::{Segment, Stalled, Stream};
 use crate::cluster::{Cluster, trace};
 use crate::scheduler::{Envelope, Event, ProcessEvent, ProcessId, Scheduler};
 
-/// A node that is further behind drops datagrams as stale, and closes its receive windows.
+/// A node that is further behind drops datagrams as stale.
 const MAX_INPUT_BACKLOG: Duration = Duration::from_secs(2);
 
 pub(crate) enum PacketEvent {
@@ -70,6 +70,8 @@ pub(crate) struct PacketNetwork {
     /// The messages of each node's current batch of effects.
     batches: BTreeMap<usize, Vec<Envelope>>,
     running_jobs: BTreeMap<(usize, JobQueue), JobEnd>,
+    /// When each waiting protocol thread has handled its batch of inputs.
+    batch_ends: BTreeMap<usize, Duration>,
     stalled_streams: Vec<StreamId>,
 }
 
@@ -111,6 +113,16 @@ impl PacketNetwork {
         Some(delay)
     }
 
+    /// Returns how long node `index` still needs for the inputs that preceded the first call, or `None` once it may poll its effects.
+    pub fn poll_thread(&mut self, cluster: Cluster<'_>, index: usize) -> Option<Duration> {
+        let backlog = self.hosts.get_processor(get_hardware(cluster), index).get_backlog(cluster.now, index);
+        let end = self.batch_ends.remove(&index).unwrap_or(cluster.now + backlog);
+        (cluster.now < end).then(|| {
+            self.batch_ends.insert(index, end);
+            end - cluster.now
+        })
+    }
+
     pub fn take_peak_usage(&mut self) -> Usage {
         self.hosts.take_peak_usage()
     }
@@ -120,6 +132,7 @@ impl PacketNetwork {
         self.endpoints.retain(|id, _| id.local != index && id.remote != index);
         self.running_jobs.retain(|(owner, _), _| *owner != index);
         self.batches.remove(&index);
+        self.batch_ends.remove(&index);
     }
 
     /// Returns the connections that have closed.
@@ -134,10 +147,14 @@ impl PacketNetwork {
                 if cluster.nodes[id.index].id != id => {}
             PacketEvent::EncodeBatch(id) => {
                 let batch = self.batches.remove(&id.index).unwrap_or_default();
-                let signature_count =
-                    group_by_payload(&batch).filter(|group| group[0].lane == Lane::Certification).count();
-                let cost = SIGNATURE_COST * signature_count as u32 + MESSAGE_COST * batch.len() as u32;
-                let delay = self.run_on_thread(cluster, id.index, cost);
+                let hardware = get_hardware(cluster);
+                let processor = self.hosts.get_processor(hardware, id.index);
+                let cost = group_by_payload(&batch)
+                    .map(|group| processor.compute_signing_cost(id.index, &group[0].payload))
+                    .fold(MESSAGE_COST * batch.len() as u32, Duration::saturating_add);
+                self.run_on_thread(cluster, id.index, cost);
+                // The batch has waited for its turn already.
+                let delay = cost.div_f64(hardware.core_count.min(1.0));
                 scheduler.schedule_event(delay, Event::Packet(PacketEvent::SendBatch(id, batch)));
             }
             PacketEvent::SendBatch(id, batch) => self.send_batch(cluster, scheduler, id.index, &batch),
@@ -304,9 +321,7 @@ impl PacketNetwork {
         let Packet { sender, recipient, content } = packet;
         let backlog =
             self.hosts.get_processor(get_hardware(cluster), recipient).get_backlog(cluster.now, recipient);
-        let is_acknowledgement =
-            matches!(&content, Content::Segment { segment, .. } if segment.get_size() == 0);
-        if backlog > MAX_INPUT_BACKLOG && !is_acknowledgement {
+        if backlog > MAX_INPUT_BACKLOG && !matches!(content, Content::Segment { .. }) {
             return cluster.increment_counter("dropped_packets");
         }
         let build_id = |lane| StreamId { local: recipient, remote: sender, lane };
@@ -366,11 +381,11 @@ impl PacketNetwork {
                     .get_processor(get_hardware(cluster), id.local)
                     .record_download(id.local, payload.len());
             }
-            let delay = self.run_on_thread(cluster, id.local, MESSAGE_COST);
+            self.run_on_thread(cluster, id.local, MESSAGE_COST);
             let envelope = Envelope { sender: id.remote, recipient: id.local, lane: id.lane, payload };
             scheduler.schedule_process_event(
                 cluster.nodes[id.local].id,
-                delay,
+                Duration::ZERO,
                 ProcessEvent::Message(envelope),
             );
         }

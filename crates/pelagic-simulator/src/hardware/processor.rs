@@ -2,15 +2,17 @@
 //!
 //! The costs add up to those that `journal/overload-model.md` cites for a round and a handoff of 400 validators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
+
+use pelagic_protocol::types::message::{AgreementMessage, Message};
 
 /// The kernel's time to send or receive a packet.
 pub(super) const PACKET_COST: Duration = Duration::from_micros(15);
 /// The time to encrypt or decrypt a message, and to handle it.
 pub(super) const MESSAGE_COST: Duration = Duration::from_micros(15);
-/// The time to sign or combine a message of the Certification lane, and to verify what caused it.
-pub(super) const SIGNATURE_COST: Duration = Duration::from_micros(600);
+/// The time to sign or to combine signatures, and to verify what caused that.
+const SIGNATURE_COST: Duration = Duration::from_micros(600);
 /// The time of a handshake, at each end.
 pub(super) const HANDSHAKE_COST: Duration = Duration::from_micros(500);
 const JOB_COST: Duration = Duration::from_micros(300);
@@ -25,6 +27,8 @@ pub(super) struct Processor {
     busy_until: Duration,
     /// The same for each node's protocol thread, which uses at most one core.
     threads_busy_until: BTreeMap<usize, Duration>,
+    /// Each node with a signature or an outcome that it has sent.
+    sent_signatures: HashSet<(usize, Vec<u8>)>,
     unverified_sizes: BTreeMap<usize, u32>,
     /// The core time that was available to jobs until `updated_at`.
     job_clock: Duration,
@@ -64,6 +68,17 @@ impl Processor {
         let busy_until = self.threads_busy_until.entry(index).or_default();
         *busy_until = self.busy_until.max(now.max(*busy_until) + cost);
         *busy_until - now
+    }
+
+    /// Returns the cost of the arithmetic behind a message of node `index`. A repetition has none.
+    pub fn compute_signing_cost(&mut self, index: usize, payload: &[u8]) -> Duration {
+        let Ok(Message::Agreement(message)) = Message::decode(payload) else { return Duration::ZERO };
+        let key = match *message {
+            AgreementMessage::Signature { signature, .. } => signature.point.0.to_vec(),
+            AgreementMessage::Outcome { outcome, .. } => Message::from(outcome).encode(),
+            _ => return Duration::ZERO,
+        };
+        SIGNATURE_COST * self.sent_signatures.insert((index, key)).into()
     }
 
     pub fn record_download(&mut self, index: usize, size: usize) {
