@@ -10,7 +10,7 @@ use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
 use pelagic_protocol::types::record::Record;
 use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::types::statement::{Statement, Value, Vote, contains_index};
-use pelagic_protocol::{Bytes, Hash, SecretName};
+use pelagic_protocol::{Bytes, Committee, Hash, SecretName};
 
 use super::certificates::Ledger;
 use super::control_log::ControlLog;
@@ -24,6 +24,7 @@ pub(super) struct Signatures {
     journals: BTreeMap<usize, Journal>,
     /// The nodes that have locked on each vote quorum.
     locks: BTreeMap<Vote, BTreeSet<usize>>,
+    voters: BTreeMap<Vote, BTreeSet<usize>>,
     votes: BTreeMap<(usize, InstanceId, View), Value>,
     /// Each `(node, ceremony, dealer)` with a stored sub-share.
     acknowledgements: BTreeSet<(usize, CeremonyId, u16)>,
@@ -85,7 +86,7 @@ impl Signatures {
             Record::Instance(record) => {
                 let instance = record.instance;
                 if let Some((view, value)) = record.vote {
-                    self.record_vote(index, Vote { instance, view, value });
+                    self.record_vote(cluster, log, index, Vote { instance, view, value });
                 }
                 if let Some((view, value)) = record.lock {
                     self.record_lock(cluster, log, index, Vote { instance, view, value });
@@ -134,16 +135,43 @@ impl Signatures {
         // A snapshot can supersede a record that was never written.
         if let Some(vote) = find_signed_vote(message) {
             match find_subject(message) {
-                Some(Subject::Statement(Statement::Vote(_))) => self.record_vote(index, vote),
+                Some(Subject::Statement(Statement::Vote(_))) => self.record_vote(cluster, log, index, vote),
                 _ => self.record_lock(cluster, log, index, vote),
             }
         }
     }
 
-    fn record_vote(&mut self, index: usize, vote @ Vote { instance, view, value }: Vote) {
+    fn record_vote(
+        &mut self,
+        cluster: Cluster<'_>,
+        log: &ControlLog,
+        index: usize,
+        vote @ Vote { instance, view, value }: Vote,
+    ) {
         self.journals.entry(index).or_default().record_vote(vote);
         let known = *self.votes.entry((index, instance, view)).or_insert(value);
         assert_eq!(known, value, "S1: node {index} voted twice in view {view} of {instance:?}");
+        if view > View(0) && !self.voters.get(&vote).is_some_and(|voters| voters.contains(&index)) {
+            self.check_lock(cluster, log, index, vote);
+        }
+        self.voters.entry(vote).or_default().insert(index);
+    }
+
+    /// Checks that node `index` casts `vote` against its lock only if a later vote quorum for that value can exist.
+    fn check_lock(&self, cluster: Cluster<'_>, log: &ControlLog, index: usize, vote: Vote) {
+        let start_view = |view| Vote { view, value: Value::from_entry(Hash::ZERO), ..vote };
+        let mut locks = self.locks.range(start_view(View(0))..start_view(vote.view));
+        if let Some((lock, _)) = locks.rfind(|(_, signers)| signers.contains(&index))
+            && lock.value != vote.value
+        {
+            let committee = find_committee(cluster, log, index, vote.instance);
+            let mut later_votes = self.voters.range(start_view(lock.view + 1)..start_view(vote.view + 1));
+            assert!(
+                later_votes.any(|(later, voters)| later.value == vote.value
+                    && cluster.can_complete_quorum(committee, voters)),
+                "S3: node {index} cast {vote:?} against its lock {lock:?}"
+            );
+        }
     }
 
     /// A value is decided once the faulty members could complete its second phase.
@@ -153,10 +181,7 @@ impl Signatures {
             return;
         }
         self.journals.entry(index).or_default().record_vote(vote);
-        let log_id = cluster.genesis.schedule.compute_log(vote.instance.get_position());
-        let committee = log.get_committees().get(log_id.0 as usize);
-        let committee =
-            committee.unwrap_or_else(|| panic!("P3: node {index} signed in the unsealed log {log_id}"));
+        let committee = find_committee(cluster, log, index, vote.instance);
         if cluster.can_complete_quorum(committee, signers) {
             self.decisions.push(vote);
         }
@@ -264,6 +289,18 @@ impl Sender<'_> {
             }
         }
     }
+}
+
+/// Returns the committee of `instance`, in which node `index` has signed.
+fn find_committee<'a>(
+    cluster: Cluster<'_>,
+    log: &'a ControlLog,
+    index: usize,
+    instance: InstanceId,
+) -> &'a Committee {
+    let log_id = cluster.genesis.schedule.compute_log(instance.get_position());
+    let committee = log.get_committees().get(log_id.0 as usize);
+    committee.unwrap_or_else(|| panic!("P3: node {index} signed in the unsealed log {log_id}"))
 }
 
 fn find_subject(message: &Message) -> Option<&Subject> {
