@@ -68,14 +68,29 @@ fn borrow_rows(rows: &[Vec<G1Affine>]) -> Vec<&[G1Affine]> {
 #[test]
 fn multi_scalar_multiplication_matches_blst() {
     let mut rng = RandomGenerator::from_seed([1; 32]);
-    let points = generate_points(1030, &mut rng);
-    let weights = (0..1030).map(|_| Scalar::generate_weight(&mut rng)).collect();
-    for scalars in [generate_scalars(1030, &mut rng), weights] {
-        for count in (1..=18).chain([33, 100, 267, 1024, 1025, 1030]) {
+    let points = generate_points(4097, &mut rng);
+    let weights = (0..4097).map(|_| Scalar::generate_weight(&mut rng)).collect();
+    for scalars in [generate_scalars(4097, &mut rng), weights] {
+        for count in (1..=18).chain([33, 100, 267, 1024, 4096, 4097]) {
             let (points, scalars) = (&points[..count], &scalars[..count]);
             let expected = sum_products_with_blst(points, scalars);
             run_with_each_backend(|| assert_eq!(sum_products_vartime(points, scalars).to_affine(), expected));
         }
+    }
+}
+
+#[test]
+fn multi_scalar_multiplication_handles_exceptional_points_in_any_pass() {
+    let mut rng = RandomGenerator::from_seed([24; 32]);
+    let (mut points, mut scalars) = (generate_points(1500, &mut rng), generate_scalars(1500, &mut rng));
+    // Two equal terms meet in a bucket of the windows in which their scalar has a digit.
+    let duplicate = points[0];
+    for (point, bit) in [(duplicate, 1), (duplicate, 64), (duplicate, 126), (G1Affine::IDENTITY, 1)] {
+        points[1] = point;
+        scalars[..2].fill(Scalar::from_u128(1 << bit));
+        let expected = sum_products_with_blst(&points[2..], &scalars[2..]);
+        let expected = (duplicate.to_projective() + point).multiply_public_vartime(&scalars[0]) + expected;
+        run_with_each_backend(|| assert_eq!(sum_products_vartime(&points, &scalars), expected));
     }
 }
 

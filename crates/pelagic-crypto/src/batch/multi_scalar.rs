@@ -23,6 +23,8 @@ use crate::scalar::{GROUP_ORDER, Scalar};
 
 /// The most points per schedule. It bounds the memory of a multiplication to about 3 MB in G1.
 pub(super) const MAX_SCHEDULED_POINTS: usize = 1024;
+/// The same for a schedule in passes.
+const MAX_PASS_POINTS: usize = 4096;
 /// The number of vectors by which a prefetch precedes its use.
 const PREFETCH_DISTANCE: usize = 2;
 /// Slots per input point: the point and its image under the endomorphism.
@@ -70,14 +72,29 @@ implement_group_field!(Fp2, Fp2<L>, Fp2 { c0: G2_CUBE_ROOT.value, c1: Fp::ZERO }
 /// Returns the sum of `scalars[i] * points[i]`.
 pub(crate) fn sum_products<F: GroupField>(points: &[Affine<F>], scalars: &[Scalar]) -> Projective<F> {
     assert_eq!(points.len(), scalars.len(), "points and scalars must have equal lengths");
-    let chunks = points.chunks(MAX_SCHEDULED_POINTS).zip(scalars.chunks(MAX_SCHEDULED_POINTS));
+    let chunks = points.chunks(MAX_PASS_POINTS).zip(scalars.chunks(MAX_PASS_POINTS));
     chunks.fold(Projective::IDENTITY, |sum, (points, scalars)| {
-        sum.add_point(&run_schedule(&build_schedule(scalars, false), &mut once(points.to_vec()))[0])
+        sum.add_point(&run_passes(points, &split_scalars(scalars)))
     })
 }
 
-/// Schedules the products with `scalars`, each split into halves for a point and its endomorphism image.
+fn run_passes<F: GroupField>(points: &[Affine<F>], halves: &[(u128, bool)]) -> Projective<F> {
+    dispatch_lanes!(L, [F: GroupField], [F], |points: &[Affine<F>], halves: &[(u128, bool)]| -> Projective<F> {
+        let (mut bit_sums, mut workspace) = (Vec::new(), Workspace::<F::Vector<L>>::new());
+        for schedule in Schedule::iterate_passes(halves) {
+            bit_sums.append(&mut compute_bit_sums(&schedule, points, &mut workspace));
+        }
+        join_bit_sums::<F, F::Vector<L>>(&bit_sums)
+    })
+}
+
+/// Schedules the products with `scalars`.
 pub(super) fn build_schedule(scalars: &[Scalar], shares_pairs: bool) -> Schedule {
+    Schedule::new(&split_scalars(scalars), shares_pairs)
+}
+
+/// Splits each of `scalars` into halves for a point and its endomorphism image.
+fn split_scalars(scalars: &[Scalar]) -> Vec<(u128, bool)> {
     let mut halves = Vec::with_capacity(SLOTS_PER_POINT * scalars.len());
     for scalar in scalars {
         let limbs = scalar.to_canonical_limbs();
@@ -87,7 +104,7 @@ pub(super) fn build_schedule(scalars: &[Scalar], shares_pairs: bool) -> Schedule
             split_scalar(if is_negative { &negated_limbs } else { &limbs }).map(|half| (half, is_negative)),
         );
     }
-    Schedule::new(&halves, shares_pairs)
+    halves
 }
 
 /// Returns, for each of `columns`, the sum of its points times the scalars of `schedule`.
@@ -100,6 +117,7 @@ pub(super) fn run_schedule<F: GroupField>(
     | -> Vec<Projective<F>> {
         let (mut sums, mut workspace) = (Vec::new(), Workspace::<F::Vector<L>>::new());
         for points in columns {
+            workspace.has_inputs = false;
             sums.push(join_bit_sums::<F, F::Vector<L>>(&compute_bit_sums(schedule, &points, &mut workspace)));
         }
         sums
@@ -110,11 +128,13 @@ pub(super) fn run_schedule<F: GroupField>(
 struct Workspace<L: Lanes> {
     slots: Vec<Affine<L::Packed>>,
     prefixes: Vec<L>,
+    /// Whether the input slots hold the points of the next execution.
+    has_inputs: bool,
 }
 
 impl<L: Lanes> Workspace<L> {
     fn new() -> Self {
-        Self { slots: Vec::new(), prefixes: Vec::new() }
+        Self { slots: Vec::new(), prefixes: Vec::new(), has_inputs: false }
     }
 }
 
@@ -219,10 +239,30 @@ fn collect_bit_sums<L: Lanes>(
 fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
     schedule: &Schedule,
     points: &[Affine<F>],
-    Workspace { slots, prefixes }: &mut Workspace<L>,
+    Workspace { slots, prefixes, has_inputs }: &mut Workspace<L>,
 ) -> Option<Vec<Projective<L::Packed>>> {
+    if slots.len() < schedule.slot_count {
+        slots.reserve_exact(schedule.slot_count - slots.len());
+        slots.resize(schedule.slot_count, Affine { x: Default::default(), y: Default::default() });
+    }
+    if !*has_inputs {
+        load_inputs::<F, L>(slots, points)?;
+        *has_inputs = true;
+    }
+    for round in &schedule.rounds {
+        add_affine_pairs::<L>(slots, round, prefixes)?;
+    }
+    let z = L::ONE.to_packed()[0];
+    Some(collect_bit_sums::<L>(schedule, |slot| Projective { x: slots[slot].x, y: slots[slot].y, z }))
+}
+
+/// Fills the input slots. Returns `None` if any of `points` is the identity.
+#[inline(always)]
+fn load_inputs<F: GroupField, L: Lanes<Element = F>>(
+    slots: &mut [Affine<L::Packed>],
+    points: &[Affine<F>],
+) -> Option<()> {
     let cube_root = L::from_elements([&F::get_cube_root(); _]);
-    slots.resize(schedule.slot_count, Affine { x: Default::default(), y: Default::default() });
     for (chunk, inputs) in points.chunks(L::WIDTH).zip(slots.chunks_mut(SLOTS_PER_POINT * L::WIDTH)) {
         let point = load_affine::<L>(fill_lanes(chunk));
         if L::encode_mask(point.y.is_zero()) != 0 {
@@ -235,11 +275,7 @@ fn run_affine_rounds<F: GroupField, L: Lanes<Element = F>>(
             }
         }
     }
-    for round in &schedule.rounds {
-        add_affine_pairs::<L>(slots, round, prefixes)?;
-    }
-    let z = L::ONE.to_packed()[0];
-    Some(collect_bit_sums::<L>(schedule, |slot| Projective { x: slots[slot].x, y: slots[slot].y, z }))
+    Some(())
 }
 
 /// Executes independent `additions` with one inversion (Montgomery's trick). `prefixes` is scratch space.

@@ -14,6 +14,8 @@ use core::mem::replace;
 
 /// The bit length of the scalars that a schedule accepts.
 const SCALAR_BITS: usize = u128::BITS as usize;
+/// A pass ends with the window that reaches this many digits. Shorter passes need more inversions.
+const MAX_PASS_DIGIT_COUNT: usize = 12_000;
 
 /// The point in a slot, or its negation.
 #[derive(Clone, Copy, Debug)]
@@ -57,14 +59,23 @@ impl Schedule {
     /// A scalar is a magnitude and whether it is negative. `shares_pairs` spends about five executions' time on
     /// saving 7% of each, or much more if magnitudes repeat.
     pub fn new(scalars: &[(u128, bool)], shares_pairs: bool) -> Self {
+        Self::from_windows(scalars, &choose_windows(scalars, shares_pairs), shares_pairs)
+    }
+
+    /// Like [`Self::new`], in passes over a few windows each, which need fewer slots. The `bit_sums` of the
+    /// passes are consecutive.
+    pub fn iterate_passes(scalars: &[(u128, bool)]) -> impl Iterator<Item = Self> {
+        let boundaries = choose_windows(scalars, false);
+        let window_count = boundaries.len() - 1;
+        let step = MAX_PASS_DIGIT_COUNT.div_ceil(scalars.len().max(1));
+        (0..window_count).step_by(step).map(move |first| {
+            Self::from_windows(scalars, &boundaries[first..=window_count.min(first + step)], false)
+        })
+    }
+
+    /// Schedules the bits from the first of `boundaries` up to the last.
+    fn from_windows(scalars: &[(u128, bool)], boundaries: &[usize], shares_pairs: bool) -> Self {
         let mut schedule = Self { rounds: Vec::new(), slot_count: scalars.len(), bit_sums: Vec::new() };
-        let bit_count =
-            SCALAR_BITS - scalars.iter().fold(0, |union, scalar| union | scalar.0).leading_zeros() as usize;
-        let term_count = scalars.iter().filter(|scalar| scalar.0 > 1).count();
-        // Narrower windows have more shared pairs, which roughly halve the marginal cost of a term.
-        let effective_count = if shares_pairs { term_count / 2 } else { term_count };
-        // One more bit absorbs the carry of the signed recoding.
-        let boundaries = choose_window_boundaries(effective_count, bit_count + 1);
         let window_count = boundaries.len() - 1;
         let width = boundaries.windows(2).map(|pair| pair[1] - pair[0]).max().expect("there is a window");
 
@@ -82,7 +93,7 @@ impl Schedule {
         }
 
         // Bucket `window << width | magnitude` sums the points whose digit is `magnitude` or its negation.
-        let mut members = Vec::with_capacity(term_count * window_count + scalars.len());
+        let mut members = Vec::with_capacity(digits.len());
         for (slot, row) in digits.chunks(window_count).enumerate() {
             for (window, &digit) in row.iter().enumerate().filter(|entry| *entry.1 != 0) {
                 let bucket = (window << width) as u32 | u32::from(digit.unsigned_abs());
@@ -106,12 +117,13 @@ impl Schedule {
 
         members.clear();
         for (part, slot) in parts {
-            let position = boundaries[part as usize >> width];
+            let position = boundaries[part as usize >> width] - boundaries[0];
             let set_bits = (0..width).filter(|bit| part >> bit & 1 == 1);
             members.extend(set_bits.map(|bit| ((position + bit) as u32, slot)));
         }
-        schedule.bit_sums = vec![None; bit_count + 1];
-        for (position, slot) in schedule.sum_groups(bit_count + 1, &members) {
+        let bit_count = boundaries[window_count] - boundaries[0];
+        schedule.bit_sums = vec![None; bit_count];
+        for (position, slot) in schedule.sum_groups(bit_count, &members) {
             schedule.bit_sums[position as usize] = Some(slot);
         }
         schedule
@@ -217,6 +229,17 @@ impl Schedule {
         }
         occupied_groups.into_iter().map(|(group, start)| (group, get_subtree(start, round_count))).collect()
     }
+}
+
+/// Returns the boundaries of the windows that cover `scalars`.
+fn choose_windows(scalars: &[(u128, bool)], shares_pairs: bool) -> Vec<usize> {
+    let bit_count =
+        SCALAR_BITS - scalars.iter().fold(0, |union, scalar| union | scalar.0).leading_zeros() as usize;
+    let term_count = scalars.iter().filter(|scalar| scalar.0 > 1).count();
+    // Narrower windows have more shared pairs, which roughly halve the marginal cost of a term.
+    let effective_count = if shares_pairs { term_count / 2 } else { term_count };
+    // One more bit absorbs the carry of the signed recoding.
+    choose_window_boundaries(effective_count, bit_count + 1)
 }
 
 /// Splits `bit_count` bits into the nearly equal windows that need the fewest additions.
