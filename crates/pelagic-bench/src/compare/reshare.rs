@@ -130,15 +130,16 @@ impl Messages {
     }
 
     fn run_validator(&self, encodings: &[Vec<u8>], iteration: usize) {
-        self.run_validator_with_encryptions(encodings, &Encryptions::default(), iteration);
+        self.run_validator_with_encryptions(encodings, &Encryptions::default(), 0, iteration);
     }
 
     /// Does everything that [`MEMBER`] does, from checking the registrations to deriving its share, except
-    /// signing and checking acknowledgements.
+    /// signing and checking acknowledgements. It verifies `proof_count` of the `encryptions`.
     fn run_validator_with_encryptions(
         &self,
         encodings: &[Vec<u8>],
         encryptions: &Encryptions,
+        proof_count: usize,
         iteration: usize,
     ) {
         let rng = &mut RandomGenerator::from_seed([iteration as u8; 32]);
@@ -150,7 +151,7 @@ impl Messages {
         let dealings = verify_dealings(&ceremony, encodings, rng);
         let dealings: Vec<_> = dealings.iter().collect();
         self.check_sub_shares(&ceremony, &dealings, rng);
-        for (dealing, encoding) in dealings.iter().zip(&encryptions.encodings) {
+        for (dealing, encoding) in dealings.iter().zip(&encryptions.encodings).take(proof_count) {
             ceremony.verify_encryption(dealing, &encryptions.receivers, encoding, rng).unwrap();
         }
         for &receiver in &encryptions.receivers {
@@ -215,14 +216,22 @@ pub fn measure_encryption(runner: &Runner) {
                 .collect();
             Encryptions { dealers: dealers.clone(), receivers, encodings }
         });
-    let run_validator =
-        |encryptions, iteration| reshare.run_validator_with_encryptions(&encodings, encryptions, iteration);
+    let run_validator = |encryptions, iteration| {
+        reshare.run_validator_with_encryptions(&encodings, encryptions, QUORUM, iteration)
+    };
+    let run_endorser =
+        |iteration| reshare.run_validator_with_encryptions(&encodings, &all, absent.len() + 1, iteration);
+    let run_all_present = |iteration| reshare.run_validator(&reshare.dealings, iteration);
     runner.compare_contenders(
         "one validator's whole reshare, 267 encryptions",
         [
+            Contender::new("no receiver, and 400 dealings", run_all_present),
+            Contender::without_ifma(run_all_present),
             Contender::new("1 receiver", |iteration| run_validator(&one, iteration)),
             Contender::new("10 receivers", |iteration| run_validator(&ten, iteration)),
-            Contender::new("133 receivers", |iteration| run_validator(&all, iteration)),
+            Contender::new("133 receivers, as an endorser: 134 proofs", run_endorser),
+            Contender::without_ifma(run_endorser),
+            Contender::new("133 receivers, as the proposer", |iteration| run_validator(&all, iteration)),
             Contender::without_ifma(|iteration| run_validator(&all, iteration)),
         ],
     );
