@@ -13,6 +13,7 @@ use crate::safety::{
 };
 use crate::types::bytes::Hash;
 use crate::types::completion::CeremonyParameters;
+use crate::types::endorsement_file::EndorsementFile;
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{CeremonyId, LogPosition, PeerId};
 use crate::types::message::Request;
@@ -89,8 +90,11 @@ pub(crate) enum CeremonyResult {
         root: Hash,
         secrets: Vec<StoredSecret>,
     },
-    /// The bundles of live sharings whose blobs are corrupt.
-    BundlesSwept(Vec<ObjectId>),
+    /// `corrupt` has the bundles of live sharings that cannot be read, if the job has tried them.
+    BundlesSwept {
+        files: Vec<EndorsementFile>,
+        corrupt: Option<Vec<ObjectId>>,
+    },
 }
 
 pub(crate) enum SessionResult {

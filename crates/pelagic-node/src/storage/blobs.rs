@@ -2,10 +2,12 @@
 
 use std::borrow::Cow;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read};
+use std::io::{self, Read, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
+use pelagic_protocol::types::store::locate_range;
 use zeroize::Zeroizing;
 
 use crate::files::{
@@ -42,6 +44,26 @@ impl BlobDirectory {
         }
     }
 
+    /// Returns `size` bytes of the content of `name` from `start`, without verifying the checksum.
+    pub(super) fn read_blob_range(
+        &self,
+        name: &str,
+        start: SeekFrom,
+        size: usize,
+    ) -> Result<Option<Vec<u8>>, FileError> {
+        let path = self.get_path(name);
+        let Some(file) = allow_missing(File::open(&path).add_context("read", &path))? else {
+            return Ok(None);
+        };
+        let content_size =
+            file.metadata().add_context("read", &path)?.len().saturating_sub(size_of::<u32>() as u64);
+        let offset = locate_range(content_size, start, size)
+            .ok_or_else(|| FileError::invalid(&path, format!("it lacks {size} bytes at {start:?}")))?;
+        let mut content = vec![0; size];
+        file.read_exact_at(&mut content, offset).add_context("read", &path)?;
+        Ok(Some(content))
+    }
+
     /// Atomically and durably creates or replaces `name`, with mode 0600.
     pub(crate) fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         self.write_blob_parts(name, [content.into()].into_iter())
@@ -54,17 +76,6 @@ impl BlobDirectory {
         parts: impl Iterator<Item = Cow<'a, [u8]>>,
     ) -> Result<(), FileError> {
         replace_files([(self.get_path(name), append_checksum(create_hasher(name), parts))], 0o600)
-    }
-
-    /// Like [`Self::write_blob`] for each of `blobs`, whose names differ. Their syncs share the disk's round trips.
-    pub(super) fn write_blobs(
-        &self,
-        blobs: impl Iterator<Item = (String, Vec<u8>)>,
-    ) -> Result<(), FileError> {
-        let files = blobs.map(|(name, content)| {
-            (self.get_path(&name), append_checksum(create_hasher(&name), [content.into()].into_iter()))
-        });
-        replace_files(files, 0o600)
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.

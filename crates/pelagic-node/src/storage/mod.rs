@@ -208,8 +208,8 @@ impl Store for DataDirectory {
         Ok(self.blobs.write_blob(name, contents)?)
     }
 
-    fn write_blobs(&self, blobs: &mut dyn Iterator<Item = (String, Vec<u8>)>) -> io::Result<()> {
-        Ok(self.blobs.write_blobs(blobs)?)
+    fn read_blob_range(&self, name: &str, start: io::SeekFrom, size: usize) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.blobs.read_blob_range(name, start, size)?)
     }
 
     fn write_blob_parts(&self, name: &str, parts: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {

@@ -8,6 +8,7 @@
 //! Only complete dealings are activated, so every receiver can derive its share, however long it was away (P7).
 
 mod board;
+mod bundles;
 mod complaints;
 mod dealer;
 mod drafts;
@@ -173,7 +174,9 @@ impl Ceremonies {
             CeremonyResult::DraftChecked { position, draft, checked } => {
                 self.candidates.handle_verdict(context, position, draft, checked);
             }
-            CeremonyResult::BundlesSwept(corrupt) => self.shares.handle_swept(corrupt),
+            CeremonyResult::BundlesSwept { files, corrupt } => {
+                self.shares.bundles.handle_swept(files, corrupt)
+            }
             CeremonyResult::ShareRecovered { root, secrets } => {
                 secrets.into_iter().for_each(|secret| signer.get_keys_mut().insert_secret(secret));
                 let has_share = signer.get_keys().has_share(&root);

@@ -2,20 +2,19 @@
 //!
 //! The same steps serve a member that took part in the ceremony and one that returns after any absence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use pelagic_dkg::ShareSources;
 
+use super::bundles::Bundles;
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue, JobResult};
 use crate::reconfiguration::ControlLog;
 use crate::safety::Signer;
 use crate::sync::Objects;
-use crate::types::bundle_file::BundleFile;
 use crate::types::bytes::Hash;
 use crate::types::entry::compute_ceremony_hash;
-use crate::types::identifiers::LogPosition;
-use crate::types::object::{BUNDLE_PREFIX, Object, ObjectId};
+use crate::types::object::{Object, ObjectId};
 use crate::types::report::CeremonyKind;
 use crate::types::sharing_with_open::SharingWithOpen;
 
@@ -28,10 +27,7 @@ enum Derivation {
 #[derive(Default)]
 pub(super) struct Shares {
     derivations: BTreeMap<Hash, Derivation>,
-    /// The head, the live sharings and whether all were final, at the last sweep of the bundles.
-    swept_state: (LogPosition, Vec<Hash>, bool),
-    /// The stored bundles that are being fetched again, because absent receivers may need them.
-    corrupt_bundles: Vec<ObjectId>,
+    pub bundles: Bundles,
 }
 
 impl Shares {
@@ -43,10 +39,6 @@ impl Shares {
     pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
         self.derivations.remove(&root);
         self.derivations.extend((!has_succeeded).then_some((root, Derivation::Impossible)));
-    }
-
-    pub fn handle_swept(&mut self, corrupt_bundles: Vec<ObjectId>) {
-        self.corrupt_bundles = corrupt_bundles;
     }
 
     /// `log` must have reached the epoch of the highest final height.
@@ -62,7 +54,6 @@ impl Shares {
             live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
         }
         self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
-        self.corrupt_bundles.retain(|id| objects.request_by_id(context, *id, None).is_none());
         let mut sharings: Vec<SharingWithOpen> = Vec::new();
         for &(root, own_index) in &live {
             let Some(sharing) = objects.request_sharing(context, root) else { continue };
@@ -78,47 +69,14 @@ impl Shares {
             }
             sharings.push(sharing);
         }
-        if signer.can_sign() && sharings.len() == live.len() && log.get_running().is_none() {
-            self.sweep_bundles(context, log, &sharings);
+        if signer.can_sign() && sharings.len() == live.len() {
+            self.bundles.advance_bundles(context, log, objects, &sharings);
         }
         if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
             context.spawn_secret_job(JobQueue::Storage, |store| {
                 erasure.apply_to(store).map(JobResult::SecretsErased)
             });
         }
-    }
-
-    /// Verifies the checksums of the bundles of the `live` sharings. Once a height is final under the newest, which
-    /// supersedes every earlier ceremony, it deletes the other bundles.
-    fn sweep_bundles(&mut self, context: &mut Context, log: &ControlLog, live: &[SharingWithOpen]) {
-        let is_newest_final = log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing());
-        let state = (log.get_head(), live.iter().map(SharingWithOpen::get_root).collect(), is_newest_final);
-        if self.swept_state == state {
-            return;
-        }
-        self.swept_state = state;
-        let live: Vec<_> = live.iter().map(|sharing| sharing.get_sharing().clone()).collect();
-        // Endorsements write bundles on the same queue, so none of a later ceremony exists yet.
-        context.spawn_job(JobQueue::Arithmetic, move |store| {
-            let bundles = live
-                .iter()
-                .filter_map(|sharing| sharing.get_transcript())
-                .flat_map(ObjectId::iterate_bundles);
-            let stored = BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?);
-            let (mut needed, mut corrupt) = (BTreeSet::new(), Vec::new());
-            for (_, id) in bundles.filter(|(_, id)| stored.contains(&id.get_blob_name())) {
-                match BundleFile::read_from(store, &id.get_blob_name())? {
-                    Some(file) => needed.extend([file.common_blob_name]),
-                    None => corrupt.push(id),
-                }
-                needed.insert(id.get_blob_name());
-            }
-            // A common part may belong to a bundle that is being fetched again.
-            if is_newest_final && corrupt.is_empty() {
-                stored.difference(&needed).try_for_each(|name| store.delete_blob(name))?;
-            }
-            Ok(CeremonyResult::BundlesSwept(corrupt))
-        });
     }
 }
 

@@ -48,8 +48,8 @@ pub(crate) struct Candidates {
     /// Each peer's newest one, which may be for a later position or another kind of entry.
     announcements: BTreeMap<PeerId, Announcement>,
     roles: Option<Roles>,
-    /// What the checks at `position` have stored.
-    stored: Vec<ObjectId>,
+    /// The entries that the checks at `position` have stored.
+    stored: Vec<Hash>,
 }
 
 impl From<DraftKind> for EntryKind {
@@ -90,9 +90,7 @@ impl Candidates {
         if let Some((_, winner)) =
             log.find_recent_decision(previous).and_then(|decision| decision.get_decision())
         {
-            let winners =
-                [ObjectId::Entry(winner), ObjectId::Sharing(log.get_current_epoch().get_newest_sharing())];
-            for id in stored.into_iter().filter(|id| !winners.contains(id)) {
+            for id in stored.into_iter().filter(|hash| *hash != winner).map(ObjectId::Entry) {
                 context.spawn_job(JobQueue::Storage, move |store| store.delete_blob(&id.get_blob_name()));
             }
         }
@@ -152,7 +150,7 @@ impl Candidates {
         if position == self.position
             && let Some(roles) = &mut self.roles
         {
-            self.stored.extend(checked.iter().flat_map(CheckedEntry::iterate_objects));
+            self.stored.extend(checked.iter().map(CheckedEntry::get_hash));
             roles.endorser.handle_verdict(context.now, draft, checked);
         }
     }

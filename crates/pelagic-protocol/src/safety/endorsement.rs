@@ -12,6 +12,7 @@ use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::completion::CeremonyParameters;
 use crate::types::derived_sharing::DerivedSharing;
+use crate::types::endorsement_file::EndorsementFile;
 use crate::types::entry::{Entry, KeyRegistration, Open, OpenHeader, ReceiverKey};
 use crate::types::identifiers::LogPosition;
 use crate::types::identity::{PublicIdentity, PublicKeys};
@@ -44,8 +45,7 @@ pub(crate) struct CheckedEntry {
     hash: Hash,
     /// The header of this Open, or of the one whose ceremony this Activate ends.
     header: OpenHeader,
-    /// The root of the sharing that this entry activates.
-    sharing: Option<Hash>,
+    is_activation: bool,
 }
 
 impl VerifiedRegistration {
@@ -162,7 +162,10 @@ impl CheckedEntry {
         }
         EncodedObject::from_committee(receivers).write_to(store)?;
         EncodedObject::from_identity_table(&inputs.identity_table).write_to(store)?;
-        Self::store_entry(store, header, &Entry::Open(open)).map(Some)
+        let entry = Entry::Open(open);
+        let hash = entry.compute_hash();
+        store.write_blob(&ObjectId::Entry(hash).get_blob_name(), &encode_value(&entry))?;
+        Ok(Some(Self { hash, header, is_activation: false }))
     }
 
     /// Derives the sharing from the `complete` dealings, and stores it with every bundle. `complaints` affect only reports.
@@ -182,40 +185,37 @@ impl CheckedEntry {
         }
         let items: Vec<_> = complete.iter().map(CheckedCompletion::get_items).collect();
         let Ok(sharing) = DerivedSharing::new(parameters, names, &items) else { return Ok(None) };
-        sharing.write_to(store)?;
         let entry = Entry::Activate { activation: sharing.activation, dealers, complaints };
-        Self::store_entry(store, parameters.open.header, &entry).map(Some)
+        let (hash, root) = (entry.compute_hash(), sharing.activation.transcript_root);
+        for copy in 0..count_copies(&parameters.dealers) {
+            let objects = sharing.encode_objects().chain([(ObjectId::Entry(hash), encode_value(&entry))]);
+            EndorsementFile { ceremony: parameters.get_id(), root, entry: hash, copy }
+                .write_to(store, objects)?;
+        }
+        Ok(Some(Self { hash, header: parameters.open.header, is_activation: true }))
     }
 
     pub fn get_hash(&self) -> Hash {
         self.hash
     }
 
-    /// Returns the entry and its sharing, which are deleted if the log continues without them.
-    pub fn iterate_objects(&self) -> impl Iterator<Item = ObjectId> {
-        self.sharing.map(ObjectId::Sharing).into_iter().chain([ObjectId::Entry(self.hash)])
-    }
-
     /// Returns whether the entry was checked against the state at the head of `epochs`.
     pub(super) fn extends_head(&self, epochs: &Epochs) -> bool {
         let head = epochs.get_head();
-        let ceremony = if self.sharing.is_some() { epochs.get_running_position() } else { Some(head) };
+        let ceremony = if self.is_activation { epochs.get_running_position() } else { Some(head) };
         ceremony == Some(self.header.ceremony)
             && epochs.find_epoch(head.log).is_some_and(|epoch| {
                 self.header.dealers == epoch.committee.get_root()
                     && self.header.source == epoch.get_newest_sharing()
             })
     }
+}
 
-    fn store_entry(store: &dyn Store, header: OpenHeader, entry: &Entry) -> io::Result<Self> {
-        let hash = entry.compute_hash();
-        store.write_blob(&ObjectId::Entry(hash).get_blob_name(), &encode_value(entry))?;
-        Ok(Self {
-            hash,
-            header,
-            sharing: entry.get_activation().map(|activation| activation.transcript_root),
-        })
-    }
+/// Returns how many copies of a sharing each member of `endorsers` stores. The correct endorsers that remain after a
+/// handoff then have two together, so that one corrupt file loses nothing.
+fn count_copies(endorsers: &Committee) -> usize {
+    let correct_count = endorsers.get_quorum() + 1 - endorsers.get_weak_quorum();
+    2usize.div_ceil(correct_count - usize::from(endorsers.get_churn_limit()))
 }
 
 #[cfg(test)]
@@ -239,6 +239,18 @@ impl CheckedEntry {
             source,
             identity_table: None,
         };
-        Self { hash, header, sharing: None }
+        Self { hash, header, is_activation: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn only_four_members_need_a_second_copy() {
+        let counts = [4, 5, 6, 7, 11].map(|size| count_copies(&Fixture::new(size).genesis.committee));
+        assert_eq!(counts, [2, 1, 1, 1, 1]);
     }
 }

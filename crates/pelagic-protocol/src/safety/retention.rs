@@ -5,11 +5,12 @@
 
 use super::secrets::{Secret, SecretName};
 use crate::finality::Epochs;
+use crate::types::bytes::Hash;
 use crate::types::identifiers::{CeremonyId, ControlLogId};
 use crate::types::identity::PublicKeys;
 use crate::types::sharing_with_open::SharingWithOpen;
 
-pub(super) struct Retention<'a> {
+pub(crate) struct Retention<'a> {
     epochs: &'a Epochs,
     /// The newest sharing under which a height is final. Every later sharing descends from it, and inherits only the
     /// keys that its Open names.
@@ -28,14 +29,18 @@ impl<'a> Retention<'a> {
             || self.final_sharing.is_some_and(|sharing| ceremony < sharing.get_ceremony())
     }
 
+    /// Returns whether the sharing `root` of `ceremony` is not live, and never will be.
+    pub fn is_sharing_obsolete(&self, ceremony: CeremonyId, root: Hash) -> bool {
+        self.final_sharing
+            .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && root != sharing.get_root())
+    }
+
     /// Returns whether the secret `name` of the validator `owner` is obsolete.
-    pub fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
+    pub(super) fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
         let key = secret.get_encryption_key();
         let is_unnamed = |sharing: &SharingWithOpen| key.is_some_and(|key| !sharing.names_key(key));
         match name {
-            SecretName::Share { ceremony, root } => self
-                .final_sharing
-                .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && root != sharing.get_root()),
+            SecretName::Share { ceremony, root } => self.is_sharing_obsolete(ceremony, root),
             SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony) => {
                 self.epochs.is_abandoned(ceremony)
                     || self

@@ -64,7 +64,12 @@ impl Objects {
                 if let Some(carry_over) = EncodedObject::new(id, encode_value(&Entry::CarryOver)) {
                     carry_over.write_to(store)?;
                 }
-                Ok(EncodedObject::read_from(store, id)?.and_then(|encoded| encoded.decode(Origin::OwnStore)))
+                let Some(encoded) = EncodedObject::read_from(store, id)? else { return Ok(None) };
+                // These outlive the endorsement file that they may have come from.
+                if matches!(id, ObjectId::Entry(_) | ObjectId::Sharing(_)) {
+                    encoded.write_to(store)?;
+                }
+                Ok(encoded.decode(Origin::OwnStore))
             });
             return None;
         };

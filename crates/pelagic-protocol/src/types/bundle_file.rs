@@ -1,12 +1,12 @@
-//! The stored form of a bundle. The half that receivers have in common is a second blob, which they share.
+//! A bundle outside an endorsement file: a downloaded one, or one that version 0.2 stored. The half that receivers
+//! have in common is a second blob, which they share.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use pelagic_dkg::{join_bundle, split_bundle};
 
 use super::bytes::{Bytes, Hash};
-use super::object::BUNDLE_PREFIX;
+use super::object_id::BUNDLE_PREFIX;
 use super::store::{Store, read_intact_blob};
 
 /// A stored bundle, not yet compared with its digest.
@@ -35,13 +35,12 @@ pub fn write_bundles(
     store: &dyn Store,
     bundles: impl IntoIterator<Item = (String, Vec<u8>)>,
 ) -> io::Result<()> {
-    let mut written = BTreeSet::new();
-    store.write_blobs(&mut bundles.into_iter().flat_map(|(name, bundle)| {
+    bundles.into_iter().try_for_each(|(name, bundle)| {
         let [common, own] = split_bundle(&bundle);
         let hash = Hash::compute_tagged("PELAGIC-BUNDLE-COMMON-V1", &common);
-        let common = written.insert(hash).then(|| (format_common_name(hash), common));
-        common.into_iter().chain([(name, [&hash.0, &own[..]].concat())])
-    }))
+        store.write_blob(&format_common_name(hash), &common)?;
+        store.write_blob(&name, &[&hash.0, &own[..]].concat())
+    })
 }
 
 #[cfg(test)]

@@ -204,7 +204,7 @@ impl Committee {
         }
         let is_retained = |member: &&PublicIdentity| self.find_member(&member.get_keys()).is_some();
         let replaced_count = self.get_size() - successor.members.iter().filter(is_retained).count() as u16;
-        let limit = self.get_size().div_ceil(10);
+        let limit = self.get_churn_limit();
         if replaced_count > limit {
             return Err(CommitteeError::ExcessiveChurn { replaced_count, limit });
         }
@@ -224,6 +224,11 @@ impl Committee {
     /// Returns `n`.
     pub fn get_size(&self) -> u16 {
         self.members.len() as u16
+    }
+
+    /// Returns how many members one handoff may replace.
+    pub fn get_churn_limit(&self) -> u16 {
+        self.get_size().div_ceil(10)
     }
 
     /// Returns `q = n - f`.

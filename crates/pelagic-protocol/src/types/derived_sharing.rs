@@ -1,17 +1,14 @@
 //! Derives a sharing and its bundles from complete dealings.
 
 use std::borrow::Borrow;
-use std::io;
 
 use pelagic_dkg::{CeremonyError, Dealing, Format, build_bundle, compute_bundle_digest};
 
-use super::bundle_file::write_bundles;
 use super::bytes::Bytes;
 use super::completion::{CeremonyParameters, Completion};
 use super::entry::{Activation, CompleteDealing};
 use super::object::ObjectId;
 use super::sharing::{SharingRecord, Transcript};
-use super::store::Store;
 
 /// A sharing, with what its endorsers store.
 pub(crate) struct DerivedSharing<'a> {
@@ -67,13 +64,11 @@ impl<'a> DerivedSharing<'a> {
         Ok(Self { activation, record, format, encryptions })
     }
 
-    /// Makes the sharing and every bundle durable, with one bundle in memory at a time.
-    pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
-        let bundles = ObjectId::iterate_bundles(&self.record.transcript).map(|(receiver, id)| {
-            (id.get_blob_name(), assemble_bundle(self.format, receiver, &self.encryptions))
-        });
-        write_bundles(store, bundles)?;
+    /// Returns every bundle and the sharing, each encoded when the iterator reaches it.
+    pub fn encode_objects(&self) -> impl Iterator<Item = (ObjectId, Vec<u8>)> {
+        let bundles = ObjectId::iterate_bundles(&self.record.transcript)
+            .map(|(receiver, id)| (id, assemble_bundle(self.format, receiver, &self.encryptions)));
         let (root, encoded) = self.record.encode();
-        store.write_blob(&ObjectId::Sharing(root).get_blob_name(), &encoded)
+        bundles.chain([(ObjectId::Sharing(root), encoded)])
     }
 }

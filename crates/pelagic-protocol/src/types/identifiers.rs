@@ -169,6 +169,15 @@ impl fmt::Debug for PeerId {
     }
 }
 
+impl FromStr for LogPosition {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (log, index) = text.split_once('-').unwrap_or((text, ""));
+        Ok(Self { log: ControlLogId(log.parse()?), index: index.parse()? })
+    }
+}
+
 impl FromStr for PeerId {
     type Err = HexError;
 

@@ -3,36 +3,17 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_dkg::{PublicSharing, compute_bundle_digest};
+use pelagic_dkg::PublicSharing;
 
 use super::bundle_file::{BundleFile, write_bundles};
 use super::bytes::{Hash, encode_value};
-use super::committee::{Committee, compute_committee_root};
-use super::entry::{Entry, compute_ceremony_hash, compute_entry_hash};
-use super::identity::PublicIdentity;
+use super::committee::Committee;
+use super::endorsement_file::EndorsementFile;
+use super::entry::Entry;
 use super::identity_table::{IdentityTable, compute_table_hash};
-use super::sharing::{Sharing, Transcript};
+pub use super::object_id::{BUNDLE_PREFIX, ObjectId};
+use super::sharing::Sharing;
 use super::store::{Store, read_intact_blob};
-
-/// The prefix of the names of bundles' blobs.
-pub const BUNDLE_PREFIX: &str = "bundle-";
-
-/// Names an object by its kind and hash.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs, reason = "the field names are self-describing")]
-pub enum ObjectId {
-    /// By `committee_root`.
-    Committee(Hash),
-    /// By the value of its agreement instance.
-    Entry(Hash),
-    /// By `transcript_root`.
-    Sharing(Hash),
-    /// By the digest in its transcript.
-    Bundle { ceremony_hash: Hash, receiver: u16, digest: Hash },
-    /// By the hash in an Open.
-    IdentityTable(Hash),
-}
 
 /// One receiver's verifiable encryptions in one sharing.
 pub struct Bundle(pub Vec<u8>);
@@ -64,15 +45,17 @@ pub(crate) struct EncodedObject {
 }
 
 impl ObjectId {
-    /// Returns the bundles of `transcript` with their receivers.
-    pub fn iterate_bundles(transcript: &Transcript) -> impl Iterator<Item = (u16, Self)> {
-        let ceremony_hash = compute_ceremony_hash(&transcript.open_hash);
-        let digests = transcript.bundle_digests.iter();
-        digests.map(move |&(receiver, digest)| (receiver, Self::Bundle { ceremony_hash, receiver, digest }))
-    }
-
     /// Returns the stored encoding, unchecked, or `None` if a blob is missing or corrupt.
     pub fn read_encoding(&self, store: &dyn Store) -> io::Result<Option<Vec<u8>>> {
+        match (self.read_own_blob(store)?, self) {
+            (None, Self::Entry(_) | Self::Sharing(_) | Self::Bundle { .. }) => {
+                EndorsementFile::find_object(store, self)
+            }
+            (encoded, _) => Ok(encoded),
+        }
+    }
+
+    fn read_own_blob(&self, store: &dyn Store) -> io::Result<Option<Vec<u8>>> {
         match self {
             Self::Bundle { .. } => {
                 Ok(BundleFile::read_from(store, &self.get_blob_name())?.map(|file| file.bundle))
@@ -80,36 +63,12 @@ impl ObjectId {
             _ => read_intact_blob(store, &self.get_blob_name()),
         }
     }
-
-    /// Returns the name of the blob that stores the object.
-    pub fn get_blob_name(&self) -> String {
-        match self {
-            Self::Committee(hash) => format!("committee-{hash}"),
-            Self::Entry(hash) => format!("entry-{hash}"),
-            Self::Sharing(hash) => format!("sharing-{hash}"),
-            Self::Bundle { digest, .. } => format!("{BUNDLE_PREFIX}{digest}"),
-            Self::IdentityTable(hash) => format!("identities-{hash}"),
-        }
-    }
 }
 
 impl EncodedObject {
     /// Returns `None` unless `encoded` hashes to `id`. It does no curve arithmetic.
     pub fn new(id: ObjectId, encoded: Vec<u8>) -> Option<Self> {
-        let is_match = match id {
-            ObjectId::Committee(root) => {
-                borsh::from_slice::<Vec<PublicIdentity>>(&encoded).is_ok_and(|members| {
-                    members.len() <= usize::from(u16::MAX) && compute_committee_root(&members) == root
-                })
-            }
-            ObjectId::Entry(hash) => compute_entry_hash(&encoded) == hash,
-            ObjectId::IdentityTable(hash) => compute_table_hash(&encoded) == hash,
-            ObjectId::Sharing(root) => Sharing::matches_root(&root, &encoded),
-            ObjectId::Bundle { ceremony_hash, receiver, digest } => {
-                compute_bundle_digest(&ceremony_hash.0, receiver, &encoded) == digest.0
-            }
-        };
-        is_match.then_some(Self { id, encoded })
+        id.matches_encoding(&encoded).then_some(Self { id, encoded })
     }
 
     pub fn from_committee(committee: &Committee) -> Self {
@@ -129,10 +88,10 @@ impl EncodedObject {
         Ok(id.read_encoding(store)?.and_then(|encoded| Self::new(id, encoded)))
     }
 
-    /// Makes the object durable, unless it already is.
+    /// Makes the object durable in its own blob, unless it already is.
     pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
         let name = self.id.get_blob_name();
-        if self.id.read_encoding(store)?.as_ref() == Some(&self.encoded) {
+        if self.id.read_own_blob(store)?.as_ref() == Some(&self.encoded) {
             return Ok(());
         }
         match self.id {

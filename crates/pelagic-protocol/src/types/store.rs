@@ -1,6 +1,6 @@
 //! The storage that a driver provides.
 
-use std::io;
+use std::io::{self, SeekFrom};
 
 use zeroize::Zeroizing;
 
@@ -8,19 +8,18 @@ use zeroize::Zeroizing;
 ///
 /// The validator calls it only in [`crate::Validator::new`] and in [`crate::Job::run`]. An error stops the node,
 /// unless it reports a corrupt blob, which is fetched again.
-/// The provided method holds a whole blob in memory, so a store on a disk overrides it.
+/// The provided methods hold a whole blob in memory, so a store on a disk overrides them.
 pub trait Store: Send + Sync {
     /// Returns the blob `name`. A checksum mismatch is an error of the kind `InvalidData`, never a result.
     fn read_blob(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
     /// Creates or replaces the blob `name` atomically. It is durable on return.
     fn write_blob(&self, name: &str, contents: &[u8]) -> io::Result<()>;
-
-    /// Like [`Self::write_blob`] for each of `blobs`, which become durable in any order.
-    fn write_blobs(&self, blobs: &mut dyn Iterator<Item = (String, Vec<u8>)>) -> io::Result<()> {
-        for (name, blob) in blobs {
-            self.write_blob(&name, &blob)?;
-        }
-        Ok(())
+    /// Returns `size` bytes of the blob `name` from `start`. It may skip the checksum, so the caller verifies them.
+    /// A range outside the blob is an error of the kind `InvalidData`.
+    fn read_blob_range(&self, name: &str, start: SeekFrom, size: usize) -> io::Result<Option<Vec<u8>>> {
+        let Some(blob) = self.read_blob(name)? else { return Ok(None) };
+        let offset = locate_range(blob.len() as u64, start, size).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Some(blob[offset as usize..][..size].to_vec()))
     }
     /// Like [`Self::write_blob`], for the concatenation of `parts`.
     fn write_blob_parts(&self, name: &str, parts: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
@@ -43,6 +42,16 @@ pub trait SecretStore: Store {
     fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()>;
     /// Overwrites and deletes the secret `name` if it exists. The erasure is durable on return.
     fn erase_secret(&self, name: &str) -> io::Result<()>;
+}
+
+/// Returns the offset of `start` in a blob of `blob_size` bytes, if `size` bytes follow it.
+pub fn locate_range(blob_size: u64, start: SeekFrom, size: usize) -> Option<u64> {
+    let offset = match start {
+        SeekFrom::Start(offset) => offset,
+        SeekFrom::Current(offset) => offset.try_into().ok()?,
+        SeekFrom::End(offset) => blob_size.checked_add_signed(offset)?,
+    };
+    (offset.checked_add(size as u64)? <= blob_size).then_some(offset)
 }
 
 /// Like [`Store::read_blob`], but treats a corrupt blob as missing.

@@ -73,8 +73,8 @@ fn member_that_first_starts_after_the_genesis_or_a_handoff_derives_its_share_dur
     }
 }
 
-/// Returns the names of the blobs that the sharing and committee of epoch 1 depend on.
-fn list_live_blobs(data_directory: &Path) -> Vec<String> {
+/// Returns the names of the blobs that the sharing and committee of epoch 1 depend on, and those of its bundles.
+fn list_live_blobs(data_directory: &Path) -> (Vec<String>, Vec<String>) {
     let node = StoppedNode::open(data_directory).unwrap();
     let log = LogFile::read_from(node.get_store(), ControlLogId::from_epoch(1)).unwrap().unwrap();
     let sharing = Sharing::read_from(node.get_store(), log.sharing, Origin::OwnStore).unwrap();
@@ -84,8 +84,8 @@ fn list_live_blobs(data_directory: &Path) -> Vec<String> {
         ObjectId::Sharing(log.sharing),
         ObjectId::Entry(transcript.open_hash),
     ];
-    let bundles = ObjectId::iterate_bundles(transcript).map(|(_, id)| id);
-    bundles.chain(objects).map(|id| id.get_blob_name()).chain(["log-2".into()]).collect()
+    let bundles = ObjectId::iterate_bundles(transcript).map(|(_, id)| id.get_blob_name());
+    (objects.iter().map(ObjectId::get_blob_name).chain(["log-2".into()]).collect(), bundles.collect())
 }
 
 #[test]
@@ -95,13 +95,13 @@ fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs
     let epoch_urls = [0, 1].map(|epoch| format!("{}/v1/epochs/{epoch}", network.nodes[2].client_url));
     let expected_members = fetch_url(&epoch_urls[1]).parse_json()["members"].take();
     network.kill_nodes([2]);
-    let live_blobs = list_live_blobs(&network.nodes[2].data_directory);
+    let (live_blobs, bundles) = list_live_blobs(&network.nodes[2].data_directory);
     let share_path = network.list_files(2, "secrets", "share-").pop().unwrap();
     // Honest dealers cause no complaints, so this blob is corrupt from the start.
     let paths = network.list_files(2, "blobs", "");
     fs::write(network.locate_file(2, "data/blobs/complaints-000000000001-0000"), [1; 300]).unwrap();
 
-    let prefixes = ["complaints-", "log-2", "log-", "entry-", "committee-", "sharing-", "bundle-", ""];
+    let prefixes = ["complaints-", "log-2", "log-", "entry-", "committee-", "sharing-", "endorsed-", ""];
     for (height, prefix) in (EPOCH_LENGTH + 2..).zip(prefixes) {
         let paths =
             paths.iter().filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with(prefix));
@@ -119,6 +119,10 @@ fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs
                     fs::read(path).ok().filter(|contents| contents == original)
                 });
             }
+        }
+        if prefix == "endorsed-" {
+            let path = network.locate_file(2, &format!("data/blobs/{}", bundles[0]));
+            wait_until("the bundle is fetched again", TIMEOUT, || path.exists().then_some(()));
         }
         assert_eq!(fetch_url(&epoch_urls[1]).parse_json()["members"], expected_members, "prefix {prefix}");
         network.kill_nodes([2]);
