@@ -178,6 +178,7 @@ impl Simulation {
 
     /// Delivers `envelope` after a random latency, bypassing the filter and the partitions.
     pub fn inject_message(&mut self, envelope: Envelope) {
+        self.checker.record_injection(borrow_cluster!(self), &envelope);
         self.network.deliver_message(borrow_cluster!(self), &mut self.scheduler, envelope);
     }
 

@@ -82,12 +82,16 @@ impl Board {
             != [Progress::Pending; 2]
     }
 
-    /// R2: verifies the proofs of `names` that this validator has skipped.
+    /// R2: verifies the proofs of `names` that this validator has skipped, and then those of the possible replacements.
     pub fn require_all_proofs(&mut self, names: &[CompleteDealing]) -> Preparation<()> {
+        let announced = self
+            .items
+            .iterate_announcements()
+            .filter_map(|(dealer, _)| self.items.find_announced_name(dealer));
+        self.required.extend(names.iter().copied().chain(announced).map(|named| (named, Proofs::All)));
         if names.iter().any(|named| self.items.find_complete(named).is_none()) {
             return Preparation::Invalid;
         }
-        self.required.extend(names.iter().map(|named| (*named, Proofs::All)));
         match names
             .iter()
             .filter_map(|named| self.items.find_complete(named))

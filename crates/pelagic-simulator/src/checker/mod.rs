@@ -2,6 +2,7 @@
 
 mod certificates;
 mod control_log;
+mod costs;
 mod durability;
 mod endorsements;
 mod events;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use certificates::Ledger;
 pub(crate) use control_log::ControlLog;
+use costs::Costs;
 use durability::Durability;
 use endorsements::Endorsements;
 use events::check_event;
@@ -31,6 +33,7 @@ use secrets::Secrets;
 use signatures::Signatures;
 use timing::Timing;
 
+use crate::Envelope;
 use crate::cluster::{Cluster, trace};
 use crate::disk::Change;
 
@@ -47,6 +50,7 @@ pub(crate) struct Checker {
     secrets: Secrets,
     restarts: Restarts,
     timing: Timing,
+    costs: Costs,
 }
 
 impl Checker {
@@ -61,6 +65,7 @@ impl Checker {
             secrets: Secrets::default(),
             restarts: Restarts::new(seed),
             timing: Timing::default(),
+            costs: Costs::default(),
         }
     }
 
@@ -92,10 +97,19 @@ impl Checker {
     pub fn record_start(&mut self, index: usize) {
         self.publications.record_start(index);
         self.signatures.record_start(index);
+        self.costs.record_start(index);
+    }
+
+    /// Takes in a message that a test sends in the name of a node.
+    pub fn record_injection(&mut self, cluster: Cluster<'_>, envelope: &Envelope) {
+        if let Ok(message) = Message::decode(&envelope.payload) {
+            self.costs.check_message(cluster, envelope.sender, &[envelope.recipient], &message);
+        }
     }
 
     /// Checks an `effect` of node `index` before its execution.
     pub fn check_effect(&mut self, cluster: Cluster<'_>, index: usize, effect: &Effect) {
+        self.costs.check_effect(cluster, index, effect);
         match effect {
             Effect::Send { recipients, lane, payload } => {
                 self.check_message(cluster, index, &cluster.nodes.find_indices(recipients), *lane, payload);
@@ -146,6 +160,9 @@ impl Checker {
         let changes = cluster.nodes[index].disk.take_changes();
         for change in &changes {
             trace!(cluster, "node {index}: {change:?}");
+            if let Change::BlobWritten(name) = change {
+                self.costs.check_blob(cluster, index, name);
+            }
             if let Change::BlobWritten(name) = change
                 && let Some(log) = name.strip_prefix("log-")
             {
@@ -201,6 +218,7 @@ impl Checker {
             "wire: node {index} sent a malformed or oversized message"
         );
         let Ok(message) = message else { return };
+        self.costs.check_message(cluster, index, recipients, &message);
         self.endorsements.check_message(cluster, &self.log, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {

@@ -79,3 +79,20 @@ fn shares_rotate_once_in_the_epoch_after_a_carry_over() {
     }
     assert_eq!(["carry_overs", "refreshes"].map(|name| simulation.get_counter(name)), [1, 1]);
 }
+
+/// The phase window has its default of 1/32 of the epoch, and the whole lead drains within less than one.
+#[test]
+fn backlog_across_the_lead_ends_in_a_handoff() {
+    let (epoch_length, phase_window) = (512, Duration::from_secs(120));
+    let mut simulation = Simulation::new(Parameters {
+        epoch_length,
+        round_interval_ms: 7500,
+        phase_window_ms: phase_window.as_millis() as u64,
+        max_latency: Duration::from_millis(20),
+        ..Parameters::new_fault_free(1)
+    });
+    stop_chain_at(&mut simulation, 2);
+    simulation.crash_node(3);
+    assert!(finalize_heights(&mut simulation, epoch_length + 1) < phase_window);
+    assert_eq!(["handoffs", "carry_overs"].map(|name| simulation.get_counter(name)), [1, 0]);
+}

@@ -121,7 +121,7 @@ fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs
             }
         }
         if prefix == "endorsed-" {
-            let path = network.locate_file(2, &format!("data/blobs/{}", bundles[0]));
+            let path = network.locate_file(2, format!("data/blobs/{}", bundles[0]));
             wait_until("the bundle is fetched again", TIMEOUT, || path.exists().then_some(()));
         }
         assert_eq!(fetch_url(&epoch_urls[1]).parse_json()["members"], expected_members, "prefix {prefix}");

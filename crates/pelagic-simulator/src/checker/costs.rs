@@ -1,0 +1,165 @@
+//! R4: what a correct member downloads, computes and stores between two log entries.
+//!
+//! Each bound is that of an undisturbed ceremony, plus a part for each draft that its proposer's budget admits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
+use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
+use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
+use pelagic_protocol::{Effect, Event, Hash, JobQueue};
+
+use crate::cluster::Cluster;
+
+/// A dealing, a completion and a draft together have at most the first number of bytes, plus the second per member.
+const ITEM_SIZE: (usize, usize) = (8 << 10, 800);
+/// The arithmetic jobs that do not depend on the committee's size, and those per member.
+const JOB_COUNTS: (usize, usize) = (24, 4);
+
+/// The position, the proposer and the encoded [`DraftKind`].
+type ProposalKey = (LogPosition, usize, Vec<u8>);
+
+/// What one process has spent since its last log entry.
+#[derive(Default)]
+struct Account {
+    last_entry: LogPosition,
+    /// Its unanswered requests, with their recipients.
+    requests: BTreeSet<(usize, Request)>,
+    downloaded: BTreeSet<Request>,
+    downloaded_size: usize,
+    requested_drafts: BTreeSet<Hash>,
+    job_count: usize,
+    stored_sharing_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Costs {
+    accounts: BTreeMap<usize, Account>,
+    /// The tier, which is 0 for an Open, and the announced drafts.
+    drafts: BTreeMap<ProposalKey, (u32, BTreeSet<Hash>)>,
+    /// The dealers that have announced a completion.
+    complete_dealers: BTreeMap<CeremonyId, BTreeSet<usize>>,
+    /// By the position of an Activate: when `q` dealers had. No endorser is ready earlier.
+    ready_times: BTreeMap<LogPosition, Duration>,
+}
+
+impl Costs {
+    pub fn record_start(&mut self, index: usize) {
+        self.accounts.remove(&index);
+    }
+
+    pub fn check_effect(&mut self, cluster: Cluster<'_>, index: usize, effect: &Effect) {
+        match effect {
+            Effect::Report(Event::EntryDecided { log, index: entry_index, .. }) => {
+                let last_entry = LogPosition { log: ControlLogId(*log), index: *entry_index };
+                self.accounts.insert(index, Account { last_entry, ..Account::default() });
+            }
+            Effect::RunJob(job) if job.get_queue() == JobQueue::Arithmetic => {
+                self.charge_account(cluster, index, |account| account.job_count += 1);
+            }
+            _ => {}
+        }
+    }
+
+    /// Checks that node `index` may write the blob `name`. Further copies of an endorsement file are free.
+    pub fn check_blob(&mut self, cluster: Cluster<'_>, index: usize, name: &str) {
+        if name.starts_with(ENDORSEMENT_PREFIX) && name.ends_with("-0") {
+            cluster.increment_counter("endorsed_sharings");
+            self.charge_account(cluster, index, |account| account.stored_sharing_count += 1);
+        }
+    }
+
+    pub fn check_message(
+        &mut self,
+        cluster: Cluster<'_>,
+        sender: usize,
+        recipients: &[usize],
+        message: &Message,
+    ) {
+        let committee = &cluster.genesis.committee;
+        match message {
+            Message::Ceremony(CeremonyMessage::Candidate { position, draft, kind }) => {
+                let tier = match kind {
+                    DraftKind::Open(_) => 0,
+                    DraftKind::Activate(ticket) => {
+                        (ticket.compute_rank(committee.get_size()) / 4 + 1).ilog2()
+                    }
+                };
+                let key = (*position, sender, borsh::to_vec(kind).expect("a vector takes any length"));
+                self.drafts.entry(key).or_insert((tier, BTreeSet::new())).1.insert(*draft);
+            }
+            Message::Ceremony(CeremonyMessage::Contribution(contribution))
+                if contribution.completion.is_some() =>
+            {
+                let ceremony = contribution.ceremony;
+                let dealers = self.complete_dealers.entry(ceremony).or_default();
+                // An endorser counts its own completion before it announces it.
+                if dealers.insert(sender) && dealers.len() + 1 == committee.get_quorum() {
+                    self.ready_times
+                        .insert(LogPosition { index: ceremony.index + 1, ..ceremony }, cluster.now);
+                }
+            }
+            Message::Request(
+                request @ (Request::Dealing(_) | Request::Completion(_) | Request::Draft(_)),
+            ) => {
+                self.charge_account(cluster, sender, |account| {
+                    account.requests.extend(recipients.iter().map(|recipient| (*recipient, *request)));
+                    if let Request::Draft(hash) = request {
+                        account.requested_drafts.insert(*hash);
+                    }
+                });
+            }
+            Message::Response { request, payload } => {
+                for recipient in recipients {
+                    self.charge_account(cluster, *recipient, |account| {
+                        // A network that loses or delays responses causes any number of copies.
+                        if account.requests.remove(&(sender, *request))
+                            && (account.downloaded.insert(*request) || cluster.parameters.is_synchronous)
+                        {
+                            account.downloaded_size += payload.len();
+                        }
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn charge_account(&mut self, cluster: Cluster<'_>, index: usize, add_cost: impl FnOnce(&mut Account)) {
+        if cluster.nodes[index].is_faulty() {
+            return;
+        }
+        add_cost(self.accounts.entry(index).or_default());
+        let (account, member_count) = (&self.accounts[&index], cluster.parameters.committee_size);
+        let draft_count = self.count_admissible_drafts(cluster, account.last_entry);
+        let item_count = member_count + (draft_count + 1) * cluster.genesis.committee.get_weak_quorum();
+        for (name, cost, limit) in [
+            ("drafts", account.requested_drafts.len(), draft_count),
+            ("stored sharings", account.stored_sharing_count, draft_count),
+            ("bytes", account.downloaded_size, item_count * (ITEM_SIZE.0 + ITEM_SIZE.1 * member_count)),
+            ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),
+        ] {
+            assert!(
+                cost <= limit,
+                "R4: node {index} has {cost} {name} after entry {}; the limit is {limit}",
+                account.last_entry
+            );
+        }
+    }
+
+    /// Counts at most two drafts per proposer from `first_position` on, in the tiers that may have started.
+    fn count_admissible_drafts(&self, cluster: Cluster<'_>, first_position: LogPosition) -> usize {
+        let tier_delay =
+            cluster.parameters.config.endorsement_delay.min(cluster.genesis.schedule.phase_window);
+        let drafts =
+            self.drafts.range((first_position, 0, Vec::new())..).filter(|((position, ..), (tier, _))| {
+                *tier == 0
+                    || self
+                        .ready_times
+                        .get(position)
+                        .is_some_and(|time| cluster.now >= *time + tier_delay * *tier)
+            });
+        drafts.map(|(_, (_, hashes))| hashes.len().min(2)).sum()
+    }
+}
