@@ -46,6 +46,10 @@ pub(super) struct ItemStore {
 }
 
 impl<Unverified, T> Item<Unverified, T> {
+    fn new(item: Unverified, is_oversized: bool) -> Self {
+        if is_oversized { Self::Invalid } else { Self::Unverified(item) }
+    }
+
     fn get_valid(&self) -> Option<&T> {
         if let Self::Valid(item) = self { Some(item) } else { None }
     }
@@ -84,18 +88,19 @@ impl ItemStore {
         }
     }
 
-    /// Stores `payload` if it has the hash that `request` names. A correct peer's late response may not.
+    /// Stores `payload` if it has the hash that `request` names. A correct peer may serve an item of another ceremony,
+    /// so an oversized one is invalid, but no misbehavior.
     pub fn insert_payload(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
         match request {
             Request::Dealing(hash) if compute_sha256(&payload) == hash.0 => {
-                Misbehavior::check_count("dealing", payload.len(), self.parameters.dealing_size)?;
-                self.dealings.entry(hash).or_insert(Item::Unverified(Arc::new(payload)));
+                let is_oversized = payload.len() > self.parameters.dealing_size;
+                self.dealings.entry(hash).or_insert(Item::new(Arc::new(payload), is_oversized));
             }
             Request::Completion(hash) => {
-                Misbehavior::check_count("completion", payload.len(), self.parameters.max_completion_size)?;
+                let is_oversized = payload.len() > self.parameters.max_completion_size;
                 let completion = HashedCompletion::decode(&payload)?;
                 if completion.get_hash() == hash {
-                    self.completions.entry(hash).or_insert(Item::Unverified(completion));
+                    self.completions.entry(hash).or_insert(Item::new(completion, is_oversized));
                 }
             }
             _ => {}
@@ -208,6 +213,7 @@ impl ItemStore {
 mod tests {
     use super::*;
     use crate::dkg::test_ceremony::TestCeremony;
+    use crate::types::bytes::Bytes;
 
     #[test]
     fn replaces_an_announced_completion_only_until_it_is_downloaded() {
@@ -228,6 +234,15 @@ mod tests {
             ceremony.board.items.insert_payload(request, payload).unwrap();
             assert_eq!(ceremony.board.items.get_status(&request), ItemStatus::Missing);
         }
+    }
+
+    #[test]
+    fn rejects_an_oversized_dealing_without_blaming_its_server() {
+        let items = &mut TestCeremony::new(4).board.items;
+        let payload = vec![0; items.parameters.dealing_size + 1];
+        let hash = Bytes(compute_sha256(&payload));
+        assert_eq!(items.insert_payload(Request::Dealing(hash), payload), Ok(()));
+        assert!(items.is_dealing_invalid(0, &hash));
     }
 
     #[test]

@@ -100,9 +100,11 @@ impl Checker {
         self.costs.record_start(index);
     }
 
-    /// Takes in a message that a test sends in the name of a node.
+    /// Takes in a message that a test sends in the name of a node. That node is not charged for a request.
     pub fn record_injection(&mut self, cluster: Cluster<'_>, envelope: &Envelope) {
-        if let Ok(message) = Message::decode(&envelope.payload) {
+        if let Ok(message) = Message::decode(&envelope.payload)
+            && !matches!(message, Message::Request(_))
+        {
             self.costs.check_message(cluster, envelope.sender, &[envelope.recipient], &message);
         }
     }
