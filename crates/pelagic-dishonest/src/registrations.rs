@@ -1,5 +1,7 @@
 //! Conflicting registrations, and unnecessary requests for a refresh.
 
+use std::time::Duration;
+
 use pelagic_dkg::{DecryptionKey, Registration};
 use pelagic_protocol::types::entry::KeyRegistration;
 use pelagic_protocol::types::identifiers::LogPosition;
@@ -8,6 +10,9 @@ use pelagic_protocol::{PeerId, SecretName};
 
 use crate::context::Context;
 use crate::strategy::{Outgoing, Strategy};
+
+/// Longer than a ban.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns a valid registration for `position`: of the stored key if `uses_stored_key` and there is one.
 fn create_registration(
@@ -41,18 +46,19 @@ impl Strategy for ConflictingRegistrations {
     }
 }
 
-/// Asks for a refresh at each head of the log that a peer reports.
+/// Asks for a refresh at each head of the log that a peer reports, and again in case it was banned.
 #[derive(Default)]
 pub(crate) struct RefreshRequests {
     requested_position: LogPosition,
+    repeat_at: Duration,
 }
 
 impl Strategy for RefreshRequests {
     fn inspect_input(&mut self, context: &mut Context, _: PeerId, message: &Message) {
         if let Message::Status(status) = message
-            && status.log_position != self.requested_position
+            && (status.log_position != self.requested_position || context.now >= self.repeat_at)
         {
-            self.requested_position = status.log_position;
+            (self.requested_position, self.repeat_at) = (status.log_position, context.now + REPEAT_INTERVAL);
             let request = create_registration(context, status.log_position, true, true);
             context.send_message(context.peers.clone(), request);
         }
