@@ -10,12 +10,16 @@ pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 1166;
 pub const COPY_DELAY: Duration = Duration::from_millis(5);
 /// For how long a fallback puts every message of a pair on the stream. It outlasts the height that caused it.
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
+/// How many of a signature's first recipients, starting with the leader, get a second copy.
+const COPIED_TARGET_COUNT: usize = 3;
 
-/// The redundancy of one message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// The class of a message, which determines its medium and its redundancy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Delivery {
-    /// In how many datagrams the message is sent; with 0, it uses the stream.
-    pub datagram_count: u8,
+    /// Whether the message travels in a datagram, outside a fallback.
+    pub uses_datagram: bool,
+    /// How many of the first recipients get a second copy.
+    pub copied_recipient_count: usize,
     /// Whether the message shows that a position is late, perhaps because datagrams are being dropped.
     pub starts_fallback: bool,
 }
@@ -23,22 +27,27 @@ pub struct Delivery {
 impl Delivery {
     /// Returns the delivery of the encoded message `payload`.
     pub fn classify_message(payload: &[u8]) -> Self {
-        let Ok(Message::Agreement(message)) = Message::decode(payload) else { return Self::default() };
-        let (datagram_count, starts_fallback) = match *message {
-            AgreementMessage::Signature { is_retry: true, .. } => (0, true),
-            AgreementMessage::Backup { .. } | AgreementMessage::Proposal { .. } => (2, true),
-            // Every collector sends it, while the other messages have a single sender.
-            AgreementMessage::Outcome { .. } => (1, false),
-            _ => (2, false),
+        let (uses_datagram, copied_recipient_count, starts_fallback) = match Message::decode(payload) {
+            Ok(Message::Agreement(message)) => match *message {
+                AgreementMessage::Signature { is_retry: true, .. } => (false, 0, true),
+                AgreementMessage::Signature { .. } => (true, COPIED_TARGET_COUNT, false),
+                AgreementMessage::Backup { .. } | AgreementMessage::Proposal { .. } => {
+                    (true, usize::MAX, true)
+                }
+                AgreementMessage::ViewEntry { .. } => (true, usize::MAX, false),
+                // Every collector sends it, while the other messages have a single sender.
+                AgreementMessage::Outcome { .. } => (true, 0, false),
+            },
+            _ => (false, 0, false),
         };
-        let is_small = payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
-        Self { datagram_count: datagram_count * u8::from(is_small), starts_fallback }
+        let uses_datagram = uses_datagram && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
+        Self { uses_datagram, copied_recipient_count, starts_fallback }
     }
 
-    /// Returns how many datagrams carry the message to one peer. In a fallback, the stream replaces one of them.
-    /// A congested sender adds no second copy, since that would feed its queue.
-    pub fn count_datagrams(self, is_in_fallback: bool, is_congested: bool) -> u8 {
-        let copy_count = if is_congested { self.datagram_count.min(1) } else { self.datagram_count };
-        copy_count.saturating_sub(is_in_fallback.into())
+    /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one
+    /// of them. A congested sender adds no second copy, since that would feed its queue.
+    pub fn count_datagrams(self, index: usize, is_in_fallback: bool, is_congested: bool) -> u8 {
+        let has_copy = index < self.copied_recipient_count && !is_congested;
+        if self.uses_datagram { u8::from(!is_in_fallback) + u8::from(has_copy) } else { 0 }
     }
 }

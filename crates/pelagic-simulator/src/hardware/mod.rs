@@ -216,7 +216,7 @@ impl PacketNetwork {
         for group in group_by_payload(batch) {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
-            for Envelope { recipient, lane, payload, .. } in group {
+            for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
                 if delivery.is_some_and(|delivery| delivery.starts_fallback) {
                     for end in [id, id.get_other_end()] {
@@ -227,7 +227,7 @@ impl PacketNetwork {
                 let is_in_fallback = cluster.now < endpoint.fallback_until;
                 let copy_count = delivery
                     .filter(|_| endpoint.stream.is_established())
-                    .map_or(0, |delivery| delivery.count_datagrams(is_in_fallback, is_congested));
+                    .map_or(0, |delivery| delivery.count_datagrams(index, is_in_fallback, is_congested));
                 if copy_count > 0 {
                     pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
                 }

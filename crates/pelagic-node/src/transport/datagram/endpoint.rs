@@ -179,25 +179,34 @@ impl Endpoint {
     pub(super) fn send_message(
         &mut self,
         now: Instant,
-        mut recipients: Vec<PeerId>,
+        recipients: Vec<PeerId>,
         payload: Arc<[u8]>,
         mut delivery: Delivery,
     ) {
         delivery.starts_fallback |= now < self.overloaded_until;
-        recipients.retain(|peer| self.route_message(now, *peer, &payload, delivery));
+        let needs_stream =
+            |recipient: &(usize, PeerId)| self.route_message(now, *recipient, &payload, delivery);
+        let recipients: Vec<PeerId> =
+            recipients.into_iter().enumerate().filter(needs_stream).map(|(_, peer)| peer).collect();
         if !recipients.is_empty() {
             self.output.stream_messages.push((recipients, payload));
         }
     }
 
     /// Queues the datagrams of `payload` for `peer`, and returns whether the stream must carry it.
-    fn route_message(&mut self, now: Instant, peer: PeerId, payload: &Arc<[u8]>, delivery: Delivery) -> bool {
+    fn route_message(
+        &mut self,
+        now: Instant,
+        (index, peer): (usize, PeerId),
+        payload: &Arc<[u8]>,
+        delivery: Delivery,
+    ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return true };
         let requests_fallback = delivery.starts_fallback && link.path.request_fallback(now);
-        let needs_probe = delivery.datagram_count > 0 && link.path.is_untested();
+        let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
         let datagram_count = match link.path.is_confirmed() {
-            true => delivery.count_datagrams(is_in_fallback, self.is_congested),
+            true => delivery.count_datagrams(index, is_in_fallback, self.is_congested),
             false => 0,
         };
         if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {

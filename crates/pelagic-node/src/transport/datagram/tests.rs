@@ -11,9 +11,10 @@ use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
 
-const SIGNATURE: Delivery = Delivery { datagram_count: 2, starts_fallback: false };
-const OUTCOME: Delivery = Delivery { datagram_count: 1, starts_fallback: false };
-const RETRY: Delivery = Delivery { datagram_count: 0, starts_fallback: true };
+const SIGNATURE: Delivery =
+    Delivery { uses_datagram: true, copied_recipient_count: 1, starts_fallback: false };
+const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0, starts_fallback: false };
+const RETRY: Delivery = Delivery { uses_datagram: false, copied_recipient_count: 0, starts_fallback: true };
 const MESSAGE: [u8; 200] = [0; 200];
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
