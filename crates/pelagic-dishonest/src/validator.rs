@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use pelagic_protocol::types::message::Message;
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, MemberList, RosterError, SecretStore, StartError, Startup,
-    StateMachine, StatusReport, Submission, Validator,
+    Block, BlockError, Committee, Effect, Input, MemberList, NetworkConditions, RosterError, SecretStore,
+    StartError, Startup, StateMachine, StatusReport, Submission, Validator,
 };
 
 use crate::behavior::Behavior;
@@ -140,8 +140,8 @@ impl StateMachine for DishonestValidator {
         self.validator.list_members(now)
     }
 
-    fn is_congested(&self) -> bool {
-        self.validator.is_congested()
+    fn get_network_conditions(&self) -> NetworkConditions {
+        self.validator.get_network_conditions()
     }
 
     fn get_status(&self) -> StatusReport {

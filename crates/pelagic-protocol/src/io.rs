@@ -73,7 +73,7 @@ pub enum Input {
     HistoryLost(RangeInclusive<u64>),
     /// Polls every admitted peer once. After [`crate::PROBE_TIMEOUT`], the member list shows who answered.
     ProbePeers,
-    /// Round trips to admitted peers that have just ended. The driver samples about 16 peers per second, in an
+    /// Round trips to admitted peers that have just ended. The driver samples 8 to 16 peers per second, in an
     /// order that no peer can influence.
     RoundTrips(Vec<(PeerId, Duration)>),
 }

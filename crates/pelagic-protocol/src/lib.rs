@@ -71,6 +71,7 @@ pub use types::address::is_valid_address;
 pub use types::block::{Block, BlockError, Submission};
 pub use types::bytes::{Bytes, Hash, HexError};
 pub use types::committee::{Committee, CommitteeError, compute_committee_root};
+pub use types::delivery::NetworkConditions;
 pub use types::evidence::EvidenceId;
 pub use types::genesis::{GENESIS_VERSION, Genesis, GenesisError, GenesisFile, Schedule};
 pub use types::identifiers::PeerId;

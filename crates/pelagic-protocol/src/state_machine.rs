@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::io::{Effect, Input, RosterError};
 use crate::types::block::{Block, BlockError, Submission};
 use crate::types::committee::Committee;
+use crate::types::delivery::NetworkConditions;
 use crate::types::report::{MemberList, StatusReport};
 
 /// What [`crate::Validator`] offers to a driver. It is a trait so that a test harness can wrap a validator.
@@ -27,9 +28,9 @@ pub trait StateMachine: Send + 'static {
     fn get_status(&self) -> StatusReport;
     /// Returns what this validator observes about each member, for `/v1/members`.
     fn list_members(&mut self, now: Duration) -> MemberList;
-    /// Returns whether the validator's own link or host has a standing queue, so that the driver adds no redundancy.
-    fn is_congested(&self) -> bool {
-        false
+    /// Returns what determines the medium and the redundancy of the messages that are sent now.
+    fn get_network_conditions(&self) -> NetworkConditions {
+        NetworkConditions::default()
     }
     /// Mixes fresh `entropy` into the random generator. A driver calls it regularly: a stale copy of
     /// [`crate::Startup::seed`] in memory would otherwise reproduce every erased key.

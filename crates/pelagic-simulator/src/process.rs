@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use pelagic_protocol::{Effect, Input, Job, JobQueue, JournalWrite, PeerId, StateMachine, StatusReport};
+use pelagic_protocol::{
+    Effect, Input, Job, JobQueue, JournalWrite, NetworkConditions, PeerId, StateMachine, StatusReport,
+};
 
 use crate::parameters::Parameters;
 use crate::scheduler::{ProcessEvent, ProcessId, Scheduler};
@@ -44,8 +46,8 @@ impl Process {
         }
     }
 
-    pub fn is_congested(&self) -> bool {
-        self.validator.is_congested()
+    pub fn get_network_conditions(&self) -> NetworkConditions {
+        self.validator.get_network_conditions()
     }
 
     pub fn get_status(&self) -> StatusReport {

@@ -15,8 +15,8 @@ use anyhow::Result;
 use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_node::{NodeConfig, StateMachine, run_node_with};
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, MemberList, PeerId, RosterError, StatusReport, Submission,
-    Validator,
+    Block, BlockError, Committee, Effect, Input, MemberList, NetworkConditions, PeerId, RosterError,
+    StatusReport, Submission, Validator,
 };
 use serde::{Deserialize, Serialize};
 
@@ -190,8 +190,8 @@ impl StateMachine for FaultyLinks {
         self.machine.list_members(now)
     }
 
-    fn is_congested(&self) -> bool {
-        self.machine.is_congested()
+    fn get_network_conditions(&self) -> NetworkConditions {
+        self.machine.get_network_conditions()
     }
 
     fn get_status(&self) -> StatusReport {

@@ -189,7 +189,7 @@ impl<M: StateMachine> Driver<M> {
         let resources = &mut self.resources;
         match effect {
             Effect::Send { recipients, lane, payload } => {
-                resources.transport.set_congested(self.machine.is_congested());
+                resources.transport.set_conditions(self.machine.get_network_conditions());
                 resources.transport.send_message(recipients, lane, payload);
             }
             Effect::WriteJournal(write) => self.commit_journal(write)?,

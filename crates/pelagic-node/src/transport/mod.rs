@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Input, Lane, PeerId};
+use pelagic_protocol::{Input, Lane, NetworkConditions, PeerId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
@@ -212,9 +212,9 @@ impl Transport {
         self.unflushed_commands.push(BackgroundCommand::SetPeers(peers));
     }
 
-    /// Sets whether later messages are sent without redundancy.
-    pub(crate) fn set_congested(&mut self, is_congested: bool) {
-        self.datagrams.set_congested(is_congested);
+    /// Sets the conditions under which later messages are sent.
+    pub(crate) fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.datagrams.set_conditions(conditions);
     }
 
     /// Queues `payload` until [`Self::flush_messages`].
@@ -234,6 +234,7 @@ impl Transport {
                 self.metrics.get_lane(lane).dropped_messages.inc_by(recipients.len() as u64);
             }
             Lane::Background => {
+                self.datagrams.record_background_traffic(recipients.len());
                 self.command_bytes.fetch_add(size, Ordering::Relaxed);
                 self.unflushed_commands.push(BackgroundCommand::Send { recipients, payload });
             }

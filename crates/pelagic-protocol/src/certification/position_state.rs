@@ -86,6 +86,10 @@ impl PositionState {
         }
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.pacemaker.is_stalled()
+    }
+
     /// Returns whether the retry timer has expired.
     pub fn poll_retry(&mut self, context: &mut Context, replica: &Replica, backoff: &mut Backoff) -> bool {
         let has_outcome = self.instance.is_some_and(|instance| {

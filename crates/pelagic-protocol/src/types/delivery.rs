@@ -13,6 +13,15 @@ pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// How many of a signature's first recipients, starting with the leader, get a second copy.
 const COPIED_TARGET_COUNT: usize = 3;
 
+/// What a validator knows about its network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NetworkConditions {
+    /// Whether its own link or host has a standing queue.
+    pub is_congested: bool,
+    /// Whether a retry has not helped, perhaps because datagrams are being dropped. Each message then starts a fallback.
+    pub is_stalled: bool,
+}
+
 /// The class of a message, which determines its medium and its redundancy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Delivery {
@@ -20,28 +29,23 @@ pub struct Delivery {
     pub uses_datagram: bool,
     /// How many of the first recipients get a second copy.
     pub copied_recipient_count: usize,
-    /// Whether the message shows that a position is late, perhaps because datagrams are being dropped.
-    pub starts_fallback: bool,
 }
 
 impl Delivery {
     /// Returns the delivery of the encoded message `payload`.
     pub fn classify_message(payload: &[u8]) -> Self {
-        let (uses_datagram, copied_recipient_count, starts_fallback) = match Message::decode(payload) {
+        let (uses_datagram, copied_recipient_count) = match Message::decode(payload) {
             Ok(Message::Agreement(message)) => match *message {
-                AgreementMessage::Signature { is_retry: true, .. } => (false, 0, true),
-                AgreementMessage::Signature { .. } => (true, COPIED_TARGET_COUNT, false),
-                AgreementMessage::Backup { .. } | AgreementMessage::Proposal { .. } => {
-                    (true, usize::MAX, true)
-                }
-                AgreementMessage::ViewEntry { .. } => (true, usize::MAX, false),
+                AgreementMessage::Signature { is_retry: true, .. } => (false, 0),
+                AgreementMessage::Signature { .. } => (true, COPIED_TARGET_COUNT),
                 // Every collector sends it, while the other messages have a single sender.
-                AgreementMessage::Outcome { .. } => (true, 0, false),
+                AgreementMessage::Outcome { .. } => (true, 0),
+                _ => (true, usize::MAX),
             },
-            _ => (false, 0, false),
+            _ => (false, 0),
         };
         let uses_datagram = uses_datagram && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
-        Self { uses_datagram, copied_recipient_count, starts_fallback }
+        Self { uses_datagram, copied_recipient_count }
     }
 
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one

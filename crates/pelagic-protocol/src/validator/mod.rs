@@ -32,6 +32,7 @@ use crate::timer::Timer;
 use crate::types::block::{Block, BlockError, Submission};
 use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::{Committee, collect_addresses};
+use crate::types::delivery::NetworkConditions;
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{Height, LogPosition, PeerId, Position};
 use crate::types::message::{AgreementMessage, Inventory, Lane, Message, Outcome, PeerStatus, Request};
@@ -591,8 +592,11 @@ impl StateMachine for Validator {
         Ok(())
     }
 
-    fn is_congested(&self) -> bool {
-        self.context.is_congested()
+    fn get_network_conditions(&self) -> NetworkConditions {
+        NetworkConditions {
+            is_congested: self.context.is_congested(),
+            is_stalled: self.certifier.is_stalled(),
+        }
     }
 
     fn get_status(&self) -> StatusReport {

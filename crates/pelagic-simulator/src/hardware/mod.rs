@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION};
-use pelagic_protocol::{Input, JobQueue, Lane};
+use pelagic_protocol::{Input, JobQueue, Lane, NetworkConditions};
 
 pub use self::hosts::Hardware;
 pub(crate) use self::hosts::Usage;
@@ -211,14 +211,14 @@ impl PacketNetwork {
     ) {
         // The keys are the recipient and the number of copies.
         let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
-        let is_congested = cluster.nodes[sender].is_congested();
+        let NetworkConditions { is_congested, is_stalled } = cluster.nodes[sender].get_network_conditions();
         let mut written_streams = BTreeSet::new();
         for group in group_by_payload(batch) {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
             for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
-                if delivery.is_some_and(|delivery| delivery.starts_fallback) {
+                if uses_datagrams && is_stalled {
                     for end in [id, id.get_other_end()] {
                         self.connect_stream(cluster, end).fallback_until = cluster.now + FALLBACK_DURATION;
                     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::types::delivery::{Delivery, FALLBACK_DURATION};
-use pelagic_protocol::{Input, Lane, PeerId};
+use pelagic_protocol::{Input, Lane, NetworkConditions, PeerId};
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
@@ -50,7 +50,7 @@ pub(super) struct Endpoint {
     sweep: Sweep,
     pacer: Pacer,
     overloaded_until: Instant,
-    is_congested: bool,
+    conditions: NetworkConditions,
 }
 
 impl Endpoint {
@@ -65,7 +65,7 @@ impl Endpoint {
             sweep: Sweep::new(now),
             pacer: Pacer::default(),
             overloaded_until: now,
-            is_congested: false,
+            conditions: NetworkConditions::default(),
         }
     }
 
@@ -80,8 +80,12 @@ impl Endpoint {
         self.overloaded_until = now + FALLBACK_DURATION;
     }
 
-    pub(super) fn set_congested(&mut self, is_congested: bool) {
-        self.is_congested = is_congested;
+    pub(super) fn record_background_traffic(&mut self, message_count: usize) {
+        self.sweep.record_background_traffic(message_count);
+    }
+
+    pub(super) fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.conditions = conditions;
     }
 
     pub(super) fn handle_stream_event(&mut self, now: Instant, peer: PeerId, event: StreamEvent) {
@@ -181,9 +185,8 @@ impl Endpoint {
         now: Instant,
         recipients: Vec<PeerId>,
         payload: Arc<[u8]>,
-        mut delivery: Delivery,
+        delivery: Delivery,
     ) {
-        delivery.starts_fallback |= now < self.overloaded_until;
         let needs_stream =
             |recipient: &(usize, PeerId)| self.route_message(now, *recipient, &payload, delivery);
         let recipients: Vec<PeerId> =
@@ -202,11 +205,13 @@ impl Endpoint {
         delivery: Delivery,
     ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return true };
-        let requests_fallback = delivery.starts_fallback && link.path.request_fallback(now);
+        let may_lose_datagrams =
+            self.conditions.is_stalled || now < self.overloaded_until || link.path.has_failed();
+        let requests_fallback = may_lose_datagrams && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
         let datagram_count = match link.path.is_confirmed() {
-            true => delivery.count_datagrams(index, is_in_fallback, self.is_congested),
+            true => delivery.count_datagrams(index, is_in_fallback, self.conditions.is_congested),
             false => 0,
         };
         if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {
@@ -235,7 +240,11 @@ impl Endpoint {
     }
 
     fn poll_probes(&mut self, now: Instant) {
-        let Some(sampled_peers) = self.sweep.poll_tick(now, self.links.keys().copied()) else { return };
+        let Some(sampled_peers) =
+            self.sweep.poll_tick(now, self.links.keys().copied(), self.conditions.is_congested)
+        else {
+            return;
+        };
         for peer in std::mem::take(&mut self.probed_peers) {
             match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
                 Some(path) if path.has_probe_expired(now) => self.send_probe(now, peer),

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::types::delivery::Delivery;
-use pelagic_protocol::{Input, Lane, PeerId};
+use pelagic_protocol::{Input, Lane, NetworkConditions, PeerId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -149,8 +149,12 @@ impl Datagrams {
         })
     }
 
-    pub(super) fn set_congested(&mut self, is_congested: bool) {
-        self.endpoint.set_congested(is_congested);
+    pub(super) fn record_background_traffic(&mut self, message_count: usize) {
+        self.endpoint.record_background_traffic(message_count);
+    }
+
+    pub(super) fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.endpoint.set_conditions(conditions);
     }
 
     pub(super) fn send_message(&mut self, recipients: Vec<PeerId>, payload: Arc<[u8]>) {

@@ -40,6 +40,10 @@ impl Path {
         self.probe_count > MAX_PROBE_COUNT
     }
 
+    pub(super) fn has_failed(&self) -> bool {
+        self.is_silent() && !self.is_confirmed
+    }
+
     pub(super) fn is_awaiting_answer(&self) -> bool {
         (1..=MAX_PROBE_COUNT).contains(&self.probe_count)
     }

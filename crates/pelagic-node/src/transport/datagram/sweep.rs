@@ -1,29 +1,47 @@
 //! Which peers are probed when: all in turn, in an order that no peer can influence.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
 use tokio::time::Instant;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
-const PROBES_PER_TICK: usize = 4;
+const MIN_PROBES_PER_TICK: usize = 2;
+/// A tick has up to this many probes for the Background messages since the last one, or under congestion.
+const MAX_DEMANDED_PROBES: usize = 4;
+/// A cycle is shorter than the protocol's `presence_timeout`.
+const MAX_TICKS_PER_CYCLE: usize = 220;
 /// Paths tend to fail together, so each failure adds this many probes to the next tick.
 const PROBES_PER_FAILURE: usize = 8;
 
 pub(super) struct Sweep {
     /// The peers that the current cycle has yet to probe.
     remaining: Vec<PeerId>,
+    /// Every cycle has the same order, so the probes of one peer are evenly spaced.
+    order: RandomState,
     next_tick_at: Instant,
+    background_message_count: usize,
     failure_count: usize,
 }
 
 impl Sweep {
     pub(super) fn new(now: Instant) -> Self {
-        Self { remaining: Vec::new(), next_tick_at: now, failure_count: 0 }
+        Self {
+            remaining: Vec::new(),
+            order: RandomState::new(),
+            next_tick_at: now,
+            background_message_count: 0,
+            failure_count: 0,
+        }
     }
 
     pub(super) fn get_deadline(&self) -> Instant {
         self.next_tick_at
+    }
+
+    pub(super) fn record_background_traffic(&mut self, message_count: usize) {
+        self.background_message_count += message_count;
     }
 
     pub(super) fn record_failure(&mut self) {
@@ -35,16 +53,22 @@ impl Sweep {
         &mut self,
         now: Instant,
         peers: impl ExactSizeIterator<Item = PeerId>,
+        is_congested: bool,
     ) -> Option<Vec<PeerId>> {
         if now < self.next_tick_at {
             return None;
         }
         self.next_tick_at = now + TICK_INTERVAL;
-        let probe_count = PROBES_PER_TICK.min(peers.len().div_ceil(2))
+        let message_count = std::mem::take(&mut self.background_message_count);
+        let demand = if is_congested { MAX_DEMANDED_PROBES } else { message_count.min(MAX_DEMANDED_PROBES) };
+        let probe_count = demand
+            .max(peers.len().div_ceil(MAX_TICKS_PER_CYCLE))
+            .max(MIN_PROBES_PER_TICK)
+            .min(peers.len().div_ceil(2))
             + PROBES_PER_FAILURE * std::mem::take(&mut self.failure_count);
         if self.remaining.is_empty() {
             self.remaining.extend(peers);
-            fastrand::shuffle(&mut self.remaining);
+            self.remaining.sort_by_cached_key(|peer| self.order.hash_one(peer));
         }
         Some(self.remaining.split_off(self.remaining.len().saturating_sub(probe_count)))
     }

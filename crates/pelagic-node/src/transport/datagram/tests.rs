@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
-use pelagic_protocol::{Input, PeerId};
+use pelagic_protocol::{Input, NetworkConditions, PeerId};
 use tokio::time::Instant;
 
 use super::control::Control;
@@ -11,10 +11,9 @@ use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
 
-const SIGNATURE: Delivery =
-    Delivery { uses_datagram: true, copied_recipient_count: 1, starts_fallback: false };
-const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0, starts_fallback: false };
-const RETRY: Delivery = Delivery { uses_datagram: false, copied_recipient_count: 0, starts_fallback: true };
+const SIGNATURE: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 1 };
+const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0 };
+const RETRY: Delivery = Delivery { uses_datagram: false, copied_recipient_count: 0 };
 const MESSAGE: [u8; 200] = [0; 200];
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -160,17 +159,19 @@ fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
     let mut pair = Pair::connect();
     assert_eq!([SIGNATURE, OUTCOME].map(|delivery| pair.send_message(0, delivery)), [(2, 0), (1, 0)]);
     assert_eq!(pair.count_inputs(1).0, 2);
-    pair.endpoints[0].set_congested(true);
+    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, is_stalled: false });
     assert_eq!(
         [SIGNATURE, RETRY, SIGNATURE].map(|delivery| pair.send_message(0, delivery)),
-        [(1, 0), (0, 1), (0, 1)]
+        [(1, 0), (0, 1), (1, 0)]
     );
 }
 
 #[test]
-fn one_retry_moves_both_directions_to_the_stream_for_a_while() {
+fn stalled_sender_moves_both_directions_to_the_stream_for_a_while() {
     let mut pair = Pair::connect();
+    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: false, is_stalled: true });
     assert_eq!(pair.send_message(0, RETRY), (0, 1));
+    pair.endpoints[0].set_conditions(NetworkConditions::default());
     assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(0, 1), (1, 1)]);
     pair.advance_time(FALLBACK_DURATION);
     assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(1, 0), (2, 0)]);
@@ -254,7 +255,7 @@ fn sweep_probes_each_peer_once_per_cycle_and_accelerates_after_a_failure() {
     let (peers, mut sweep) = ((0..100).map(|byte| PeerId([byte; 32])), Sweep::new(Instant::now()));
     let (mut probed, mut tick_count) = (Vec::new(), 0);
     while probed.len() < peers.len() {
-        let batch = sweep.poll_tick(sweep.get_deadline(), peers.clone()).unwrap();
+        let batch = sweep.poll_tick(sweep.get_deadline(), peers.clone(), false).unwrap();
         batch.iter().for_each(|_| sweep.record_failure());
         probed.extend(batch);
         tick_count += 1;
