@@ -1,8 +1,8 @@
 //! Joiners, rosters and leavers.
 //!
 //! The supervisor learns which committee sits from the `committee_root` of verified certificates, so
-//! the supervisors of several hosts agree without talking to each other. At the first certificate of
-//! each epoch it starts the next joiners and submits their roster. After a carry-over the root is
+//! the supervisors of several hosts agree without talking to each other. In the first heights of
+//! each epoch it starts the next joiners, and then submits their roster. After a carry-over the root is
 //! unchanged, and it submits the same roster for the following epoch.
 
 use anyhow::{Result, bail};
@@ -13,6 +13,11 @@ use pelagic_protocol::compute_committee_root;
 use super::{Event, Supervisor};
 use crate::link::RosterRequest;
 use crate::observer::{Delivery, order_for_failover};
+use crate::plan::FIRST_HEIGHT;
+
+/// A joiner connects to every member, so starting all at once would delay finality by seconds on a shared machine.
+/// They are started within the first `epoch_length / JOINING_PERIOD_DIVISOR` heights, at least one per height.
+const JOINING_PERIOD_DIVISOR: u64 = 4;
 
 impl Supervisor {
     pub(super) async fn handle_delivery(
@@ -35,10 +40,12 @@ impl Supervisor {
         }
         let latency_ms = self.get_clock().map(|clock| clock.compute_latency_ms(body.round, unix_time));
         self.report_event(Event::Certified { certificate, latency_ms });
-        match handoff_count {
-            Some(handoff_count) => self.prepare_handoff(body.epoch + 1, handoff_count).await,
-            None => Ok(()),
+        if let Some(handoff_count) =
+            handoff_count.or(self.has_pending_joiners.then_some(self.state.handoff_count))
+        {
+            self.prepare_handoff(&body, handoff_count).await?;
         }
+        Ok(())
     }
 
     /// Returns how many planned handoffs lead to the committee of `body`; `None` without churn.
@@ -61,8 +68,9 @@ impl Supervisor {
         )
     }
 
-    async fn prepare_handoff(&mut self, next_epoch: u64, handoff_count: u32) -> Result<()> {
-        let plan = self.deployment.get_plan().clone();
+    /// Starts the joiners that are due at the height of `body`, and submits the roster after the last.
+    async fn prepare_handoff(&mut self, body: &CertificateBody, handoff_count: u32) -> Result<()> {
+        let (plan, next_epoch) = (self.deployment.get_plan().clone(), body.epoch + 1);
         let (committee, next_committee) =
             (plan.get_committee(handoff_count), plan.get_committee(handoff_count + 1));
         if std::mem::replace(&mut self.state.handoff_count, handoff_count) != handoff_count {
@@ -70,7 +78,12 @@ impl Supervisor {
         }
         let is_missing =
             |&validator: &u32| self.deployment.is_local(validator) && !self.nodes.contains_node(validator);
-        let joiners: Vec<u32> = (committee.start..next_committee.end).filter(is_missing).collect();
+        let pending: Vec<u32> = (committee.end..next_committee.end).filter(is_missing).collect();
+        let remaining_height_count = (plan.epoch_length / JOINING_PERIOD_DIVISOR)
+            .saturating_sub((body.height - FIRST_HEIGHT) % plan.epoch_length);
+        let due = &pending[..pending.len().div_ceil(remaining_height_count.max(1) as usize)];
+        let joiners: Vec<u32> = committee.clone().filter(is_missing).chain(due.iter().copied()).collect();
+        self.has_pending_joiners = due.len() < pending.len();
         // A leaver that never retired must release its ports when its turn comes again.
         let is_in_conflict =
             |&leaver: &u32| joiners.iter().any(|&joiner| plan.get_ports(joiner) == plan.get_ports(leaver));
@@ -81,12 +94,13 @@ impl Supervisor {
             .filter(|&node| node < committee.start);
         let conflicting_leavers: Vec<u32> = leavers.filter(is_in_conflict).collect();
         self.remove_nodes(&conflicting_leavers).await;
-        for joiner in (committee.end..next_committee.end).filter(|&joiner| self.deployment.is_local(joiner)) {
+        let started_end = pending.get(due.len()).copied().unwrap_or(next_committee.end);
+        for joiner in (committee.end..started_end).filter(|&joiner| self.deployment.is_local(joiner)) {
             self.deployment.renew_identity(joiner, next_epoch)?;
         }
-        let roster = self.deployment.get_roster(handoff_count + 1)?;
         self.start_nodes(&joiners)?;
-        if next_committee != committee {
+        if next_committee != committee && !self.has_pending_joiners {
+            let roster = self.deployment.get_roster(handoff_count + 1)?;
             self.feeder.submit_roster(RosterRequest::new(next_epoch, &roster));
             self.report_event(Event::RosterSubmitted { epoch: next_epoch, joiner_count: plan.churn });
         }

@@ -107,6 +107,7 @@ pub async fn run_supervisor(
         endpoints: watch::Sender::new(Vec::new()),
         last_body: None,
         last_ceremony: None,
+        has_pending_joiners: false,
     };
     let result = tokio::select! {
         biased;
@@ -128,6 +129,7 @@ struct Supervisor {
     endpoints: watch::Sender<Vec<Endpoint>>,
     last_body: Option<CertificateBody>,
     last_ceremony: Option<CeremonyReport>,
+    has_pending_joiners: bool,
 }
 
 impl Supervisor {
