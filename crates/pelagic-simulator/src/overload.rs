@@ -148,6 +148,10 @@ pub enum Overload {
     CatchUp,
     /// The genesis of 400 members on 24 hosts in three regions, each with one core and 18,000 packets per second.
     OneCoreGenesis,
+    /// A minute of 31 members with a round trip of 1 s.
+    LongRoundTrip,
+    /// A minute of rounds of 50 ms, for 7 members with a round trip of 200 ms.
+    ShortRounds,
 }
 
 /// What happened from the start of an overload to its end.
@@ -215,6 +219,20 @@ impl Overload {
             Self::LargeHandoff => (400, 520),
             Self::OneCoreGenesis => (400, 160),
             Self::LinkBurst | Self::ProcessorBurst => return Parameters::new_with_hardware(seed, 10),
+            Self::LongRoundTrip => {
+                return Parameters {
+                    max_latency: Duration::from_secs(1),
+                    ..Parameters::new_with_hardware(seed, 31)
+                };
+            }
+            Self::ShortRounds => {
+                let max_latency = Duration::from_millis(200);
+                return Parameters {
+                    round_interval_ms: 50,
+                    max_latency,
+                    ..Parameters::new_with_hardware(seed, 7)
+                };
+            }
             Self::CatchUp => return Parameters::new_with_hardware(seed, 4),
         };
         let mut parameters = Parameters::new_with_hardware(seed, committee_size);
@@ -245,6 +263,13 @@ impl Overload {
                 simulation.advance_time(WARM_UP_ROUND_COUNT * simulation.genesis.schedule.round_interval);
                 simulation.withhold_blocks(4);
                 OverloadReport::record_run(&mut simulation, measure_drain_time)
+            }
+            Self::LongRoundTrip | Self::ShortRounds => {
+                OverloadReport::record_run(&mut start_chain(parameters), |simulation| {
+                    let duration = Duration::from_secs(60);
+                    simulation.advance_time(duration);
+                    Some(duration)
+                })
             }
             Self::CatchUp => measure_catch_up(parameters, Link::new(1_000_000), 3000),
             Self::OneCoreGenesis => {

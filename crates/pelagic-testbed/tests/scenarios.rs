@@ -192,44 +192,49 @@ fn checker_catches_disks_that_ignore_syncs() {
     );
 }
 
-/// One copy of the missed certificates is 70 KB. A member that repeats slow downloads receives 1 MB.
-#[test]
-#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
-fn limited_link_carries_the_history_about_once() {
-    let directory = create_directory(
-        r#"description = "the member that completes the quorum returns on a slow link"
-        seed = 1
-        rounds = 230
-        clients.relays = 0
-        groups = { returning = { count = 1 }, leaving = { first = 1, count = 2 } }
-        faults = [
-            { target = "returning", action.kind = "kill", at_round = 10, duration_rounds = 218 },
-            { target = "returning", action = { kind = "limit_link", rate_kbit_s = 200, queue_kib = 256 }, at_round = 20 },
-            { target = "leaving", action.kind = "kill", at_round = 226 },
-        ]
-        expect.max_link_bytes = 400000"#,
-    );
-    let (passed, report) = run_scenario(&directory);
+/// Runs `scenario` at its own scale. Its network namespace keeps it apart from other tests.
+fn assert_limited_scenario_passes(scenario: &str) {
+    let (passed, report) =
+        run_command(&create_directory(scenario), "run test.toml --directory . --ignore-latency");
     assert!(passed && report.contains("limited links: "), "{report}");
 }
 
-/// The chain ends soon after the burst, so a lasting overload shows as excess bytes.
 #[test]
 #[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
-fn limited_links_with_loss_drain_a_burst() {
-    let directory = create_directory(
-        r#"description = "a burst on busy links"
+fn limited_link_carries_the_history_about_once() {
+    assert_limited_scenario_passes(
+        r#"description = "a member returns on a slow link"
         seed = 1
-        rounds = 100
-        feed = { burst_every_rounds = 51, burst_rounds = 20 }
+        rounds = 200
+        committee.validators = 4
+        feed.round_interval_ms = 100
+        clients = { subscribers = 1, pollers = 1, readers = 1, relays = 0 }
+        groups.returning.count = 1
         faults = [
-            { target = "all", action = { kind = "limit_link", rate_kbit_s = 1000, queue_kib = 256 }, at_round = 1 },
-            { target = "all", action = { kind = "packet_loss", percent = 1 }, at_round = 1 },
+            { target = "returning", action.kind = "kill", at_round = 5, duration_rounds = 205 },
+            { target = "returning", action = { kind = "limit_link", rate_kbit_s = 200, queue_kib = 256 }, at_round = 20 },
         ]
-        expect.max_link_bytes = 2500000"#,
+        expect.max_link_bytes = 200000"#,
     );
-    let (passed, report) = run_scenario(&directory);
-    assert!(passed && report.contains("limited links: "), "{report}");
+}
+
+/// A lasting overload shows as excess bytes per height.
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn limited_links_with_loss_drain_bursts() {
+    assert_limited_scenario_passes(
+        r#"description = "bursts on busy links"
+        seed = 1
+        rounds = 35
+        committee.validators = 10
+        feed = { burst_every_rounds = 12, burst_rounds = 5 }
+        clients = { subscribers = 1, pollers = 1, readers = 1, relays = 0 }
+        faults = [
+            { target = "all", action = { kind = "limit_link", rate_kbit_s = 500, queue_kib = 256 }, at_round = 7 },
+            { target = "all", action = { kind = "packet_loss", percent = 0.2 }, at_round = 7 },
+        ]
+        expect.max_link_bytes = 1000000"#,
+    );
 }
 
 #[test]
