@@ -147,7 +147,10 @@ impl Strategy for RivalProposer {
     fn inspect_input(&mut self, context: &mut Context, peer: PeerId, message: &Message) {
         match *message {
             Message::Ceremony(CeremonyMessage::Candidate { position, draft, .. }) => {
-                self.positions.insert(draft, position);
+                // The wrapped validator does not download a draft that it can build.
+                if self.positions.insert(draft, position).is_none() {
+                    context.send_message(vec![peer], Message::Request(Request::Draft(draft)));
+                }
                 trim_map(&mut self.positions);
             }
             Message::Response { request: Request::Draft(hash), ref payload } => {

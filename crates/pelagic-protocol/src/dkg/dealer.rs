@@ -13,8 +13,7 @@ use crate::safety::{CheckedCompletion, DealerKey, SecretName, Signer};
 use crate::types::bytes::Bytes;
 use crate::types::combiner::{Combiner, Keys};
 use crate::types::completion::{CeremonyParameters, HashedCompletion};
-use crate::types::entry::ReceiverKey;
-use crate::types::identifiers::Height;
+use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
 use crate::types::report::CeremonyKind;
 use crate::types::statement::Claim;
@@ -35,18 +34,12 @@ pub(super) struct Dealer {
     phase: Phase,
     /// By receiver: its unverified acknowledgement, or `None` if that has turned out to be invalid.
     acknowledgements: BTreeMap<u16, Option<Bytes<96>>>,
-    /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
-    absent: BTreeSet<u16>,
     window: Window,
 }
 
 impl Dealer {
     pub fn new(parameters: Arc<CeremonyParameters>, index: u16) -> Self {
-        let is_inherited = |receiver: &u16| {
-            matches!(parameters.open.keys[usize::from(*receiver)], ReceiverKey::Inherited(_))
-        };
         Self {
-            absent: parameters.iterate_keyed_receivers().filter(is_inherited).collect(),
             parameters,
             index,
             phase: Phase::AwaitingSecret,
@@ -55,11 +48,8 @@ impl Dealer {
         }
     }
 
-    pub fn handle_contribution(&mut self, receiver: u16, acknowledgement: Option<Bytes<96>>) {
-        self.absent.remove(&receiver);
-        if acknowledgement.is_some() {
-            self.acknowledgements.entry(receiver).or_insert(acknowledgement);
-        }
+    pub fn handle_acknowledgement(&mut self, receiver: u16, signature: Bytes<96>) {
+        self.acknowledgements.entry(receiver).or_insert(Some(signature));
     }
 
     pub fn has_acknowledgement(&self) -> bool {
@@ -86,7 +76,13 @@ impl Dealer {
     }
 
     /// K2: derives the dealing from the durable share or seed. Then it completes the dealing.
-    pub fn advance_phase(&mut self, context: &mut Context, signer: &mut Signer, next_height: Height) {
+    pub fn advance_phase(
+        &mut self,
+        context: &mut Context,
+        signer: &mut Signer,
+        next_height: Height,
+        absent: &BTreeSet<PeerId>,
+    ) {
         let (header, index) = (self.parameters.open.header, self.index);
         match (&self.phase, signer.get_keys().find_dealer_key(&header)) {
             (Phase::AwaitingSecret, None) if header.kind == CeremonyKind::Genesis => {
@@ -99,7 +95,7 @@ impl Dealer {
                 });
             }
             (Phase::Gathering(dealing), Some(key)) => {
-                self.complete_dealing(context, next_height, key, dealing.clone())
+                self.complete_dealing(context, next_height, absent, key, dealing.clone())
             }
             _ => {}
         }
@@ -136,11 +132,15 @@ impl Dealer {
         &mut self,
         context: &mut Context,
         next_height: Height,
+        absent: &BTreeSet<PeerId>,
         key: DealerKey,
         dealing: Arc<Dealing>,
     ) {
         let arrived_count = self.acknowledgements.values().flatten().count();
-        let missing_count = self.iterate_missing().filter(|receiver| !self.absent.contains(receiver)).count();
+        let missing_count = self
+            .iterate_missing()
+            .filter(|receiver| !absent.contains(&self.parameters.receivers.get_peer(*receiver)))
+            .count();
         if !self.window.poll_close(
             context,
             next_height,

@@ -1,8 +1,9 @@
 //! The dealings and completions of one ceremony, by hash, and what each dealer has announced.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_dkg::Dealing;
 
@@ -15,6 +16,9 @@ use crate::types::misbehavior::Misbehavior;
 
 /// Beyond this many items per member, those that no announcement or current draft names are dropped.
 const MAX_ITEMS_PER_MEMBER: usize = 3;
+
+/// Every pass looks up each item. The fixed seed keeps the order of iteration repeatable.
+type Items<Unverified, T> = HashMap<Hash, Item<Unverified, T>, FixedState>;
 
 enum Item<Unverified, T> {
     Unverified(Unverified),
@@ -41,8 +45,8 @@ pub(super) struct ItemStore {
     parameters: Arc<CeremonyParameters>,
     /// By dealer.
     announcements: Vec<Announcement>,
-    dealings: BTreeMap<Hash, Item<Arc<Vec<u8>>, Arc<Dealing>>>,
-    completions: BTreeMap<Hash, Item<HashedCompletion, CheckedCompletion>>,
+    dealings: Items<Arc<Vec<u8>>, Arc<Dealing>>,
+    completions: Items<HashedCompletion, CheckedCompletion>,
 }
 
 impl<Unverified, T> Item<Unverified, T> {
@@ -68,8 +72,8 @@ impl ItemStore {
         Self {
             announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
             parameters,
-            dealings: BTreeMap::new(),
-            completions: BTreeMap::new(),
+            dealings: Items::default(),
+            completions: Items::default(),
         }
     }
 

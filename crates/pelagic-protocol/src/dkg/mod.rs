@@ -101,13 +101,18 @@ impl Ceremonies {
         sender: PeerId,
         request: Request,
     ) {
-        if let Request::Registration(position) = request
-            && may_receive_share(signer, log)
+        if let Request::Registration(position) = request {
+            self.registry.repeat_registration(context, [sender]);
+            if may_receive_share(signer, log) {
+                self.registry.handle_invitation(position);
+                context.schedule_control();
+            }
+        } else if let Some(session) = self.participation.get_running_session()
+            && request == Request::Contribution(session.get_id())
         {
-            self.registry.handle_invitation(position);
-            context.schedule_control();
+            session.record_presence(&sender);
+            session.repeat_contribution(context, signer, sender);
         }
-        self.repeat_messages(context, signer, sender);
     }
 
     /// Sends `peer` again this validator's registration and contribution.

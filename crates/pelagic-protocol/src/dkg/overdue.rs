@@ -12,6 +12,16 @@ use crate::types::message::Request;
 /// the requests only by a logarithmic number of intervals.
 const PROGRESS_DIVISOR: usize = 8;
 
+/// After how many intervals without progress the absent peers are asked too.
+const ABSENT_INTERVAL_COUNT: u32 = 4;
+
+/// The sender of each awaited message.
+pub(super) struct MissingSenders {
+    pub present: Vec<PeerId>,
+    /// Those that have sent nothing since an earlier phase.
+    pub absent: Vec<PeerId>,
+}
+
 #[derive(Default)]
 pub(super) struct OverdueMessages {
     /// How many were missing when the current interval started, and that time.
@@ -19,20 +29,25 @@ pub(super) struct OverdueMessages {
 }
 
 impl OverdueMessages {
-    /// K9: requires `request` from the `missing` peers, one per message, once few have arrived for an `interval`.
+    /// K9: requires `request` from the `missing` senders, once few messages have arrived for an `interval`.
     pub fn require_messages(
         &mut self,
         context: &mut Context,
         downloader: &mut Downloader,
         request: Request,
-        missing: Vec<PeerId>,
+        missing: MissingSenders,
         interval: Duration,
     ) {
-        self.interval_start.take_if(|(count, _)| missing.len().abs_diff(*count) * PROGRESS_DIVISOR >= *count);
-        let (_, started_at) = *self.interval_start.get_or_insert((missing.len(), context.now));
-        if !missing.is_empty() && context.poll_deadline(Timer::Control, started_at + interval) {
-            for peer in missing.into_iter().filter(|peer| *peer != context.own_peer) {
-                downloader.require_item(Download::from_announcement(context, request, peer));
+        let missing_count = missing.present.len();
+        self.interval_start.take_if(|(count, _)| missing_count.abs_diff(*count) * PROGRESS_DIVISOR > *count);
+        let (_, started_at) = *self.interval_start.get_or_insert((missing_count, context.now));
+        for (peers, delay) in
+            [(missing.present, interval), (missing.absent, interval * ABSENT_INTERVAL_COUNT)]
+        {
+            if !peers.is_empty() && context.poll_deadline(Timer::Control, started_at + delay) {
+                for peer in peers.into_iter().filter(|peer| *peer != context.own_peer) {
+                    downloader.require_item(Download::from_announcement(context, request, peer));
+                }
             }
         }
     }
@@ -51,7 +66,8 @@ mod tests {
             (fixture.create_context(0), Request::Registration(LogPosition::default()));
         let request_counts = [(0, 1), (1, 2), (2, 2), (3, 2)].map(|(now_s, first_missing)| {
             context.now = Duration::from_secs(now_s);
-            let missing = (first_missing..4).map(|index| fixture.get_peer(index)).collect();
+            let present = (first_missing..4).map(|index| fixture.get_peer(index)).collect();
+            let missing = MissingSenders { present, absent: Vec::new() };
             let requests = list_requests(&mut context, |context, downloader| {
                 overdue.require_messages(context, downloader, request, missing, Duration::from_secs(2))
             });

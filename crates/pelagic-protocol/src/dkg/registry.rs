@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::overdue::OverdueMessages;
+use super::overdue::{MissingSenders, OverdueMessages};
 use super::window::{Timestamp, Window};
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
@@ -200,6 +200,7 @@ impl Registry {
         let (arrived_count, missing_count) =
             (plan.receivers.get_members().len() - missing.len(), missing.len());
         let (request, interval) = (Request::Registration(self.position), context.get_repeat_interval());
+        let missing = MissingSenders { present: missing, absent: Vec::new() };
         self.overdue.require_messages(context, downloader, request, missing, interval);
         self.window.take_if(|(header, _)| *header != plan.header);
         let (_, window) = self.window.get_or_insert((plan.header, Window::default()));

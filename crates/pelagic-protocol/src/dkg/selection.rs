@@ -46,6 +46,15 @@ impl DealerSelection {
         if self.order.is_empty() { None } else { find_quorum(items, is_qualified) }
     }
 
+    /// Returns how many dealers may still be chosen, once the wait has ended.
+    pub fn count_usable(&self) -> usize {
+        self.order.len() - self.failed.len()
+    }
+
+    pub fn has_failed(&self, dealer: u16) -> bool {
+        self.failed.contains(&dealer)
+    }
+
     /// K5: obtains the completions of the first `q` qualified dealers. Returns whether [`Self::find_dealings`] succeeds.
     pub fn poll_dealings(
         &mut self,

@@ -1,5 +1,6 @@
 //! This validator's part in one ceremony, from its Open until shortly after its end.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pelagic_dkg::Complaint;
@@ -8,8 +9,8 @@ use super::board::{Board, Evidence};
 use super::complaints::Complaints;
 use super::dealer::Dealer;
 use super::drafts::ActivateDrafts;
-use super::item_store::{Announcement, ItemStatus};
-use super::overdue::OverdueMessages;
+use super::item_store::Announcement;
+use super::overdue::{MissingSenders, OverdueMessages};
 use super::receiver::Receiver;
 use super::selection::DealerSelection;
 use super::transcript::write_archive;
@@ -20,7 +21,7 @@ use crate::safety::{Exemption, Signer};
 use crate::sync::Downloader;
 use crate::types::committee::Committee;
 use crate::types::completion::CeremonyParameters;
-use crate::types::entry::CompleteDealing;
+use crate::types::entry::{CompleteDealing, ReceiverKey};
 use crate::types::evidence::Offense;
 use crate::types::identifiers::{CeremonyId, Height, PeerId};
 use crate::types::identity::PublicKeys;
@@ -46,6 +47,8 @@ pub(super) struct Session {
     complaints: Complaints,
     dealer: Option<Dealer>,
     receiver: Option<Receiver>,
+    /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
+    absent: BTreeSet<PeerId>,
     overdue: OverdueMessages,
     own_complaints: Vec<Complaint>,
     offenses: Vec<Offense>,
@@ -54,7 +57,12 @@ pub(super) struct Session {
 impl Session {
     pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys, exemption: Exemption) -> Self {
         let CeremonyParameters { dealers, receivers, .. } = &*parameters;
+        let unregistered = receivers
+            .iterate_peers()
+            .zip(&parameters.open.keys)
+            .filter(|(_, key)| matches!(key, ReceiverKey::Inherited(_)));
         Self {
+            absent: unregistered.map(|(peer, _)| peer).collect(),
             board: Board::new(parameters.clone(), exemption),
             selection: DealerSelection::default(),
             complaints: Complaints::new(parameters.clone()),
@@ -113,6 +121,7 @@ impl Session {
             complaints,
             ..
         } = contribution;
+        self.record_presence(&sender);
         if let Some(dealer) = self.parameters.dealers.find_index(&sender) {
             let items = &mut self.board.items;
             items.handle_announcement(dealer, Announcement { dealing, completion, completion_size });
@@ -121,14 +130,19 @@ impl Session {
             }
         }
         if let Some(receiver) = self.parameters.receivers.find_index(&sender) {
-            if let Some(dealer) = &mut self.dealer {
-                dealer.handle_contribution(receiver, acknowledgement);
+            if let Some((dealer, signature)) = self.dealer.as_mut().zip(acknowledgement) {
+                dealer.handle_acknowledgement(receiver, signature);
             }
             for complaint in complaints {
                 self.complaints.handle_complaint(sender, complaint);
             }
         }
         Ok(())
+    }
+
+    /// Records that `peer` takes part.
+    pub fn record_presence(&mut self, peer: &PeerId) {
+        self.absent.remove(peer);
     }
 
     /// K9: sends `peer` again all that it may have missed.
@@ -190,7 +204,7 @@ impl Session {
         next_height: Height,
     ) {
         if let Some(dealer) = &mut self.dealer {
-            dealer.advance_phase(context, signer, next_height);
+            dealer.advance_phase(context, signer, next_height, &self.absent);
         }
         if let Some(receiver) = &mut self.receiver {
             receiver.check_dealings(context, signer, &self.board.items);
@@ -244,18 +258,19 @@ impl Session {
     }
 
     /// Returns the sender of each dealing, acknowledgement and completion that this validator awaits.
-    fn list_missing_senders(&self) -> Vec<PeerId> {
-        let (CeremonyParameters { dealers, receivers, .. }, items) = (&*self.parameters, &self.board.items);
-        let is_qualified = |dealer| !self.complaints.get_valid().contains_key(&dealer);
+    fn list_missing_senders(&self) -> MissingSenders {
+        let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
         // While this dealer gathers acknowledgements, so do the others.
         let needs_completions = self.dealer.as_ref().is_some_and(|dealer| !dealer.is_gathering())
-            && self.selection.find_dealings(items, is_qualified).is_none();
-        let is_held = |hash| items.get_status(&Request::Completion(hash)) != ItemStatus::Missing;
-        let silent_dealers = items.iterate_announcements().filter(|(_, known)| {
-            known.dealing.is_none() || (needs_completions && !known.completion.is_some_and(is_held))
+            && self.selection.count_usable() < dealers.get_quorum();
+        let silent_dealers = self.board.items.iterate_announcements().filter(|(dealer, known)| {
+            (known.dealing.is_none() && !self.absent.contains(&dealers.get_peer(*dealer)))
+                || (needs_completions && (known.completion.is_none() || self.selection.has_failed(*dealer)))
         });
         let silent_receivers = self.dealer.iter().flat_map(Dealer::iterate_missing);
         let senders = silent_dealers.map(|(dealer, _)| dealers.get_peer(dealer));
-        senders.chain(silent_receivers.map(|receiver| receivers.get_peer(receiver))).collect()
+        let senders = senders.chain(silent_receivers.map(|receiver| receivers.get_peer(receiver)));
+        let (absent, present) = senders.partition(|peer| self.absent.contains(peer));
+        MissingSenders { present, absent }
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Window {
     /// When `f + 1` participants, and so a correct one, had arrived.
     weak_quorum_at: Option<Duration>,
     quorum_at: Option<Timestamp>,
+    /// The highest number of arrivals, and since when.
+    last_arrival: (usize, Duration),
     is_closed: bool,
 }
 
@@ -52,7 +54,8 @@ impl Window {
     }
 
     /// K8: returns whether `q` participants have arrived, and the `missing_count` others have had their time. That is
-    /// `duration`, or longer if the quorum was slow: each one that is left out costs everyone more arithmetic.
+    /// `duration`, or longer if the quorum was slow and others keep arriving: each one that is left out costs
+    /// everyone more arithmetic.
     pub fn poll_close(
         &mut self,
         context: &mut Context,
@@ -71,10 +74,17 @@ impl Window {
         let start = *self.quorum_at.get_or_insert(Timestamp::new(context, next_height));
         let limit = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
         let grown_duration = ((start.time - weak_quorum_at) * GROWTH_FACTOR).min(limit);
+        if arrived_count > self.last_arrival.0 {
+            self.last_arrival = (arrived_count, context.now);
+        }
+        let is_extended = self.last_arrival.1 > start.time
+            && !context.poll_deadline(
+                Timer::Control,
+                (start.time + grown_duration).min(self.last_arrival.1 + duration),
+            );
         self.is_closed = self.is_closed
             || missing_count == 0
-            || (start.poll_elapsed(context, next_height, duration)
-                && context.poll_deadline(Timer::Control, start.time + grown_duration));
+            || (start.poll_elapsed(context, next_height, duration) && !is_extended);
         self.is_closed
     }
 }
@@ -84,13 +94,22 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
-    /// Returns after how many seconds a window of four members closes, whose second and third arrive at 0 and `quorum_s`.
-    fn measure_window(duration_s: u64, quorum_s: u64, heights_per_second: u64) -> Option<u64> {
+    /// Returns after how many seconds a window closes, which has `f + 1` arrivals at 0, `q` at `quorum_s`, and then one
+    /// per second for `late_count` seconds.
+    fn measure_window(
+        duration_s: u64,
+        quorum_s: u64,
+        late_count: u64,
+        heights_per_second: u64,
+    ) -> Option<u64> {
         let (mut context, mut window) = (Fixture::new(4).create_context(0), Window::default());
         let closed_at = (0..1000).find(|now_s: &u64| {
             context.now = Duration::from_secs(*now_s);
-            let (height, count) = (Height(now_s * heights_per_second), 2 + usize::from(*now_s >= quorum_s));
-            window.poll_close(&mut context, height, count, 4 - count, Duration::from_secs(duration_s))
+            let (height, count) = (
+                Height(now_s * heights_per_second),
+                2 + (now_s + 1).saturating_sub(quorum_s).min(late_count + 1) as usize,
+            );
+            window.poll_close(&mut context, height, count, 1, Duration::from_secs(duration_s))
         });
         Some(closed_at? - quorum_s)
     }
@@ -98,12 +117,17 @@ mod tests {
     #[test]
     fn grows_with_the_time_that_its_quorum_took_up_to_a_limit() {
         let cases = [(2, 0), (2, 3), (2, 100), (120, 70), (120, 500)];
-        let durations = cases.map(|(duration_s, quorum_s)| measure_window(duration_s, quorum_s, 2));
+        let durations = cases.map(|(duration_s, quorum_s)| measure_window(duration_s, quorum_s, 1000, 2));
         assert_eq!(durations, [2, 6, 16, 140, 180].map(Some));
     }
 
     #[test]
+    fn grows_only_while_participants_arrive() {
+        assert_eq!([0, 3].map(|late_count| measure_window(2, 100, late_count, 2)), [2, 5].map(Some));
+    }
+
+    #[test]
     fn shrinks_while_a_backlog_drains() {
-        assert_eq!([0, 2, 20, 1000].map(|rate| measure_window(120, 0, rate)), [120, 120, 13, 5].map(Some));
+        assert_eq!([0, 2, 20, 1000].map(|rate| measure_window(120, 0, 0, rate)), [120, 120, 13, 5].map(Some));
     }
 }

@@ -17,15 +17,16 @@ use crate::types::message::{CeremonyMessage, DraftKind, MemberSignature, Outcome
 use crate::types::misbehavior::Misbehavior;
 use crate::types::statement::{QuorumCertificate, Statement};
 
-/// After this many endorsement delays without a quorum, a proposer verifies the proofs that it has skipped.
-const UNVERIFIED_DELAY_COUNT: u32 = 2;
+/// After this many endorsement delays without a quorum, a proposer verifies the proofs that it has skipped. The
+/// second number applies once `f + 1` members have endorsed, when the others are more likely slow.
+const UNVERIFIED_DELAY_COUNTS: [u32; 2] = [2, 6];
 
 enum State {
     AwaitingTurn,
     /// The first draft may name skipped proofs, which a quorum of endorsers verifies anyway.
     Unverified {
         draft: Draft,
-        verify_at: Duration,
+        proposed_at: Duration,
     },
     /// This draft is announced once it is known to be valid, since endorsers consider no third one.
     Verifying(Draft),
@@ -75,12 +76,15 @@ impl CandidateProposer {
                     && let Some(draft) = source.build_draft()
                 {
                     self.propose_draft(context, endorser, draft.clone());
-                    let verify_at = context.now + compute_endorsement_delay(context) * UNVERIFIED_DELAY_COUNT;
-                    self.state = State::Unverified { draft, verify_at };
+                    self.state = State::Unverified { draft, proposed_at: context.now };
                 }
             }
-            State::Unverified { draft, verify_at } => {
-                if context.poll_deadline(Timer::Control, *verify_at) {
+            State::Unverified { draft, proposed_at } => {
+                let has_weak_quorum =
+                    self.endorsements.count_senders() >= context.genesis.committee.get_weak_quorum();
+                let delay = compute_endorsement_delay(context)
+                    * UNVERIFIED_DELAY_COUNTS[usize::from(has_weak_quorum)];
+                if context.poll_deadline(Timer::Control, *proposed_at + delay) {
                     self.verify_draft(context, endorser, source, draft.clone());
                 }
             }

@@ -64,6 +64,8 @@ pub(super) struct Endorser {
     verdicts: BTreeMap<Hash, Verdict>,
     /// When this validator could first have built a draft itself.
     ready_at: Option<Duration>,
+    /// The first announced draft that equaled the one which this validator would build.
+    matching_draft: Option<Hash>,
     first_endorsed_at: Option<Duration>,
     is_contested: bool,
 }
@@ -78,6 +80,7 @@ impl Endorser {
             drafts: BTreeMap::new(),
             verdicts: BTreeMap::new(),
             ready_at: None,
+            matching_draft: None,
             first_endorsed_at: None,
             is_contested: false,
         }
@@ -176,9 +179,15 @@ impl Endorser {
         downloader: &mut Downloader,
         source: &mut impl DraftSource,
     ) {
+        self.match_own_draft(source);
         let ranked = self.accounts.iter().filter_map(|(proposer, Account { rank, drafts, .. })| {
             let (hash, earlier) = drafts.split_last()?;
-            Some((rank.add_tiers(earlier.len()), *proposer, *hash))
+            let rank = if self.matching_draft == Some(*hash) {
+                rank.move_to_first_tier()
+            } else {
+                rank.add_tiers(earlier.len())
+            };
+            Some((rank, *proposer, *hash))
         });
         let (mut endorsed, mut downloading) = (BTreeSet::new(), BTreeSet::new());
         self.is_contested = false;
@@ -205,6 +214,21 @@ impl Endorser {
                 Some(Verdict::Pending) | None => {}
             }
             self.is_contested = true;
+        }
+    }
+
+    /// R4: members normally build the same draft, which then needs neither a download nor its tier.
+    fn match_own_draft(&mut self, source: &impl DraftSource) {
+        let mut announced = self.accounts.values().flat_map(|account| &account.drafts);
+        if self.matching_draft.is_none()
+            && announced.clone().any(|hash| !self.verdicts.contains_key(hash))
+            && let Some(draft) = source.build_draft()
+        {
+            let own_hash = draft.compute_hash();
+            if announced.any(|hash| *hash == own_hash) {
+                self.matching_draft = Some(own_hash);
+                self.drafts.insert(own_hash, draft);
+            }
         }
     }
 

@@ -49,6 +49,11 @@ impl Rank {
         Self { tier: self.tier + count as u32, ..self }
     }
 
+    /// Returns the rank of a draft that the endorser would have built itself.
+    pub fn move_to_first_tier(self) -> Self {
+        Self { tier: 0, ..self }
+    }
+
     /// Returns the time from a member's readiness to the start of this tier.
     pub fn compute_tier_start(&self) -> Duration {
         self.tier_delay * self.tier

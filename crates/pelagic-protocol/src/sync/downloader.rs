@@ -225,11 +225,14 @@ impl Downloader {
         let item = self.items.get_mut(&key).expect("a due item exists");
         let (now, download) = (context.now, item.download);
         let peers = self.sources.select_peers(context, &download, item.attempt_count);
-        let max_multiple = match download.request.is_peer_specific() {
-            true => MAX_BACKOFF_MULTIPLE.max((context.get_committee_size() / MAX_RECEIVED_COUNT).into()),
-            false => MAX_BACKOFF_MULTIPLE,
+        let multiple = match download.request.is_peer_specific() {
+            true => {
+                let limit = context.get_committee_size().div_ceil(MAX_RECEIVED_COUNT);
+                MAX_BACKOFF_MULTIPLE.saturating_pow(item.timeout_count + 1).min(u32::from(limit) + 1)
+            }
+            false => MAX_BACKOFF_MULTIPLE.min(item.timeout_count + 1),
         };
-        let timeout = download.compute_timeout(context, &peers) * (item.timeout_count + 1).min(max_multiple);
+        let timeout = download.compute_timeout(context, &peers) * multiple;
         let backoff_multiple = (item.attempt_count / ATTEMPTS_PER_BACKOFF + 1).min(MAX_BACKOFF_MULTIPLE);
         item.retry_at = now + context.config.fetch_timeout * backoff_multiple;
         item.overdue_at.get_or_insert(now + timeout);

@@ -1,5 +1,6 @@
 //! Fixed-size byte strings that are hexadecimal in JSON.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,7 +8,7 @@ use pelagic_crypto::sha256::Sha256;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// `N` bytes. The text form is lower-case hexadecimal; input may use either case and a `0x` prefix.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Bytes<const N: usize>(pub [u8; N]);
 
 /// A SHA-256 digest or a block hash.
@@ -25,6 +26,21 @@ impl Hash {
 
 pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("serialization into a vector is infallible")
+}
+
+impl<const N: usize> Ord for Bytes<N> {
+    /// The lexicographic order. Hashes and keys differ in their first word, which saves a call of `memcmp`.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let read_prefix = |bytes: &Self| bytes.0.first_chunk().copied().map(u64::from_be_bytes);
+        read_prefix(self).cmp(&read_prefix(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl<const N: usize> PartialOrd for Bytes<N> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl<const N: usize> fmt::Display for Bytes<N> {

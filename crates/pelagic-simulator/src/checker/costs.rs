@@ -136,7 +136,8 @@ impl Costs {
         let item_count = member_count + (draft_count + 1) * cluster.genesis.committee.get_weak_quorum();
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
-            ("stored sharings", account.stored_sharing_count, draft_count),
+            // The draft that the member would build itself needs no tier.
+            ("stored sharings", account.stored_sharing_count, draft_count + 1),
             ("bytes", account.downloaded_size, item_count * (ITEM_SIZE.0 + ITEM_SIZE.1 * member_count)),
             ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),
         ] {

@@ -168,6 +168,15 @@ fn count_endorsers(alter_open: fn(&mut Open)) -> usize {
         })
     };
     stop_chain_at(&mut simulation, EPOCH_LENGTH / 2);
+    let find_candidate = || {
+        inbox.borrow().iter().find_map(|(proposer, message)| match message {
+            Message::Ceremony(CeremonyMessage::Candidate { draft, .. }) => Some((*proposer, *draft)),
+            _ => None,
+        })
+    };
+    assert!(simulation.run_until(TIMEOUT, |_| find_candidate().is_some()));
+    let (proposer, hash) = find_candidate().unwrap();
+    send_dishonest_message(&mut simulation, proposer, Message::Request(Request::Draft(hash)));
     assert!(simulation.run_until(TIMEOUT, |_| find_draft().is_some()));
     let Some(Draft::Open(mut open)) = find_draft() else { panic!("the first draft is an Open") };
     let kind = DraftKind::Open(open.header);

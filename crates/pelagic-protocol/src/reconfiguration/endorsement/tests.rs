@@ -9,6 +9,9 @@ const WITHHELD: u16 = 100;
 /// The draft with this number has an invalid proof that this validator skips.
 const POISONED: u16 = 101;
 
+/// The endorser would build the draft with this number.
+const OWN: u16 = 99;
+
 struct Source {
     own_number: u16,
 }
@@ -76,7 +79,7 @@ impl Harness {
             self.endorser.advance_drafts(
                 &mut self.context,
                 &mut Downloader::default(),
-                &mut Source { own_number: 0 },
+                &mut Source { own_number: OWN },
             );
             let result = run_jobs(&mut self.context, &MemoryStore::default()).pop()?;
             let JobResult::Ceremony(CeremonyResult::DraftChecked { draft, checked, .. }) = result else {
@@ -97,6 +100,14 @@ fn checks_no_draft_before_its_tier_and_does_not_wait_for_a_withheld_one() {
     assert_eq!(harness.list_checked(10_000), [0; 0]);
     harness.endorser.record_readiness(harness.context.now);
     assert_eq!([11_399, 11_400].map(|now_ms| harness.list_checked(now_ms)), [vec![], vec![3]]);
+}
+
+#[test]
+fn checks_the_draft_that_it_would_build_at_once_and_without_a_download() {
+    let mut harness = Harness::new();
+    harness.announce_draft(8, OWN);
+    harness.endorser.drafts.clear();
+    assert_eq!(harness.list_checked(0), [OWN]);
 }
 
 #[test]
