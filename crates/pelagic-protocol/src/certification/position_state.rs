@@ -188,8 +188,10 @@ impl PositionState {
             let message = AgreementMessage::Proposal { instance: id, view, ticket, value, outcomes };
             context.send_message(committee.iterate_peers(), message);
         }
-        let recipients =
-            self.consensus.take_uninformed(&collector.list_targets(context, position, committee));
+        let has_vote_quorum = replica.signer.get_state(&id).highest_quorum.is_some();
+        let recipients = self
+            .consensus
+            .take_uninformed(&collector.list_targets(context, position, committee), has_vote_quorum);
         if !recipients.is_empty() {
             let outcomes = replica.list_newest_outcomes(position, self.instance);
             let message = AgreementMessage::ViewEntry { instance: id, view, outcomes };

@@ -9,8 +9,10 @@ use crate::types::committee::Committee;
 use crate::types::identifiers::{Height, PeerId, Position};
 use crate::types::message::LeaderClaim;
 
-/// For how long a replaced leader makes no claim for its location. It may be near the quorum and still slow.
-const CLAIM_SUSPENSION: Duration = Duration::from_secs(600);
+/// For how long a replaced leader makes no claim for its location. It may be near the quorum and still slow, so this
+/// doubles with each replacement.
+const MIN_SUSPENSION: Duration = Duration::from_secs(1);
+const MAX_SUSPENSION: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Leadership {
@@ -20,7 +22,8 @@ pub(super) struct Leadership {
     predecessor: (Option<PeerId>, Height),
     change_count: u64,
     /// This validator's figure at the end of the last final height, when all present members had signed.
-    previous_claim: Option<LeaderClaim>,
+    previous_round_trip_ms: Option<u16>,
+    suspension: Duration,
     suspended_until: Duration,
 }
 
@@ -51,7 +54,9 @@ impl Leadership {
             peer != context.own_peer
                 && Duration::from_millis(gain_ms.into()) > context.config.max_round_trip / 10
         });
-        let claim = self.previous_claim.map_or(measured, |previous| previous.min(measured));
+        let quorum_round_trip_ms =
+            measured.quorum_round_trip_ms.min(self.previous_round_trip_ms.unwrap_or(u16::MAX));
+        let claim = LeaderClaim { quorum_round_trip_ms, ..measured };
         (has_claimed || is_nearer && context.now >= self.suspended_until).then_some(claim)
     }
 
@@ -65,14 +70,15 @@ impl Leadership {
         targets: &Targets,
         measured: Option<LeaderClaim>,
     ) -> bool {
-        self.previous_claim = measured;
+        self.previous_round_trip_ms = measured.map(|claim| claim.quorum_round_trip_ms);
         if height <= self.predecessor.1 {
             return false;
         }
         let leader_index = self.find_leader_index(Position::Height(height), committee);
-        let successor = targets.choose_leader(leader_index);
+        let successor = targets.choose_leader().filter(|index| Some(*index) != leader_index);
         if successor.is_some() && self.leader.is_some_and(|(peer, _)| peer == context.own_peer) {
-            self.suspended_until = context.now + CLAIM_SUSPENSION;
+            self.suspension = (self.suspension * 2).clamp(MIN_SUSPENSION, MAX_SUSPENSION);
+            self.suspended_until = context.now + self.suspension;
         }
         if successor.is_some() {
             // Some members have already voted at the next height, and the successor would get their votes late.
@@ -100,8 +106,8 @@ mod tests {
     fn claims_the_lead_when_clearly_nearer_unless_it_was_just_replaced() {
         let fixture = Fixture::new(4);
         let (mut context, mut leadership) = (fixture.create_context(0), Leadership::default());
-        let [near, similar, far] =
-            [160, 200, 220].map(|quorum_round_trip_ms| LeaderClaim { quorum_round_trip_ms });
+        let [near, similar, far] = [160, 200, 220]
+            .map(|quorum_round_trip_ms| LeaderClaim { quorum_round_trip_ms, is_leader: false });
         for (height, claimant, expected) in [(1, 1, Some(near)), (3, 0, None), (5, 1, None)] {
             let committee = &fixture.genesis.committee;
             let [position, next, effective] =
