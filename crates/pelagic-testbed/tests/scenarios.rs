@@ -211,7 +211,7 @@ fn limited_link_carries_the_history_about_once() {
         clients = { subscribers = 1, pollers = 1, readers = 1, relays = 0 }
         groups.returning.count = 1
         faults = [
-            { target = "returning", action.kind = "kill", at_round = 5, duration_rounds = 205 },
+            { target = "returning", action.kind = "kill", at_round = 5, duration_rounds = 190 },
             { target = "returning", action = { kind = "limit_link", rate_kbit_s = 200, queue_kib = 256 }, at_round = 20 },
         ]
         expect.max_link_bytes = 200000"#,
