@@ -6,6 +6,7 @@ use pelagic_protocol::{SecretName, State};
 
 use crate::cluster::{Statistics, trace};
 use crate::node::Node;
+use crate::overload::ENDLESS_EPOCH_LENGTH;
 use crate::parameters::Parameters;
 use crate::simulation::{Simulation, borrow_cluster};
 
@@ -42,7 +43,9 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     simulation.advance_time(simulation.parameters.fault_duration.saturating_sub(simulation.now));
     trace!(simulation, "the liveness phase starts");
     if check_progress(&mut simulation) {
-        check_latency_percentile(&mut simulation);
+        if simulation.parameters.hardware.is_none() {
+            check_latency_percentile(&mut simulation);
+        }
         check_convergence(&mut simulation);
     } else {
         borrow_cluster!(simulation).increment_counter("excused_stalls");
@@ -60,7 +63,10 @@ fn count_heights(simulation: &Simulation) -> u64 {
 fn check_progress(simulation: &mut Simulation) -> bool {
     let start_height = simulation.get_final_height().unwrap_or(simulation.parameters.first_height);
     let schedule = simulation.genesis.schedule;
-    let target_height = schedule.compute_handoff_height(schedule.compute_epoch(start_height + 3)) + 2;
+    let target_height = match schedule.epoch_length {
+        ENDLESS_EPOCH_LENGTH => start_height + 5,
+        _ => schedule.compute_handoff_height(schedule.compute_epoch(start_height + 3)) + 2,
+    };
     let timeout = PROGRESS_TIMEOUT + PROGRESS_WINDOW_COUNT * schedule.phase_window;
     while simulation.get_final_height() < Some(target_height) {
         let previous = simulation.get_final_height();

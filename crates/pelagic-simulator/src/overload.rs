@@ -11,6 +11,8 @@ use crate::hardware::{Hardware, Link};
 use crate::parameters::Parameters;
 use crate::simulation::{Simulation, borrow_cluster};
 
+/// More heights than any run has.
+pub(crate) const ENDLESS_EPOCH_LENGTH: u64 = 1 << 20;
 /// More than any run uses.
 const AMPLE_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// In this many rounds, the connections open and the leader settles.
@@ -37,7 +39,7 @@ impl Parameters {
     pub fn new_with_hardware(seed: u64, committee_size: usize) -> Self {
         Self {
             committee_size,
-            epoch_length: 1 << 20,
+            epoch_length: ENDLESS_EPOCH_LENGTH,
             phase_window_ms: 2500,
             max_backlog: 1000,
             max_block_jitter: Duration::from_millis(1),

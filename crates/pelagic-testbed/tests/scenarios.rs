@@ -203,18 +203,19 @@ fn assert_limited_scenario_passes(scenario: &str) {
 #[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
 fn limited_link_carries_the_history_about_once() {
     assert_limited_scenario_passes(
-        r#"description = "a member returns on a slow link"
+        r#"description = "a member returns on a slow link to complete the quorum"
         seed = 1
-        rounds = 200
+        rounds = 400
         committee.validators = 4
-        feed.round_interval_ms = 100
+        feed.round_interval_ms = 50
         clients = { subscribers = 1, pollers = 1, readers = 1, relays = 0 }
-        groups.returning.count = 1
+        groups = { returning = { count = 1 }, leaving = { first = 1, count = 1 } }
         faults = [
-            { target = "returning", action.kind = "kill", at_round = 5, duration_rounds = 190 },
+            { target = "returning", action.kind = "kill", at_round = 5, duration_rounds = 460 },
+            { target = "leaving", action.kind = "kill", at_height = 390 },
             { target = "returning", action = { kind = "limit_link", rate_kbit_s = 200, queue_kib = 256 }, at_round = 20 },
         ]
-        expect.max_link_bytes = 200000"#,
+        expect.max_link_bytes = 450000"#,
     );
 }
 
