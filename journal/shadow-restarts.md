@@ -38,8 +38,7 @@ The first failing seed that ten threads reported, with each rule reverted:
 - **The checker identified a roster by its root,** which does not cover initial keys. It reported a key as used that no sealed
   roster had listed, in 1 of 12,000 seeds. It now compares the identity table of the Open.
 - **Speed.** The profile is flat: no function of the product has 5%. Boxing the queued events and `mimalloc` gained nothing
-  that three runs on a busy machine could show. Full link-time optimization took about a third less processor time, and
-  doubles the build, so only long searches use it.
+  that three runs on a busy machine could show. Full link-time optimization took about a third less processor time, but its build takes minutes, so only long searches use it.
 
 ## Checks that had been relaxed
 
@@ -49,10 +48,17 @@ The first failing seed that ten threads reported, with each rule reverted:
 | S9 ended with the ceremony | It always applies. |
 | S5 accepted a vote in a skipped log, or at a height with a stored certificate | It needs the journal's checkpoint. It also accepts a durable later view or lock, because a snapshot can supersede an unwritten record. S1 and the locks therefore count sent signatures too. |
 | The test of a private block used only the favorable order of hashes | It uses both. |
-| An acknowledgement after the ceremony's end need not be durable | Unchanged: it can be part of no sharing. |
+| An acknowledgement after the ceremony's end need not be durable | Only if the sender's own checkpoint is beyond that end. |
 
 ## What the new inputs found
 
 A member that was down from before the genesis until after an upgrade had no trust anchor. It could not verify the
 certificate that its peers announced, and never followed them: 3 of 2,000 seeds, two of them stalls. It now follows `f + 1`
 genesis members.
+
+The restored S9 failed in 1 of 3,000 `key` seeds. A member forgot the acknowledgements of an abandoned ceremony, and then
+acknowledged a second dealing whose check was still running. No sharing could contain it, but it is the same kind of defect:
+a record was gone, and nothing refused its subject. The checkpoint now excludes ceremonies too.
+
+A late response with a genesis dealing, which is larger than a reshare's, got its honest sender banned in the next ceremony:
+2 of 3,000 seeds.

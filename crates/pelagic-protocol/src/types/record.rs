@@ -80,6 +80,11 @@ impl Checkpoint {
         self.last_decision.clone().map(Verified::new_unchecked)
     }
 
+    /// Returns whether the entry that ends `ceremony` is decided, so that no dealing may be acknowledged in it.
+    pub fn excludes_ceremony(&self, ceremony: CeremonyId) -> bool {
+        LogPosition { index: ceremony.index.saturating_add(1), ..ceremony } < self.head
+    }
+
     /// Returns whether `instance` is decided, so that nothing may be signed in it.
     pub fn excludes_instance(&self, instance: &InstanceId) -> bool {
         match *instance {

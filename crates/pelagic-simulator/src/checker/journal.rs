@@ -79,6 +79,11 @@ impl Journal {
         self.is_covered(&vote.instance, |state| state.covers_lock((vote.view, vote.value)))
     }
 
+    /// Returns whether the checkpoint is beyond the entry that ends `ceremony`.
+    pub fn excludes_ceremony(&self, ceremony: LogPosition) -> bool {
+        LogPosition { index: ceremony.index + 1, ..ceremony } < self.checkpoint.1
+    }
+
     /// Returns the node's last vote in each instance that has no record.
     pub fn list_forgotten_votes(&self) -> Vec<Vote> {
         self.last_votes

@@ -120,8 +120,7 @@ impl Signatures {
                 );
             }
             // The next entry ends the ceremony. No later acknowledgement can be part of a sharing.
-            if log.is_decided(CeremonyId { index: contribution.ceremony.index + 1, ..contribution.ceremony })
-            {
+            if self.get_journal(index).excludes_ceremony(contribution.ceremony) {
                 return;
             }
         }
