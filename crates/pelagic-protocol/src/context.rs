@@ -148,6 +148,11 @@ impl Context {
         self.get_queueing_delay() > self.config.max_round_trip / 5
     }
 
+    /// Records whether more heights are pending than P6 allows.
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.overload.set_lagging(is_lagging);
+    }
+
     /// Returns the queueing delay if this validator is overloaded, which `f` peers cannot make it believe.
     pub fn find_overload_delay(&self) -> Option<Duration> {
         self.overload.find_delay(self.now)

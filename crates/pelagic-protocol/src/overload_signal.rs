@@ -2,7 +2,8 @@
 //!
 //! The median of B1 does not suffice: a third of the peers is the majority of 6% of its samples, and with exactly `q`
 //! correct members, one member's longer timeout delays a view change. So an overload starts only once no peer at all
-//! has answered promptly for a while. It lasts until the median is low too.
+//! has answered promptly for a while, or once finality lags beyond P6 anyway.
+//! It lasts until the median is low too.
 //!
 //! Missing samples are no evidence: if datagrams are lost, only a timely retry moves agreement to the streams.
 
@@ -20,9 +21,15 @@ pub(crate) struct OverloadSignal {
     prompt_at: Duration,
     /// The queueing delay while an overload lasts.
     delay: Option<Duration>,
+    is_lagging: bool,
 }
 
 impl OverloadSignal {
+    /// While finality `is_lagging`, a high median starts an overload even if some peers answer promptly.
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.is_lagging = is_lagging;
+    }
+
     /// Takes in one path's queueing `delay`, and the `median` over the paths. Up to `threshold`, either is normal.
     pub fn record_sample(&mut self, now: Duration, delay: Duration, median: Duration, threshold: Duration) {
         if delay <= threshold {
@@ -31,7 +38,7 @@ impl OverloadSignal {
         self.delay = if now >= self.prompt_at + DETECTION_PERIOD {
             Some(delay.max(median))
         } else {
-            (self.find_delay(now).is_some() && median > threshold).then_some(median)
+            ((self.is_lagging || self.find_delay(now).is_some()) && median > threshold).then_some(median)
         };
         self.sampled_at = now;
     }
@@ -61,6 +68,10 @@ mod tests {
             signal.record_sample(now, delay, median, threshold);
             assert_eq!(signal.find_delay(now), expected_ms.map(Duration::from_millis), "at {now_ms} ms");
         }
-        assert_eq!(signal.find_delay(Duration::from_secs(2)), None);
+        let (now, median) = (Duration::from_secs(2), Duration::from_secs(1));
+        assert_eq!(signal.find_delay(now), None);
+        signal.set_lagging(true);
+        signal.record_sample(now, Duration::ZERO, median, Duration::ZERO);
+        assert_eq!(signal.find_delay(now), Some(median));
     }
 }

@@ -15,6 +15,7 @@ use crate::io::Event;
 use crate::overload::is_overloaded;
 use crate::replica::Replica;
 use crate::safety::{Delivery, Signer, SigningRequest};
+use crate::timer::Timer;
 use crate::types::bytes::Hash;
 use crate::types::identifiers::{InstanceId, PeerId, Position, View};
 use crate::types::message::AgreementMessage;
@@ -29,6 +30,8 @@ pub(super) struct PositionState {
     /// The values whose timeout is due in the current view.
     timeout_values: Vec<Value>,
     pacemaker: Pacemaker,
+    /// Since when a higher height has completed more steps.
+    overtaken_at: Option<Duration>,
     /// The current signatures, and who has been sent each.
     sent: Vec<(SigningRequest, Vec<PeerId>)>,
     /// When this validator first signed a vote, the certificate and the receipt.
@@ -97,6 +100,15 @@ impl PositionState {
                 || replica.signer.get_state(&instance).iterate_quorum_values().next().is_some()
         });
         self.pacemaker.poll_expiry(context, backoff, has_outcome)
+    }
+
+    /// Returns whether the position `is_overtaken`, and has been for a round trip. A queue delays all heights alike,
+    /// so that indicates failed collectors even under overload.
+    pub fn poll_overtaken(&mut self, context: &mut Context, is_overtaken: bool) -> bool {
+        self.overtaken_at = is_overtaken.then(|| self.overtaken_at.unwrap_or(context.now));
+        self.overtaken_at.is_some_and(|start| {
+            context.poll_deadline(Timer::Agreement, start + context.config.max_round_trip)
+        })
     }
 
     /// Undoes the reduction of the targets. A member that becomes one broadcasts what it has not (C3).
