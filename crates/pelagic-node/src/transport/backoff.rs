@@ -68,7 +68,7 @@ mod tests {
         let mut backoff = Backoff::new(now);
         assert_eq!(compute_delays_ms(&backoff), [0, 7]);
         (0..100).for_each(|_| backoff.record_failure(now, false, false));
-        assert_eq!(compute_delays_ms(&backoff), [1000, 30_007]);
+        assert_eq!(compute_delays_ms(&backoff), [5000, 30_007]);
         backoff.record_failure(now, true, false);
         assert_eq!(compute_delays_ms(&backoff), [400, 407]);
         backoff.record_failure(now, true, true);

@@ -42,7 +42,8 @@ pub(crate) struct LaneLimits {
     pub(super) redial_duration: Duration,
     /// The delay before the second attempt to dial a peer. It doubles with each attempt.
     pub(super) min_dial_delay: Duration,
-    /// The longest delay between two attempts to connect while a message waits.
+    /// The longest delay after a refused attempt to connect, while a message waits. In a full mesh, a peer that starts
+    /// dials by itself.
     pub(super) max_dial_delay: Duration,
     /// How long an unanswered attempt to connect delays the next one.
     pub(super) attempt_interval: Duration,
@@ -73,7 +74,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         queue_timeout: Duration::from_secs(2),
         redial_duration: Duration::from_secs(5),
         min_dial_delay: Duration::from_millis(50),
-        max_dial_delay: Duration::from_secs(1),
+        max_dial_delay: Duration::from_secs(5),
         attempt_interval: Duration::from_millis(400),
         handshake_timeout: Duration::from_secs(5),
         acknowledgement_timeout: Duration::from_secs(2),

@@ -10,8 +10,6 @@ pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 1166;
 pub const COPY_DELAY: Duration = Duration::from_millis(5);
 /// For how long a fallback puts every message of a pair on the stream. It outlasts the height that caused it.
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
-/// How many of a signature's first recipients, starting with the leader, get a second copy.
-const COPIED_TARGET_COUNT: usize = 3;
 
 /// What a validator knows about its network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,6 +18,8 @@ pub struct NetworkConditions {
     pub is_congested: bool,
     /// Whether a retry has not helped, perhaps because datagrams are being dropped. Each message then starts a fallback.
     pub is_stalled: bool,
+    /// Whether a datagram was lost recently. Only the driver knows.
+    pub has_loss: bool,
 }
 
 /// The class of a message, which determines its medium and its redundancy.
@@ -27,7 +27,7 @@ pub struct NetworkConditions {
 pub struct Delivery {
     /// Whether the message travels in a datagram, outside a fallback.
     pub uses_datagram: bool,
-    /// How many of the first recipients get a second copy.
+    /// How many of the first recipients get a second copy. If any does, all do after a recent loss.
     pub copied_recipient_count: usize,
 }
 
@@ -37,7 +37,8 @@ impl Delivery {
         let (uses_datagram, copied_recipient_count) = match Message::decode(payload) {
             Ok(Message::Agreement(message)) => match *message {
                 AgreementMessage::Signature { is_retry: true, .. } => (false, 0),
-                AgreementMessage::Signature { .. } => (true, COPIED_TARGET_COUNT),
+                // The first recipient is the leader.
+                AgreementMessage::Signature { .. } => (true, 1),
                 // Every collector sends it, while the other messages have a single sender.
                 AgreementMessage::Outcome { .. } => (true, 0),
                 _ => (true, usize::MAX),
@@ -50,8 +51,9 @@ impl Delivery {
 
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one
     /// of them. A congested sender adds no second copy, since that would feed its queue.
-    pub fn count_datagrams(self, index: usize, is_in_fallback: bool, is_congested: bool) -> u8 {
-        let has_copy = index < self.copied_recipient_count && !is_congested;
+    pub fn count_datagrams(self, index: usize, is_in_fallback: bool, conditions: NetworkConditions) -> u8 {
+        let index = if conditions.has_loss { 0 } else { index };
+        let has_copy = index < self.copied_recipient_count && !conditions.is_congested;
         if self.uses_datagram { u8::from(!is_in_fallback) + u8::from(has_copy) } else { 0 }
     }
 }

@@ -596,6 +596,7 @@ impl StateMachine for Validator {
         NetworkConditions {
             is_congested: self.context.is_congested(),
             is_stalled: self.certifier.is_stalled(),
+            has_loss: false,
         }
     }
 

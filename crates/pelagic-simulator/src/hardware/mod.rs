@@ -211,14 +211,15 @@ impl PacketNetwork {
     ) {
         // The keys are the recipient and the number of copies.
         let mut datagrams: BTreeMap<(usize, u8), Vec<_>> = BTreeMap::new();
-        let NetworkConditions { is_congested, is_stalled } = cluster.nodes[sender].get_network_conditions();
+        let has_loss = get_hardware(cluster).loss_probability > 0.0;
+        let conditions = NetworkConditions { has_loss, ..cluster.nodes[sender].get_network_conditions() };
         let mut written_streams = BTreeSet::new();
         for group in group_by_payload(batch) {
             let uses_datagrams = get_hardware(cluster).has_datagrams && group[0].lane == Lane::Certification;
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
             for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
-                if uses_datagrams && is_stalled {
+                if uses_datagrams && conditions.is_stalled {
                     for end in [id, id.get_other_end()] {
                         self.connect_stream(cluster, end).fallback_until = cluster.now + FALLBACK_DURATION;
                     }
@@ -227,7 +228,7 @@ impl PacketNetwork {
                 let is_in_fallback = cluster.now < endpoint.fallback_until;
                 let copy_count = delivery
                     .filter(|_| endpoint.stream.is_established())
-                    .map_or(0, |delivery| delivery.count_datagrams(index, is_in_fallback, is_congested));
+                    .map_or(0, |delivery| delivery.count_datagrams(index, is_in_fallback, conditions));
                 if copy_count > 0 {
                     pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
                 }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::control::Control;
 use super::link::Link;
+use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
 use super::path::Medium;
@@ -49,6 +50,7 @@ pub(super) struct Endpoint {
     probed_peers: BTreeSet<PeerId>,
     sweep: Sweep,
     pacer: Pacer,
+    loss_detector: LossDetector,
     overloaded_until: Instant,
     conditions: NetworkConditions,
 }
@@ -64,6 +66,7 @@ impl Endpoint {
             probed_peers: BTreeSet::new(),
             sweep: Sweep::new(now),
             pacer: Pacer::default(),
+            loss_detector: LossDetector::default(),
             overloaded_until: now,
             conditions: NetworkConditions::default(),
         }
@@ -117,7 +120,7 @@ impl Endpoint {
         let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
         let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
         let link = self.links.get_mut(&peer).expect("each session has a link");
-        for payload in link.decode_datagram(now, session_id, datagram)? {
+        for payload in link.decode_datagram(now, session_id, datagram, &mut self.loss_detector)? {
             match Control::decode(&payload) {
                 Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
                 None => self.output.inputs.push(Input::Message { peer, lane: Lane::Certification, payload }),
@@ -187,6 +190,7 @@ impl Endpoint {
         payload: Arc<[u8]>,
         delivery: Delivery,
     ) {
+        self.conditions.has_loss = self.loss_detector.has_recent_loss(now);
         let needs_stream =
             |recipient: &(usize, PeerId)| self.route_message(now, *recipient, &payload, delivery);
         let recipients: Vec<PeerId> =
@@ -211,7 +215,7 @@ impl Endpoint {
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
         let datagram_count = match link.path.is_confirmed() {
-            true => delivery.count_datagrams(index, is_in_fallback, self.conditions.is_congested),
+            true => delivery.count_datagrams(index, is_in_fallback, self.conditions),
             false => 0,
         };
         if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {

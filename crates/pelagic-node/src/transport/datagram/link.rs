@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pelagic_protocol::Lane;
 use tokio::time::Instant;
 
+use super::loss::LossDetector;
 use super::pacer::Datagram;
 use super::packet::{PacketCodec, Rejection, SessionId};
 use super::path::Path;
@@ -75,13 +76,15 @@ impl Link {
         now: Instant,
         session_id: SessionId,
         datagram: &[u8],
+        loss_detector: &mut LossDetector,
     ) -> Result<Vec<Vec<u8>>, Rejection> {
         let rate = get_limits(Lane::Certification).rate;
         if !self.rate_limiter.compute_delay(now, rate).is_zero() {
             return Err(Rejection::Throttled);
         }
-        let messages =
-            self.find_session(session_id).ok_or(Rejection::Invalid)?.codec.decode_datagram(datagram)?;
+        let codec = &mut self.find_session(session_id).ok_or(Rejection::Invalid)?.codec;
+        let messages = codec.decode_datagram(datagram)?;
+        loss_detector.record_datagram(now, codec.get_gap_change());
         self.rate_limiter.charge_cost(now, rate, datagram.len() + messages.len() * RECORD_COST);
         Ok(messages)
     }

@@ -7,6 +7,7 @@ mod endpoint;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(super) mod fixture;
 mod link;
+mod loss;
 mod pacer;
 mod packet;
 mod path;

@@ -50,13 +50,17 @@ impl ReplayWindow {
             .is_none_or(|age| age < Self::SIZE && self.bitmap >> age & 1 == 0)
     }
 
-    /// Requires [`Self::is_new`].
-    fn record_nonce(&mut self, nonce: u64) {
+    /// Requires [`Self::is_new`]. Returns the change in the number of nonces that are missing after the first.
+    fn record_nonce(&mut self, nonce: u64) -> i64 {
+        let mut gap_change = -1;
         if let Some(advance) = nonce.checked_sub(self.highest_nonce) {
+            gap_change =
+                if self.highest_nonce < FIRST_NONCE { 0 } else { advance.min(Self::SIZE) as i64 - 1 };
             self.bitmap = if advance < Self::SIZE { self.bitmap << advance } else { 0 };
             self.highest_nonce = nonce;
         }
         self.bitmap |= 1 << (self.highest_nonce - nonce);
+        gap_change
     }
 }
 
@@ -66,6 +70,7 @@ pub(super) struct PacketCodec {
     cipher: Arc<StatelessTransportState>,
     next_nonce: u64,
     window: ReplayWindow,
+    gap_change: i64,
 }
 
 pub(super) fn read_session_id(datagram: &[u8]) -> Option<SessionId> {
@@ -75,11 +80,16 @@ pub(super) fn read_session_id(datagram: &[u8]) -> Option<SessionId> {
 impl PacketCodec {
     /// No other codec may use `cipher`, or nonces would repeat.
     pub(super) fn new(session_id: SessionId, cipher: Arc<StatelessTransportState>) -> Self {
-        Self { session_id, cipher, next_nonce: FIRST_NONCE, window: ReplayWindow::INITIAL }
+        Self { session_id, cipher, next_nonce: FIRST_NONCE, window: ReplayWindow::INITIAL, gap_change: 0 }
     }
 
     pub(super) fn get_session_id(&self) -> SessionId {
         self.session_id
+    }
+
+    /// Returns how the last authentic datagram changed the number of missing nonces.
+    pub(super) fn get_gap_change(&self) -> i64 {
+        self.gap_change
     }
 
     /// Packs `messages`, each of at most [`MAX_DATAGRAM_MESSAGE_SIZE`] bytes, and passes each datagram to `emit`.
@@ -125,7 +135,7 @@ impl PacketCodec {
         let mut buffer = [0; MAX_PLAINTEXT_SIZE];
         let size =
             self.cipher.read_message(nonce, ciphertext, &mut buffer).map_err(|_| Rejection::Invalid)?;
-        self.window.record_nonce(nonce);
+        self.gap_change = self.window.record_nonce(nonce);
         let (mut remainder, mut messages) = (&buffer[..size], Vec::new());
         while let Some((header, body)) = remainder.split_first_chunk()
             && let Some((message @ [_, ..], next)) = body.split_at_checked(u16::from_be_bytes(*header).into())

@@ -159,7 +159,7 @@ fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
     let mut pair = Pair::connect();
     assert_eq!([SIGNATURE, OUTCOME].map(|delivery| pair.send_message(0, delivery)), [(2, 0), (1, 0)]);
     assert_eq!(pair.count_inputs(1).0, 2);
-    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, is_stalled: false });
+    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
     assert_eq!(
         [SIGNATURE, RETRY, SIGNATURE].map(|delivery| pair.send_message(0, delivery)),
         [(1, 0), (0, 1), (1, 0)]
@@ -169,7 +169,7 @@ fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
 #[test]
 fn stalled_sender_moves_both_directions_to_the_stream_for_a_while() {
     let mut pair = Pair::connect();
-    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: false, is_stalled: true });
+    pair.endpoints[0].set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
     assert_eq!(pair.send_message(0, RETRY), (0, 1));
     pair.endpoints[0].set_conditions(NetworkConditions::default());
     assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(0, 1), (1, 1)]);
@@ -227,6 +227,27 @@ fn new_session_is_probed_before_use_and_the_last_one_takes_its_keys_along() {
     pair.endpoints[0].send_message(pair.now, vec![PEER], MESSAGE.into(), OUTCOME);
     let datagram = pair.endpoints[0].poll_datagrams(pair.now).remove(0);
     assert_eq!(pair.endpoints[1].handle_datagram(pair.now, &datagram.bytes), Err(Rejection::Invalid));
+}
+
+#[test]
+fn every_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_reordering() {
+    let ([own, remote], origin) = (run_handshake(), Instant::now());
+    let (mut endpoint, mut sender) = (Endpoint::new(origin), PacketCodec::new(0, remote));
+    open_session(&mut endpoint, origin, 0, own);
+    let answer = [&[0, 9], &Control::Answer { sent_at_us: 0 }.encode()[..]].concat();
+    let datagrams = [(); 9].map(|()| sender.encrypt_datagram(&answer));
+    for (seconds, indices, expected) in
+        [(0, &[1, 3, 2][..], false), (1, &[4, 6], false), (2, &[7], true), (62, &[8], false)]
+    {
+        let now = origin + seconds * SECOND;
+        indices.iter().for_each(|index| endpoint.handle_datagram(now, &datagrams[*index]).unwrap());
+        endpoint.send_message(now, vec![PeerId([2; 32]), PEER], MESSAGE.into(), SIGNATURE);
+        assert_eq!(
+            endpoint.poll_datagrams(now).iter().any(|datagram| datagram.needs_copy),
+            expected,
+            "{seconds}"
+        );
+    }
 }
 
 #[test]

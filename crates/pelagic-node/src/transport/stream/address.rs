@@ -14,6 +14,8 @@ use super::socket::{SegmentSize, prepare_socket};
 
 /// How long the result of a lookup is used without starting another.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
+/// That time doubles this often while the result stays the same, as that of a stopped peer does.
+const MAX_DOUBLING_COUNT: u32 = 4;
 /// The Connection Attempt Delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -30,6 +32,7 @@ struct Lookup {
     socket_addresses: Vec<SocketAddr>,
     is_running: bool,
     finished_at: Option<Instant>,
+    doubling_count: u32,
 }
 
 impl Address {
@@ -88,7 +91,8 @@ impl Address {
             return vec![socket_address];
         }
         self.lookup.send_modify(|lookup| {
-            if !lookup.is_running && lookup.finished_at.is_none_or(|time| time.elapsed() >= LOOKUP_INTERVAL) {
+            let interval = LOOKUP_INTERVAL * (1 << lookup.doubling_count);
+            if !lookup.is_running && lookup.finished_at.is_none_or(|time| time.elapsed() >= interval) {
                 lookup.is_running = self.spawn_lookup().is_ok();
             }
         });
@@ -106,7 +110,10 @@ impl Address {
             lookup.send_modify(|lookup| {
                 (lookup.is_running, lookup.finished_at) = (false, Some(Instant::now()));
                 match result {
-                    Ok(socket_addresses) => lookup.socket_addresses = socket_addresses,
+                    Ok(unchanged) if unchanged == lookup.socket_addresses => {
+                        lookup.doubling_count = MAX_DOUBLING_COUNT.min(lookup.doubling_count + 1);
+                    }
+                    Ok(changed) => (lookup.socket_addresses, lookup.doubling_count) = (changed, 0),
                     Err(error) => tracing::debug!(name, %error, "cannot resolve a peer's address"),
                 }
             });
