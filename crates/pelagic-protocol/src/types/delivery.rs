@@ -10,6 +10,8 @@ pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 1166;
 pub const COPY_DELAY: Duration = Duration::from_millis(5);
 /// For how long a fallback puts every message of a pair on the stream. It outlasts the height that caused it.
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
+/// A collector normally follows a signature with an outcome within this time. It is shorter than a first retry.
+pub const REPLY_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a validator knows about its network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,14 +31,19 @@ pub struct Delivery {
     pub uses_datagram: bool,
     /// How many of the first recipients get a second copy. If any does, all do after a recent loss.
     pub copied_recipient_count: usize,
+    /// Whether the message starts a fallback with a peer that has been silent for [`REPLY_TIMEOUT`].
+    pub is_retry: bool,
 }
 
 impl Delivery {
+    /// That of a signature that is sent again (C7).
+    pub const RETRY: Self = Self { uses_datagram: false, copied_recipient_count: 0, is_retry: true };
+
     /// Returns the delivery of the encoded message `payload`.
     pub fn classify_message(payload: &[u8]) -> Self {
         let (uses_datagram, copied_recipient_count) = match Message::decode(payload) {
             Ok(Message::Agreement(message)) => match *message {
-                AgreementMessage::Signature { is_retry: true, .. } => (false, 0),
+                AgreementMessage::Signature { is_retry: true, .. } => return Self::RETRY,
                 // The first recipient is the leader.
                 AgreementMessage::Signature { .. } => (true, 1),
                 // Every collector sends it, while the other messages have a single sender.
@@ -46,7 +53,7 @@ impl Delivery {
             _ => (false, 0),
         };
         let uses_datagram = uses_datagram && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
-        Self { uses_datagram, copied_recipient_count }
+        Self { uses_datagram, copied_recipient_count, is_retry: false }
     }
 
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION};
+use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, REPLY_TIMEOUT};
 use pelagic_protocol::{Input, JobQueue, Lane, NetworkConditions};
 
 pub use self::hosts::Hardware;
@@ -57,6 +57,8 @@ struct Endpoint {
     stream: Stream,
     connection_id: u64,
     fallback_until: Duration,
+    /// The first signature since the peer's last message, counting datagrams only.
+    signature_sent_at: Option<Duration>,
     /// The earliest scheduled [`PacketEvent::PollStream`].
     poll_at: Option<Duration>,
 }
@@ -190,7 +192,13 @@ impl PacketNetwork {
                 let stream = Stream::new(id.lane, end == id);
                 self.endpoints.insert(
                     end,
-                    Endpoint { stream, connection_id, fallback_until: Duration::ZERO, poll_at: None },
+                    Endpoint {
+                        stream,
+                        connection_id,
+                        fallback_until: Duration::ZERO,
+                        signature_sent_at: None,
+                        poll_at: None,
+                    },
                 );
                 self.hosts.get_processor(hardware, end.local).charge_cost(
                     hardware.core_count,
@@ -219,7 +227,10 @@ impl PacketNetwork {
             let delivery = uses_datagrams.then(|| Delivery::classify_message(&group[0].payload));
             for (index, Envelope { recipient, lane, payload, .. }) in group.iter().enumerate() {
                 let id = StreamId { local: sender, remote: *recipient, lane: *lane };
-                if uses_datagrams && conditions.is_stalled {
+                let sent_at = self.connect_stream(cluster, id).signature_sent_at;
+                let is_overdue = sent_at.is_some_and(|sent_at| cluster.now >= sent_at + REPLY_TIMEOUT);
+                if delivery.is_some_and(|delivery| conditions.is_stalled || (delivery.is_retry && is_overdue))
+                {
                     for end in [id, id.get_other_end()] {
                         self.connect_stream(cluster, end).fallback_until = cluster.now + FALLBACK_DURATION;
                     }
@@ -230,6 +241,9 @@ impl PacketNetwork {
                     .filter(|_| endpoint.stream.is_established())
                     .map_or(0, |delivery| delivery.count_datagrams(index, is_in_fallback, conditions));
                 if copy_count > 0 {
+                    if delivery.is_some_and(|delivery| delivery.copied_recipient_count > 0) {
+                        endpoint.signature_sent_at.get_or_insert(cluster.now);
+                    }
                     pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());
                 }
                 if copy_count == 0 || is_in_fallback {
@@ -331,6 +345,9 @@ impl PacketNetwork {
                 self.receive_segment(cluster, scheduler, build_id(lane), connection_id, segment);
             }
             Content::Messages(messages) => {
+                self.endpoints
+                    .entry(build_id(Lane::Certification))
+                    .and_modify(|endpoint| endpoint.signature_sent_at = None);
                 self.deliver_messages(cluster, scheduler, build_id(Lane::Certification), messages);
             }
             Content::Probe { .. } if cluster.nodes[recipient].is_paused(cluster.now) => {}

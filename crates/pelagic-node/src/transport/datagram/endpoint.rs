@@ -120,7 +120,11 @@ impl Endpoint {
         let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
         let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
         let link = self.links.get_mut(&peer).expect("each session has a link");
-        for payload in link.decode_datagram(now, session_id, datagram, &mut self.loss_detector)? {
+        let payloads = link.decode_datagram(now, session_id, datagram, &mut self.loss_detector)?;
+        if payloads.iter().any(|payload| Control::decode(payload).is_none()) {
+            link.path.record_reply();
+        }
+        for payload in payloads {
             match Control::decode(&payload) {
                 Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
                 None => self.output.inputs.push(Input::Message { peer, lane: Lane::Certification, payload }),
@@ -209,8 +213,10 @@ impl Endpoint {
         delivery: Delivery,
     ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return true };
-        let may_lose_datagrams =
-            self.conditions.is_stalled || now < self.overloaded_until || link.path.has_failed();
+        let may_lose_datagrams = self.conditions.is_stalled
+            || now < self.overloaded_until
+            || link.path.has_failed()
+            || (delivery.is_retry && link.path.is_reply_overdue(now));
         let requests_fallback = may_lose_datagrams && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
@@ -218,6 +224,9 @@ impl Endpoint {
             true => delivery.count_datagrams(index, is_in_fallback, self.conditions),
             false => 0,
         };
+        if datagram_count > 0 && delivery.copied_recipient_count > 0 {
+            link.path.record_signature(now);
+        }
         if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {
             self.unflushed_peers.push(peer);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::FALLBACK_DURATION;
+use pelagic_protocol::types::delivery::{FALLBACK_DURATION, REPLY_TIMEOUT};
 use tokio::time::Instant;
 
 /// How long a probe waits before it is repeated. A later answer still counts.
@@ -22,6 +22,8 @@ pub(super) struct Path {
     /// The probes since the last answer in a datagram.
     probe_count: u8,
     probed_at: Option<Instant>,
+    /// The first signature since the peer's last message, counting datagrams only.
+    signature_sent_at: Option<Instant>,
     fallback_until: Option<Instant>,
     fallback_requested_at: Option<Instant>,
 }
@@ -63,6 +65,18 @@ impl Path {
             Medium::Datagram => (self.is_confirmed, self.probe_count) = (true, 0),
             Medium::Stream => self.is_confirmed &= !self.is_silent(),
         }
+    }
+
+    pub(super) fn record_signature(&mut self, now: Instant) {
+        self.signature_sent_at.get_or_insert(now);
+    }
+
+    pub(super) fn record_reply(&mut self) {
+        self.signature_sent_at = None;
+    }
+
+    pub(super) fn is_reply_overdue(&self, now: Instant) -> bool {
+        self.signature_sent_at.is_some_and(|sent_at| now >= sent_at + REPLY_TIMEOUT)
     }
 
     pub(super) fn is_in_fallback(&self, now: Instant) -> bool {

@@ -11,9 +11,9 @@ use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
 
-const SIGNATURE: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 1 };
-const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0 };
-const RETRY: Delivery = Delivery { uses_datagram: false, copied_recipient_count: 0 };
+const SIGNATURE: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 1, is_retry: false };
+const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0, is_retry: false };
+const RETRY: Delivery = Delivery::RETRY;
 const MESSAGE: [u8; 200] = [0; 200];
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -164,6 +164,19 @@ fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
         [SIGNATURE, RETRY, SIGNATURE].map(|delivery| pair.send_message(0, delivery)),
         [(1, 0), (0, 1), (1, 0)]
     );
+}
+
+#[test]
+fn first_retry_starts_a_fallback_only_if_no_outcome_followed_the_signature() {
+    for (is_blocked, expected) in [(false, (1, 0)), (true, (0, 1))] {
+        let mut pair = Pair::connect();
+        pair.send_message(0, SIGNATURE);
+        pair.is_blocked[1] = is_blocked;
+        pair.send_message(1, OUTCOME);
+        pair.is_blocked[1] = false;
+        pair.advance_time(SECOND);
+        assert_eq!([pair.send_message(0, RETRY), pair.send_message(1, OUTCOME)], [(0, 1), expected]);
+    }
 }
 
 #[test]
