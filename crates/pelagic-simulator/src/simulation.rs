@@ -241,10 +241,12 @@ impl Simulation {
         self.apply_fault(Fault::DiskLoss { index, backup_index: None });
     }
 
-    /// Removes `height` from the history of the stopped node `index`, as a checksum mismatch does.
+    /// Removes `height` from the history of node `index`, as a checksum mismatch does. A running node notices at once.
     pub fn corrupt_history_record(&mut self, index: usize, height: u64) {
-        assert!(!self.nodes[index].is_running(), "node {index} is running");
         self.nodes[index].disk.lock_contents().corrupt_file(&PublicFile::HistoryRecord(height));
+        if self.nodes[index].is_running() {
+            self.deliver_input(index, Input::HistoryLost(height..=height));
+        }
     }
 
     /// Appends the encoded `record` to the journal of the stopped node `index`, as an earlier version would have.

@@ -224,6 +224,18 @@ impl Ledger {
         }
     }
 
+    /// Lowers the final height below the highest missing range of the newest final epoch, as a start without those
+    /// records does. S7 does not cover that epoch, so this validator may have to sign their receipts again.
+    pub fn reopen_missing(&mut self) {
+        let epoch = self.schedule.compute_epoch(self.get_highest_final_height().0);
+        let epoch_start = self.schedule.compute_first_height(epoch);
+        let Some(range) = self.missing.last().filter(|range| *range.end() >= epoch_start) else { return };
+        let first_height = epoch_start.max(*range.start());
+        self.missing.remove(first_height..=u64::MAX);
+        self.final_height = Height(first_height) - 1;
+        std::mem::take(&mut self.recent).into_iter().for_each(|certificate| self.insert_final(certificate));
+    }
+
     /// Returns whether `height` is in the history, or in the result of the next [`Self::take_unstored`].
     pub fn is_stored(&self, height: Height) -> bool {
         height <= self.final_height && !self.missing.contains(&height.0)

@@ -16,7 +16,7 @@ use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::Request;
 use crate::types::misbehavior::Misbehavior;
 
-/// After this many unanswered attempts, the next final certificate may exist on no peer.
+/// After this many unanswered attempts, a final certificate may exist on no peer.
 const MAX_CATCH_UP_ATTEMPTS: u32 = 4;
 const INITIAL_PAGE_SIZE: u16 = 64;
 const MIN_PAGE_SIZE: u16 = 16;
@@ -77,7 +77,7 @@ impl HistorySync {
         self.is_catch_up_failing || ledger.get_final_height() == ledger.get_highest_final_height()
     }
 
-    pub fn fetch_missing(&mut self, context: &Context, downloader: &mut Downloader, ledger: &Ledger) {
+    pub fn fetch_missing(&mut self, context: &Context, downloader: &mut Downloader, ledger: &mut Ledger) {
         let mut require_page = |from_height, limit, count: u64, priority, holder| {
             let request = Request::History { from_height, limit };
             let size = count as usize * compute_final_size(context.get_committee_size());
@@ -100,7 +100,11 @@ impl HistorySync {
         {
             let count = (range.end() - range.start() + 1).min(self.backward.get_page_size(context).into());
             let from_height = Height(range.end() + 1 - count);
-            require_page(from_height, count as u16, count, Priority::Backfill, self.backward.source);
+            let progress =
+                require_page(from_height, count as u16, count, Priority::Backfill, self.backward.source);
+            if progress >= (Progress::Failed { attempt_count: MAX_CATCH_UP_ATTEMPTS }) {
+                ledger.reopen_missing();
+            }
         }
     }
 
