@@ -6,8 +6,8 @@
 //! - S1: views only increase, and a validator votes at most once per view, only in its current view.
 //! - S2: it signs only a vote quorum of its current view, and locks on it.
 //! - S3: once locked, it votes for another value only if that has a vote quorum from a later view.
-//! - S4: it signs a block only if the parent is certified, or if it has itself signed the parent in view 0 of the
-//!   same epoch; and only if the block's round exceeds the parent's.
+//! - S4: it signs a block only if the parent is certified, or if it has itself signed the parent in view 0 or 1 of
+//!   the same epoch; and only if the block's round exceeds the parent's.
 //! - S5: a signature leaves only after the state that it depends on is durable.
 //! - S6: it signs a receipt only when the certificate and the epoch's lower heights are durable.
 //! - S7: it signs no receipt of an epoch before the receipts of the preceding epoch are durable.
@@ -16,6 +16,7 @@
 //! - S10: it erases a secret on evidence that it can no longer yield a share of a live sharing, and never before.
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 //! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
+//! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor.
 
 mod completions;
 mod endorsement;

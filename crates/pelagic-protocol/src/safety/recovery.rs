@@ -2,6 +2,8 @@
 //!
 //! `q` members of each current committee must answer a fresh nonce. That shows that the committee is still there, and
 //! any `q` include a correct member that knows of each final height, decision and lock.
+//!
+//! Only holders of a share count. A former member may have deleted its data (S12), and then knows nothing of its epoch.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +21,7 @@ pub(crate) const MAX_REPORTED_QUORUMS: usize = 18;
 struct Reply {
     log_position: LogPosition,
     has_intact_journal: bool,
+    has_share: bool,
     quorums: Vec<QuorumCertificate>,
 }
 
@@ -47,9 +50,9 @@ impl RecoveryPoll {
         self.nonce
     }
 
-    /// Returns whether `peer` has yet to answer from an intact journal.
+    /// Returns whether `peer` has yet to answer from an intact journal, and with a share.
     pub fn awaits_peer(&self, peer: &PeerId) -> bool {
-        self.replies.get(peer).is_none_or(|reply| !reply.has_intact_journal)
+        self.replies.get(peer).is_none_or(|reply| !reply.has_intact_journal || !reply.has_share)
     }
 
     /// Returns whether `status` is an awaited answer of `peer` to this poll.
@@ -63,7 +66,13 @@ impl RecoveryPoll {
             return;
         }
         let PeerStatus {
-            log_position, has_intact_journal, mut quorums, certificate, final_certificate, ..
+            log_position,
+            has_intact_journal,
+            mut quorums,
+            certificate,
+            final_certificate,
+            inventory,
+            ..
         } = status;
         quorums.truncate(MAX_REPORTED_QUORUMS);
         // A peer that is still replaying its log has certificates beyond it.
@@ -75,12 +84,13 @@ impl RecoveryPoll {
                 index: 0,
             })
             .fold(log_position, LogPosition::max);
-        self.replies.insert(peer, Reply { log_position, has_intact_journal, quorums });
+        let has_share = !inventory.sharings.is_empty();
+        self.replies.insert(peer, Reply { log_position, has_intact_journal, has_share, quorums });
     }
 
     /// Returns whether a quorum of the committee of `epoch`, with this validator, has answered.
     pub fn has_quorum(&self, epoch: &Epoch) -> bool {
-        self.has_quorum_where(epoch, |_| true)
+        self.has_quorum_where(epoch, true, |_| true)
     }
 
     /// Returns whether a member of `epoch` has reported a log beyond `head`.
@@ -100,24 +110,36 @@ impl RecoveryPoll {
         let open_epochs: Vec<&Epoch> =
             epochs.iterate_epochs().filter(|(log, _)| *log >= first_log).map(|(_, epoch)| epoch).collect();
         let (certifying, newest) = (open_epochs.first()?, open_epochs.last()?);
+        let has_holder_quorum = |epoch: &Epoch, predicate: &dyn Fn(&Reply) -> bool| {
+            let is_genesis = head.log == ControlLogId::GENESIS;
+            self.has_quorum_where(epoch, is_genesis || requirements.has_share, |reply| {
+                (is_genesis || reply.has_share) && predicate(reply)
+            })
+        };
         // The only correct member that knows of a height may be one that reports a longer log, so such a reply does
         // not count yet.
         let is_synchronized = head >= requirements.checkpoint_head
-            && self.has_quorum_where(newest, |reply| reply.log_position <= head);
+            && has_holder_quorum(newest, &|reply| reply.log_position <= head);
         // Members that have all lost their journals would vouch for each other, and sign a final height again.
         let needs_witnesses =
             !requirements.has_intact_journal && (ledger.get_anchor().is_some() || requirements.has_share);
         let witness_count = self.iterate_replies(certifying).filter(|reply| reply.has_intact_journal).count();
         let has_ended = is_synchronized
-            && open_epochs.iter().all(|epoch| self.has_quorum(epoch))
+            && open_epochs.iter().all(|epoch| has_holder_quorum(epoch, &|_| true))
             && (!needs_witnesses || witness_count >= certifying.committee.get_weak_quorum());
         has_ended.then(|| {
             RecoveryProof(self.replies.iter().map(|(peer, reply)| (*peer, reply.quorums.clone())).collect())
         })
     }
 
-    fn has_quorum_where(&self, epoch: &Epoch, predicate: impl Fn(&&Reply) -> bool) -> bool {
-        self.iterate_replies(epoch).filter(predicate).count() + usize::from(epoch.own_index.is_some())
+    fn has_quorum_where(
+        &self,
+        epoch: &Epoch,
+        counts_self: bool,
+        predicate: impl Fn(&&Reply) -> bool,
+    ) -> bool {
+        self.iterate_replies(epoch).filter(predicate).count()
+            + usize::from(counts_self && epoch.own_index.is_some())
             >= epoch.committee.get_quorum()
     }
 
@@ -184,6 +206,16 @@ mod tests {
         harness.record_reply(2, |status| status.log_position = create_position(1, 1));
         harness.record_reply(3, |status| status.certificate = Some(WireCertificate(later)));
         assert!(!harness.has_ended(true, 0));
+    }
+
+    #[test]
+    fn counts_a_member_only_once_it_reports_a_share() {
+        let mut harness = Harness::new();
+        harness.record_reply(1, |_| {});
+        harness.record_reply(2, |status| status.inventory.sharings.clear());
+        assert!(!harness.has_ended(true, 0));
+        harness.record_reply(2, |_| {});
+        assert!(harness.has_ended(true, 0));
     }
 
     #[test]

@@ -107,15 +107,7 @@ impl Shadow {
                 let message = Message::decode(&payload).expect("wire: a shadow sent a malformed message");
                 self.signed_votes.extend(find_signed_vote(&message));
                 if let Message::Poll { nonce } = message {
-                    let status = PeerStatus {
-                        nonce,
-                        final_certificate: None,
-                        certificate: None,
-                        quorums: Vec::new(),
-                        log_position: LogPosition::default(),
-                        has_intact_journal: true,
-                        inventory: Default::default(),
-                    };
+                    let status = PeerStatus::new(nonce, LogPosition::default());
                     let payload = Message::Status(Box::new(status)).encode();
                     let build_reply = |peer| Input::Message { peer, lane, payload: payload.clone() };
                     self.replies.extend(recipients.into_iter().map(build_reply));

@@ -32,6 +32,8 @@ pub(super) struct Signatures {
     sent_acknowledgements: BTreeMap<(usize, CeremonyId, usize), Bytes<96>>,
     /// The nodes whose current process has finished recovery.
     recovered: BTreeSet<usize>,
+    /// The nodes that have had a share while they sent any message.
+    share_holders: BTreeSet<usize>,
     /// The values whose second phase the faulty members could complete, until they are taken.
     decisions: Vec<Vote>,
 }
@@ -109,6 +111,7 @@ impl Signatures {
         if MessageClass::Votes.contains(message) || MessageClass::Partials.contains(message) {
             assert!(self.recovered.contains(&index), "S8: node {index} signed before its recovery ended");
         }
+        self.check_share(cluster, index, message);
         if let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = message
             && let Some(signature) = contribution.acknowledgement
         {
@@ -137,6 +140,21 @@ impl Signatures {
                 Some(Subject::Statement(Statement::Vote(_))) => self.record_vote(cluster, log, index, vote),
                 _ => self.record_lock(cluster, log, index, vote),
             }
+        }
+    }
+
+    fn check_share(&mut self, cluster: Cluster<'_>, index: usize, message: &Message) {
+        if self.share_holders.contains(&index) {
+            return;
+        }
+        let is_share = |name: &String| matches!(SecretName::parse_name(name), Some(SecretName::Share { .. }));
+        if cluster.nodes[index].disk.lock_contents().secrets.keys().any(is_share) {
+            self.share_holders.insert(index);
+        } else if let Some(Vote { instance: InstanceId::Entry(position), .. }) = find_signed_vote(message) {
+            assert!(
+                position.log.get_epoch().is_none(),
+                "S13: node {index} signed at {position} without a share"
+            );
         }
     }
 
