@@ -54,7 +54,7 @@ impl Context {
     ) -> Self {
         Self {
             now,
-            pace: Pace::new(genesis.committee.get_size(), &config),
+            pace: Pace::new(genesis.committee.get_size(), genesis.schedule.phase_window, &config),
             config,
             hasher: Hasher::new(genesis.clone()),
             genesis,

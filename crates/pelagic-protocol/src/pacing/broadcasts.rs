@@ -57,7 +57,8 @@ mod tests {
 
     #[test]
     fn spreads_messages_over_time_and_keeps_their_order_per_recipient() {
-        let (mut broadcasts, mut pace) = (Broadcasts::default(), Pace::new(400, &Config::default()));
+        let (mut broadcasts, mut pace) =
+            (Broadcasts::default(), Pace::new(400, Duration::from_secs(8), &Config::default()));
         pace.set_plan(crate::pacing::Plan { rate: 819_200.0, protects_finality: true });
         let peers = (0..160).map(|byte| PeerId([byte; 32]));
         broadcasts.push_message(Duration::ZERO, peers.clone().collect(), Lane::Background, [1].into());

@@ -27,7 +27,12 @@ const UPLOAD_MULTIPLE: f64 = 4.0;
 const MIN_UPLOAD_RATE: f64 = 2e6;
 /// What a message to one more peer costs, in bytes. It may need a handshake, and it causes a request.
 const RECIPIENT_COST: f64 = 8192.0;
-const MAX_RECIPIENT_INTERVAL: Duration = Duration::from_millis(12);
+/// A message to all takes at most half a phase window, and at most this.
+const MAX_BROADCAST_DURATION: Duration = Duration::from_secs(4);
+/// But it may always take this long per recipient.
+const RECIPIENT_ALLOWANCE: Duration = Duration::from_millis(12);
+/// In how many batches it is sent at least, if it has that many recipients.
+const BATCH_COUNT: usize = 12;
 /// How much more queueing the genesis accepts. It delays no vote, and must only avoid timeouts.
 const GENESIS_DELAY_MULTIPLE: u32 = 10;
 
@@ -36,19 +41,24 @@ pub(crate) struct Pace {
     min_rate: f64,
     burst: Duration,
     broadcast_batch_size: usize,
+    max_recipient_interval: Duration,
     brake: Brake,
 }
 
 impl Pace {
-    pub fn new(committee_size: u16, config: &Config) -> Self {
+    pub fn new(committee_size: u16, phase_window: Duration, config: &Config) -> Self {
         let min_rate = MIN_RATE.max(MIN_RATE_PER_MEMBER * f64::from(committee_size));
         let burst = (config.max_round_trip / 2).max(config.batching_delay_per_member * committee_size.into());
-        let broadcast_batch_size = config.limits.broadcast_batch_size;
+        let broadcast_batch_size =
+            config.limits.broadcast_batch_size.min(usize::from(committee_size).div_ceil(BATCH_COUNT));
+        let max_recipient_interval =
+            RECIPIENT_ALLOWANCE.max(MAX_BROADCAST_DURATION.min(phase_window / 2) / committee_size.into());
         Self {
             plan: Plan { rate: MAX_RATE, protects_finality: true },
             min_rate,
             burst,
             broadcast_batch_size,
+            max_recipient_interval,
             brake: Brake::default(),
         }
     }
@@ -79,7 +89,7 @@ impl Pace {
     fn get_broadcast_interval(&self) -> Duration {
         let interval =
             Duration::from_secs_f64(RECIPIENT_COST / f64::from(self.get_download_rate().cost_per_second));
-        interval.min(MAX_RECIPIENT_INTERVAL) * self.broadcast_batch_size as u32
+        interval.min(self.max_recipient_interval) * self.broadcast_batch_size as u32
     }
 
     /// Returns the time from the first to the last of a message's `recipient_count` recipients.

@@ -15,8 +15,8 @@ use crate::types::report::CeremonyKind;
 const MIN_PLANNED_RATE: f64 = 64e3;
 /// The lowest planned rate while the history is incomplete: about 1,000 heights per second.
 const BACKFILL_RATE: f64 = 256e3;
-/// The time reserved for arithmetic, endorsement and agreement.
-const RESERVED_DURATION: Duration = Duration::from_secs(10);
+/// The time reserved for arithmetic, endorsement and agreement: the first duration, plus the second per member.
+const RESERVED_DURATION: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(15));
 /// The phase windows reserved for absent participants.
 const RESERVED_WINDOW_COUNT: u32 = 2;
 /// The part of the remaining time over which the downloads are spread.
@@ -55,6 +55,8 @@ pub(crate) struct Planner {
     schedule: Schedule,
     /// The bytes that one member downloads in a ceremony with `f` absent receivers.
     ceremony_size: usize,
+    /// The part of the lead that is not available for downloads.
+    reserve: Duration,
     /// The time and height at which the running handoff was first seen.
     handoff_start: Option<(Duration, Height)>,
     /// Since when blocks have been pending above this final height.
@@ -67,7 +69,10 @@ impl Planner {
             .map(|request| request.estimate_response_size(committee_size));
         let ceremony_size = usize::from(committee_size) * dealing_size
             + usize::from(compute_quorum(committee_size)) * completion_size;
-        Self { schedule, ceremony_size, handoff_start: None, pending_since: None }
+        let reserve = RESERVED_DURATION.0
+            + RESERVED_DURATION.1 * committee_size.into()
+            + schedule.phase_window * RESERVED_WINDOW_COUNT;
+        Self { schedule, ceremony_size, reserve, handoff_start: None, pending_since: None }
     }
 
     /// `outstanding_size` is the number of a ceremony's bytes that are known to be missing.
@@ -115,8 +120,8 @@ impl Planner {
 
     /// Returns the rate at which `size` bytes arrive early enough for a deadline after `duration`.
     fn compute_rate(&self, size: usize, duration: Duration) -> f64 {
-        let reserve = RESERVED_DURATION + self.schedule.phase_window * RESERVED_WINDOW_COUNT;
-        let duration = duration.saturating_sub(reserve).mul_f64(DOWNLOAD_FRACTION).min(MAX_DOWNLOAD_DURATION);
+        let duration =
+            duration.saturating_sub(self.reserve).mul_f64(DOWNLOAD_FRACTION).min(MAX_DOWNLOAD_DURATION);
         if duration.is_zero() {
             return MAX_RATE;
         }

@@ -21,7 +21,6 @@ fn backlog_drains_on_a_busy_processor() {
 }
 
 #[test]
-#[ignore = "known failure: the ceremony delays finality"]
 fn handoff_on_slow_links_keeps_finality_within_its_limit() {
     let parameters =
         Parameters { epoch_length: 120, phase_window_ms: 1875, ..Parameters::new_with_hardware(0, 13) };
