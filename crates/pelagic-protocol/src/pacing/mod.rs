@@ -20,21 +20,17 @@ const MAX_RATE: f64 = 5e6;
 /// What the brake always leaves, in bytes per second and member. It ends the largest ceremony within 15 minutes.
 const MIN_RATE_PER_MEMBER: f64 = 160.0;
 /// The same for a small committee, in bytes per second.
-const MIN_RATE: f64 = 8e3;
+const MIN_RATE: f64 = 16e3;
 /// Uploads may be this much faster than downloads, since a proposer is at first the only source for all.
-const UPLOAD_MULTIPLE: f64 = 4.0;
+const UPLOAD_MULTIPLE: u32 = 4;
 /// The lowest upload rate before the brake, in bytes per second.
 const MIN_UPLOAD_RATE: f64 = 2e6;
 /// What a message to one more peer costs, in bytes. It may need a handshake, and it causes a request.
 const RECIPIENT_COST: f64 = 8192.0;
-/// A message to all takes at most half a phase window, and at most this.
-const MAX_BROADCAST_DURATION: Duration = Duration::from_secs(4);
-/// But it may always take this long per recipient.
+/// A message to all may take this long per recipient, however short the phase window is.
 const RECIPIENT_ALLOWANCE: Duration = Duration::from_millis(12);
 /// In how many batches it is sent at least, if it has that many recipients.
 const BATCH_COUNT: usize = 12;
-/// How much more queueing the genesis accepts. It delays no vote, and must only avoid timeouts.
-const GENESIS_DELAY_MULTIPLE: u32 = 10;
 
 pub(crate) struct Pace {
     plan: Plan,
@@ -51,10 +47,10 @@ impl Pace {
         let burst = (config.max_round_trip / 2).max(config.batching_delay_per_member * committee_size.into());
         let broadcast_batch_size =
             config.limits.broadcast_batch_size.min(usize::from(committee_size).div_ceil(BATCH_COUNT));
-        let max_recipient_interval =
-            RECIPIENT_ALLOWANCE.max(MAX_BROADCAST_DURATION.min(phase_window / 2) / committee_size.into());
+        let max_recipient_interval = RECIPIENT_ALLOWANCE
+            .max(config.max_broadcast_duration.min(phase_window / 2) / committee_size.into());
         Self {
-            plan: Plan { rate: MAX_RATE, protects_finality: true },
+            plan: Plan { rate: MAX_RATE, delay_multiple: 1 },
             min_rate,
             burst,
             broadcast_batch_size,
@@ -64,12 +60,12 @@ impl Pace {
     }
 
     pub fn set_plan(&mut self, plan: Plan) {
+        self.brake.compensate_plan(plan.rate / self.plan.rate);
         self.plan = plan;
     }
 
     pub fn record_delay(&mut self, now: Duration, queueing_delay: Duration, target_delay: Duration) {
-        let multiple = if self.plan.protects_finality { 1 } else { GENESIS_DELAY_MULTIPLE };
-        self.brake.record_delay(now, queueing_delay, target_delay * multiple);
+        self.brake.record_delay(now, queueing_delay, target_delay * self.plan.delay_multiple);
     }
 
     /// Returns when the brake halved the rate, unless it has fully recovered since.
@@ -82,7 +78,8 @@ impl Pace {
     }
 
     pub fn get_upload_rate(&self) -> Rate {
-        self.apply_brake(MIN_UPLOAD_RATE.max(UPLOAD_MULTIPLE * self.plan.rate))
+        let rate = self.apply_brake(self.plan.rate.max(MIN_UPLOAD_RATE / f64::from(UPLOAD_MULTIPLE)));
+        Rate { cost_per_second: rate.cost_per_second * UPLOAD_MULTIPLE, ..rate }
     }
 
     /// Returns the time between two batches of a message's recipients.

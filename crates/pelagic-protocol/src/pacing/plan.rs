@@ -30,6 +30,12 @@ const REFRESH_WINDOW_COUNT: u32 = 4;
 const PRIOR_HEIGHT_COUNT: u32 = 20;
 /// After this long without a final height, the quorum may be waiting for a ceremony.
 const STALL_DURATION: Duration = Duration::from_secs(10);
+/// The genesis delays no vote, and must only avoid timeouts.
+const GENESIS_DELAY_MULTIPLE: u32 = 10;
+/// A handoff that is behind its plan may delay votes somewhat more.
+const LATE_DELAY_MULTIPLE: u32 = 2;
+/// The same for a lead so short that it needs more than half of the highest rate from its start.
+const SHORT_LEAD_DELAY_MULTIPLE: u32 = 3;
 
 /// What the plan depends on.
 #[derive(Clone, Copy)]
@@ -47,8 +53,8 @@ pub(crate) struct ChainProgress {
 pub(crate) struct Plan {
     /// In bytes per second.
     pub rate: f64,
-    /// Whether heights are being certified, which is the case after the genesis.
-    pub protects_finality: bool,
+    /// The acceptable queueing delay, as a multiple of `target_queueing_delay`.
+    pub delay_multiple: u32,
 }
 
 pub(crate) struct Planner {
@@ -77,34 +83,47 @@ impl Planner {
 
     /// `outstanding_size` is the number of a ceremony's bytes that are known to be missing.
     pub fn update_plan(&mut self, now: Duration, progress: ChainProgress, outstanding_size: usize) -> Plan {
-        let mut rate = self.update_handoff_rate(now, progress, outstanding_size);
+        let Some(epoch) = progress.log.get_epoch() else {
+            return Plan { rate: MAX_RATE, delay_multiple: GENESIS_DELAY_MULTIPLE };
+        };
+        let (even_rate, catch_up_rate) = self.update_handoff_rates(now, epoch, progress, outstanding_size);
+        let mut rate = even_rate.max(catch_up_rate);
+        if self.detect_stall(now, progress) {
+            return Plan { rate: MAX_RATE, delay_multiple: 1 };
+        }
+        let delay_multiple = match self.handoff_start {
+            Some(_) if even_rate > MAX_RATE / 2.0 => SHORT_LEAD_DELAY_MULTIPLE,
+            Some(_) if catch_up_rate > even_rate => LATE_DELAY_MULTIPLE,
+            _ => 1,
+        };
         if progress.running_ceremony == Some(CeremonyKind::Refresh) {
             let duration = MAX_REFRESH_DURATION.min(self.schedule.phase_window * REFRESH_WINDOW_COUNT);
             rate = rate.max(self.ceremony_size as f64 / duration.as_secs_f64());
         }
         let min_rate = if progress.is_backfilling { BACKFILL_RATE } else { MIN_PLANNED_RATE };
-        Plan {
-            rate: rate.clamp(min_rate, MAX_RATE),
-            protects_finality: progress.log != ControlLogId::GENESIS,
-        }
+        Plan { rate: rate.clamp(min_rate, MAX_RATE), delay_multiple }
     }
 
-    fn update_handoff_rate(
+    fn detect_stall(&mut self, now: Duration, progress: ChainProgress) -> bool {
+        let ChainProgress { final_height, pending_height, .. } = progress;
+        self.pending_since.take_if(|(_, previous_height)| *previous_height != final_height);
+        self.pending_since = pending_height.map(|_| self.pending_since.unwrap_or((now, final_height)));
+        self.pending_since.is_some_and(|(since, _)| now >= since + STALL_DURATION)
+    }
+
+    /// Returns the rates that the whole ceremony needs over the whole lead, and `outstanding_size` over its remainder.
+    fn update_handoff_rates(
         &mut self,
         now: Duration,
+        epoch: u64,
         progress: ChainProgress,
         outstanding_size: usize,
-    ) -> f64 {
-        let ChainProgress { log, running_ceremony, final_height, pending_height, .. } = progress;
+    ) -> (f64, f64) {
+        let ChainProgress { running_ceremony, final_height, pending_height, .. } = progress;
         // A backlog becomes final quickly, so it counts as elapsed.
         let height = pending_height.unwrap_or(final_height);
         let is_handoff_running = running_ceremony == Some(CeremonyKind::Handoff);
         self.handoff_start = is_handoff_running.then(|| self.handoff_start.unwrap_or((now, height)));
-        self.pending_since.take_if(|(_, previous_height)| *previous_height != final_height);
-        self.pending_since = pending_height.map(|_| self.pending_since.unwrap_or((now, final_height)));
-        let is_stalled = self.pending_since.is_some_and(|(since, _)| now >= since + STALL_DURATION);
-        let (Some(epoch), false) = (log.get_epoch(), is_stalled) else { return MAX_RATE };
-
         let (started_at, start_height) = self.handoff_start.unwrap_or((now, height));
         let (elapsed, round_interval) = (now - started_at, self.schedule.round_interval);
         let observed_interval = (elapsed + round_interval * PRIOR_HEIGHT_COUNT).as_secs_f64()
@@ -115,7 +134,7 @@ impl Planner {
             height_count as f64 * observed_interval.min(round_interval.as_secs_f64()),
         );
         let catch_up_rate = self.compute_rate(outstanding_size.min(self.ceremony_size), remaining);
-        self.compute_rate(self.ceremony_size, elapsed + remaining).max(catch_up_rate)
+        (self.compute_rate(self.ceremony_size, elapsed + remaining), catch_up_rate)
     }
 
     /// Returns the rate at which `size` bytes arrive early enough for a deadline after `duration`.

@@ -11,7 +11,7 @@ use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::{CompleteDealing, Draft};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
 use pelagic_protocol::types::statement::{Claim, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, Hash};
+use pelagic_protocol::{Bytes, CeremonyKind, Config, Hash};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
@@ -108,6 +108,8 @@ fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
             committee_size,
             epoch_length: 96,
             phase_window_ms: 4000,
+            // Every member must have all announcements when the forged draft arrives.
+            config: Config { max_broadcast_duration: Duration::ZERO, ..Config::default() },
             ..Parameters::new_fault_free(seed)
         };
         let is_in_first_tier = |parameters: &Parameters| {
