@@ -24,6 +24,9 @@ use crate::types::message::{Lane, Message};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::store::Store;
 
+const LONG_DOWNLOAD_DURATION: Duration = Duration::from_secs(2);
+const LONG_BATCHING_MULTIPLE: u32 = 6;
+
 pub(crate) struct Context {
     pub now: Duration,
     pub config: Config,
@@ -36,6 +39,7 @@ pub(crate) struct Context {
     pub hasher: Hasher,
     pub timers: TimerTable,
     pub pace: Pace,
+    batching_multiple: u32,
     congestion: CongestionSignal,
     overload: OverloadSignal,
     effects: VecDeque<Effect>,
@@ -63,6 +67,7 @@ impl Context {
             admitted_peers: Arc::default(),
             rng: RandomGenerator::from_seed(seed),
             timers: TimerTable::default(),
+            batching_multiple: 1,
             congestion: CongestionSignal::default(),
             overload: OverloadSignal::default(),
             effects: VecDeque::new(),
@@ -177,7 +182,15 @@ impl Context {
 
     /// Sets the control timer after a delay in which more messages of the same burst arrive.
     pub fn schedule_control(&mut self) {
-        self.timers.set_timer(Timer::Control, self.now + self.get_batching_delay());
+        self.timers.set_timer(Timer::Control, self.now + self.get_batching_delay() * self.batching_multiple);
+    }
+
+    /// Batches longer while the `outstanding_size` bytes of a ceremony need a long time anyway. Each control pass
+    /// looks at every dealer, and each item would otherwise cause three: for its request, response and verdict.
+    pub fn adapt_batching(&mut self, outstanding_size: usize) {
+        let duration =
+            Duration::from_secs(outstanding_size as u64) / self.pace.get_download_rate().cost_per_second;
+        self.batching_multiple = if duration > LONG_DOWNLOAD_DURATION { LONG_BATCHING_MULTIPLE } else { 1 };
     }
 
     pub fn get_batching_delay(&self) -> Duration {

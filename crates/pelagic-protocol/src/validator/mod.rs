@@ -453,6 +453,7 @@ impl Validator {
         );
         context.pace.set_plan(plan);
         context.update_brake();
+        context.adapt_batching(downloader.get_outstanding_size());
         downloader.start_transfers(context);
         self.server.evict_idle(context.now);
         self.peers.send_heartbeats(context);
