@@ -21,7 +21,7 @@ pub(super) struct Leadership {
     /// The previous leader, and the last height that it leads.
     predecessor: (Option<PeerId>, Height),
     change_count: u64,
-    /// This validator's figure at the end of the last final height, when all present members had signed.
+    /// This validator's figure at the end of the last even height, when all present members had signed.
     previous_round_trip_ms: Option<u16>,
     suspension: Duration,
     suspended_until: Duration,
@@ -60,7 +60,7 @@ impl Leadership {
         (has_claimed || is_nearer && context.now >= self.suspended_until).then_some(claim)
     }
 
-    /// Applies the claims of the final `height`, at which this validator has `measured` its own if it collected.
+    /// Applies the claims of the final, even `height`, at which this validator has `measured` its own if it collected.
     /// Returns whether the leader has changed.
     pub fn close_height(
         &mut self,
@@ -71,9 +71,6 @@ impl Leadership {
         measured: Option<LeaderClaim>,
     ) -> bool {
         self.previous_round_trip_ms = measured.map(|claim| claim.quorum_round_trip_ms);
-        if height <= self.predecessor.1 {
-            return false;
-        }
         let leader_index = self.find_leader_index(Position::Height(height), committee);
         let successor = targets.choose_leader().filter(|index| Some(*index) != leader_index);
         if successor.is_some() && self.leader.is_some_and(|(peer, _)| peer == context.own_peer) {
@@ -108,7 +105,7 @@ mod tests {
         let (mut context, mut leadership) = (fixture.create_context(0), Leadership::default());
         let [near, similar, far] = [160, 200, 220]
             .map(|quorum_round_trip_ms| LeaderClaim { quorum_round_trip_ms, is_leader: false });
-        for (height, claimant, expected) in [(1, 1, Some(near)), (3, 0, None), (5, 1, None)] {
+        for (height, claimant, expected) in [(2, 1, Some(near)), (4, 0, None), (6, 1, None)] {
             let committee = &fixture.genesis.committee;
             let [position, next, effective] =
                 [0, 1, 2].map(|offset| Position::Height(Height(height + offset)));

@@ -140,9 +140,8 @@ fn lead_moves_to_the_region_that_is_nearest_to_a_quorum() {
         });
         wait_for_height(&mut simulation, 1);
         [5, 6].into_iter().for_each(|index| simulation.crash_node(index));
-        let leaders = [(); 2].map(|()| {
-            // Three changes of two heights each: the first leader, its replacement, and the nearest.
-            simulation.advance_time(Duration::from_secs(5));
+        let leaders = [10, 5].map(|seconds| {
+            simulation.advance_time(Duration::from_secs(seconds));
             (
                 simulation.nodes[1].get_status().unwrap().collector_index,
                 simulation.get_counter("leader_changes"),
