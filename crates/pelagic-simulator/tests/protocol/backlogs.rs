@@ -65,3 +65,22 @@ fn long_round_trips_and_short_rounds_grow_no_backlog() {
         assert!(simulation.take_latencies().len() > 4 * 70);
     }
 }
+
+/// The timeouts are as long as an overload makes them.
+#[test]
+fn height_whose_reduced_targets_have_crashed_waits_for_no_timeout() {
+    let timeout = Duration::from_secs(10);
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 13,
+        epoch_length: 1000,
+        config: Config { vote_timeout: timeout, retry_delay: timeout, ..Config::default() },
+        ..Parameters::new_fault_free(1)
+    });
+    stop_chain_at(&mut simulation, 3);
+    let mut indices = simulation.rank_placement(Placement::Collectors(4));
+    let leader = usize::from(simulation.nodes[0].get_status().unwrap().collector_index);
+    indices.sort_by_key(|index| *index != leader);
+    indices[..4].iter().for_each(|index| simulation.crash_node(*index));
+    let (duration, _) = measure_burst(&mut simulation, 10);
+    assert!(duration < LATENCY_LIMIT, "{duration:?}");
+}
