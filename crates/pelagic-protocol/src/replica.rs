@@ -147,8 +147,18 @@ impl Replica {
             signed.votes.extend(state.rules.get_vote().map(|(_, value)| value));
             signed.locks.extend(state.rules.get_lock().map(|(_, value)| value));
         }
+        let previous_siblings = blocks.get_blocks(Height(block.height)).to_vec();
         match blocks.submit_block(ledger, block, &signed)? {
-            None => signer.append_record(&Record::Block(block)),
+            None => {
+                let siblings = blocks.get_blocks(Height(block.height));
+                let is_evicted =
+                    |previous: &Block| siblings.iter().all(|held| held.block_hash != previous.block_hash);
+                let eviction = previous_siblings.into_iter().find(is_evicted).map(Record::Eviction);
+                eviction
+                    .iter()
+                    .chain(&[Record::Block(block)])
+                    .for_each(|record| signer.append_record(record));
+            }
             Some(Submission::Accepted { .. }) => {}
             Some(submission) => return Ok(submission),
         }

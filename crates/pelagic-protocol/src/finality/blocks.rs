@@ -76,6 +76,13 @@ impl Blocks {
         }
     }
 
+    /// Repeats the eviction of `block` after a restart.
+    pub fn remove_block(&mut self, block: &Block) {
+        self.by_height
+            .entry(Height(block.height))
+            .and_modify(|siblings| siblings.retain(|sibling| sibling != block));
+    }
+
     /// Removes the blocks at final heights, and the branches and rounds that those have ruled out.
     pub fn prune_blocks(&mut self, ledger: &Ledger) {
         let (next_height, mut height) = (ledger.get_final_height() + 1, Height(0));
@@ -122,7 +129,7 @@ impl Blocks {
         self.by_height.values().flatten()
     }
 
-    fn get_blocks(&self, height: Height) -> &[Block] {
+    pub fn get_blocks(&self, height: Height) -> &[Block] {
         self.by_height.get(&height).map_or(&[], Vec::as_slice)
     }
 

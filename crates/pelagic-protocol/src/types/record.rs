@@ -37,6 +37,8 @@ pub enum Record {
     Continuity { is_intact: bool },
     /// The bound on the instances whose records may have left the journal. Every snapshot has one.
     Checkpoint(Box<Checkpoint>),
+    /// A submitted block that the limit of its height has removed.
+    Eviction(Block),
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).

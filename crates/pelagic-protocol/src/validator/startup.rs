@@ -135,6 +135,8 @@ pub(super) fn restore_replica(
     for record in records {
         if let Record::Block(block) = record {
             replica.blocks.insert_block(block);
+        } else if let Record::Eviction(block) = record {
+            replica.blocks.remove_block(&block);
         } else if let Some(certificate) = record.restore_certificate() {
             replica.ledger.insert_certificate(certificate);
         }
