@@ -7,7 +7,7 @@ use super::message::{AgreementMessage, Message};
 /// The size of the largest message that fits a datagram.
 pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 1166;
 /// The time from a datagram to its second copy. `journal/datagrams.md` compares other values.
-pub const COPY_DELAY: Duration = Duration::from_millis(5);
+pub const COPY_DELAY: Duration = Duration::from_millis(15);
 /// For how long a fallback puts every message of a pair on the stream. It outlasts the height that caused it.
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// A collector normally follows a signature with an outcome within this time. It is shorter than a first retry.
