@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use pelagic_dkg::{Format, compute_encryption_size};
 use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
 use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
 use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
@@ -12,8 +13,9 @@ use pelagic_protocol::{Effect, Event, Hash, JobQueue};
 
 use crate::cluster::Cluster;
 
-/// A dealing, a completion and a draft together have at most the first number of bytes, plus the second per member.
-const ITEM_SIZE: (usize, usize) = (8 << 10, 800);
+/// Beside the encryption, a dealing, a completion and a draft together have at most the first number of bytes, plus
+/// the second per member.
+const ITEM_SIZE: (usize, usize) = (1 << 10, 352);
 /// The arithmetic jobs that do not depend on the committee's size, and those per member.
 const JOB_COUNTS: (usize, usize) = (24, 4);
 
@@ -134,11 +136,14 @@ impl Costs {
         let (account, member_count) = (&self.accounts[&index], cluster.parameters.committee_size);
         let draft_count = self.count_admissible_drafts(cluster, account.last_entry);
         let item_count = member_count + (draft_count + 1) * cluster.genesis.committee.get_weak_quorum();
+        let fault_bound = cluster.genesis.committee.get_weak_quorum() - 1;
+        let item_size =
+            compute_encryption_size(Format::V2, fault_bound) + ITEM_SIZE.0 + ITEM_SIZE.1 * member_count;
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
             // The draft that the member would build itself needs no tier.
             ("stored sharings", account.stored_sharing_count, draft_count + 1),
-            ("bytes", account.downloaded_size, item_count * (ITEM_SIZE.0 + ITEM_SIZE.1 * member_count)),
+            ("bytes", account.downloaded_size, item_count * item_size),
             ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),
         ] {
             assert!(
