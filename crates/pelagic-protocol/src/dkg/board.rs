@@ -24,7 +24,9 @@ pub(super) struct Evidence {
 pub(super) struct Board {
     pub items: ItemStore,
     verifier: Verifier,
-    /// What this pass has required so far.
+    /// What this pass has required for the own selection.
+    selected: Vec<CompleteDealing>,
+    /// What it has required for drafts. That goes first, so that a slow member verifies only what it will endorse.
     required: Vec<(CompleteDealing, Proofs)>,
     accused_dealings: Vec<Hash>,
 }
@@ -39,6 +41,7 @@ impl Board {
         Self {
             items: ItemStore::new(parameters),
             verifier: Verifier::new(exemption),
+            selected: Vec::new(),
             required: Vec::new(),
             accused_dealings: Vec::new(),
         }
@@ -76,7 +79,7 @@ impl Board {
         if self.items.is_name_invalid(&named) {
             return true;
         }
-        self.required.push((named, Proofs::Assigned));
+        self.selected.push(named);
         list_requests(&named)
             .map(|(dealer, request)| self.require_from_dealer(context, downloader, dealer, request))
             != [Progress::Pending; 2]
@@ -129,6 +132,7 @@ impl Board {
 
     /// Starts the verification of what this pass has required, and evicts the rest.
     pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
+        self.required.extend(self.selected.drain(..).map(|named| (named, Proofs::Assigned)));
         self.verifier.verify_items(context, downloader, &self.items, &self.required);
         let hashes =
             self.required.drain(..).flat_map(|(named, _)| [named.dealing_hash, named.completion_hash]);

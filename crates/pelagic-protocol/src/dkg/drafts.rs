@@ -106,7 +106,17 @@ impl DraftSource for ActivateDrafts<'_> {
     }
 
     fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
-        let Draft::Activate { dealings, .. } = draft else { return Preparation::Invalid };
+        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        // This validator can serve only those accused dealings for good that their dealers announced to it.
+        let is_announced = |complaint: &Complaint| {
+            self.board
+                .items
+                .find_announced_dealing(complaint.dealer)
+                .is_some_and(|dealing| dealing.get_hash() == complaint.dealing_hash)
+        };
+        if !complaints.iter().all(is_announced) {
+            return Preparation::Invalid;
+        }
         self.board.require_all_proofs(dealings)
     }
 

@@ -30,7 +30,8 @@ enum State {
     },
     /// This draft is announced once it is known to be valid, since endorsers consider no third one.
     Verifying(Draft),
-    Verified,
+    /// Its items must stay available.
+    Verified(Draft),
 }
 
 pub(super) struct CandidateProposer {
@@ -73,7 +74,8 @@ impl CandidateProposer {
                 if endorser
                     .get_ready_time()
                     .is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
-                    && let Some(draft) = source.build_draft()
+                    && let Some(draft) =
+                        endorser.find_endorsed_activation().cloned().or_else(|| source.build_draft())
                 {
                     self.propose_draft(context, endorser, draft.clone());
                     self.state = State::Unverified { draft, proposed_at: context.now };
@@ -89,7 +91,9 @@ impl CandidateProposer {
                 }
             }
             State::Verifying(draft) => self.verify_draft(context, endorser, source, draft.clone()),
-            State::Verified => {}
+            State::Verified(draft) => {
+                source.poll_validity(draft);
+            }
         }
     }
 
@@ -134,8 +138,8 @@ impl CandidateProposer {
                 source.build_draft().inspect(|_| context.schedule_control()).unwrap_or(draft),
             ),
             Preparation::Ready(()) => {
-                self.propose_draft(context, endorser, draft);
-                State::Verified
+                self.propose_draft(context, endorser, draft.clone());
+                State::Verified(draft)
             }
         };
     }

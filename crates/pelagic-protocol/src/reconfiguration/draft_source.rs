@@ -25,7 +25,7 @@ pub(crate) trait DraftSource {
     /// Returns a draft that is valid, unless a proof that this validator has skipped is invalid.
     fn build_draft(&self) -> Option<Draft>;
 
-    /// Verifies all that the own `draft` names. It is ready once every correct endorser would accept `draft`.
+    /// Verifies and keeps all that the own `draft` names. It is ready once every correct endorser would accept `draft`.
     fn poll_validity(&mut self, draft: &Draft) -> Preparation<()>;
 
     /// Gathers what the check of `draft` needs, at the expense of the member `proposer`.

@@ -67,6 +67,7 @@ pub(super) struct Endorser {
     /// The first announced draft that equaled the one which this validator would build.
     matching_draft: Option<Hash>,
     first_endorsed_at: Option<Duration>,
+    best_endorsed: Option<Hash>,
     is_contested: bool,
 }
 
@@ -82,6 +83,7 @@ impl Endorser {
             ready_at: None,
             matching_draft: None,
             first_endorsed_at: None,
+            best_endorsed: None,
             is_contested: false,
         }
     }
@@ -98,6 +100,11 @@ impl Endorser {
     /// Returns whether a draft that is not known to be invalid is being considered.
     pub fn is_contested(&self) -> bool {
         self.is_contested
+    }
+
+    /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
+    pub fn find_endorsed_activation(&self) -> Option<&Draft> {
+        self.drafts.get(&self.best_endorsed?).filter(|draft| matches!(draft, Draft::Activate { .. }))
     }
 
     pub fn compute_rank(&self, context: &Context, proposer: u16, kind: &DraftKind) -> Rank {
@@ -200,7 +207,12 @@ impl Endorser {
             }
             match self.verdicts.get(&hash) {
                 Some(Verdict::Invalid) => continue,
-                Some(Verdict::Valid(_)) => drop(endorsed.insert(hash)),
+                Some(Verdict::Valid(_)) => {
+                    if endorsed.is_empty() {
+                        self.best_endorsed = Some(hash);
+                    }
+                    endorsed.insert(hash);
+                }
                 None if self.drafts.contains_key(&hash) => {
                     self.check_draft(context, downloader, source, proposer, hash)
                 }

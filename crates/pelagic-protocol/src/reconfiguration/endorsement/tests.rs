@@ -163,3 +163,19 @@ fn proposer_announces_a_second_draft_only_after_verifying_it() {
     assert_eq!(steps.map(&mut count_drafts), [0, 1, 1, 1, 1, 2, 2]);
     assert!(endorser.encode_draft(&create_draft(1).compute_hash()).is_some());
 }
+
+#[test]
+fn later_proposer_repeats_the_endorsed_draft() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, 1);
+    assert_eq!(harness.list_checked(5000), [1]);
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    CandidateProposer::new(endorser.position, kind, rank).advance_turn(
+        &mut context,
+        &mut endorser,
+        &mut Source { own_number: OWN },
+    );
+    assert_eq!(endorser.accounts[&endorser.ranking[9]].drafts, [create_draft(1).compute_hash()]);
+}
