@@ -22,7 +22,7 @@ use crate::parameters::{Parameters, choose_item, draw_duration};
 use crate::plan::Placement;
 use crate::rosters::{Rosters, draw_invalid_roster};
 use crate::scheduler::{Envelope, Event, ProcessEvent, Scheduler};
-use crate::upgrades::Upgrades;
+use crate::upgrades::{Upgrades, find_required_anchor};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
 /// More effects in one batch indicate an infinite loop.
@@ -541,6 +541,11 @@ impl Simulation {
             );
             cluster.increment_counter("upgrades");
             self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Restart);
+        } else if let Some(anchor) = find_required_anchor(cluster, index, &peers) {
+            trace!(self, "the operator of node {index} supplies the trust anchor");
+            cluster.increment_counter("supplied_anchors");
+            self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Restart);
+            self.nodes[index].anchor = Some(anchor);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use pelagic_certificate::TrustAnchor;
 use pelagic_protocol::UpgradeSchedule;
 
 use crate::cluster::Cluster;
@@ -20,6 +21,31 @@ struct Upgrader {
 #[derive(Default)]
 pub(crate) struct Upgrades {
     upgraders: BTreeMap<usize, Upgrader>,
+}
+
+/// Returns the anchor that the operator of node `index` must supply: it missed the genesis, one of `peers` has upgraded,
+/// and retirements have left at most `f` other correct genesis members, whose keys are all that it trusts.
+pub(crate) fn find_required_anchor(
+    cluster: Cluster<'_>,
+    index: usize,
+    peers: &[usize],
+) -> Option<TrustAnchor> {
+    if cluster.nodes[index].anchor.is_some() {
+        return None;
+    }
+    let committee = &cluster.genesis.committee;
+    let others = cluster
+        .nodes
+        .list_indices(|node| node.id.index != index && committee.find_index(&node.get_peer()).is_some());
+    let (retired, remaining): (Vec<_>, Vec<_>) =
+        others.iter().map(|other| &cluster.nodes[*other]).partition(|node| node.is_decommissioned);
+    if retired.is_empty()
+        || remaining.iter().filter(|node| !node.is_faulty()).count() >= committee.get_weak_quorum()
+    {
+        return None;
+    }
+    let mut peers = peers.iter().map(|peer| &cluster.nodes[*peer]);
+    peers.find(|peer| peer.disk.lock_contents().upgrade_certificate.is_some())?.anchor.clone()
 }
 
 impl Upgrades {

@@ -112,6 +112,10 @@ impl Observations {
 
     fn check_recovery(&self) -> Option<String> {
         let activity = match self.status.state {
+            State::Recovering if self.status.sealed_epoch.is_none() => {
+                "this node awaits the state of a quorum; if the chain already runs, it needs anchor_file and current \
+                 members in seeds"
+            }
             State::Recovering => {
                 "this node awaits the state of a quorum, and of f + 1 intact journals if it lost its own"
             }
