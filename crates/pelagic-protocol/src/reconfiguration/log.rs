@@ -18,6 +18,7 @@ use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 use crate::types::entry::{Entry, LegacyEntry, Open, OpenHeader};
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, PeerId};
+use crate::types::identity_table::IdentityTable;
 use crate::types::log_file::LogFile;
 use crate::types::object::{ObjectKind, Origin};
 use crate::types::record::Checkpoint;
@@ -343,12 +344,19 @@ impl ControlLog {
         }
     }
 
-    /// Makes a decided head durable, once its entry and any roster are.
+    /// Makes a decided head durable, once its entry and any roster and identity table are.
     pub fn write_decision(&mut self, context: &mut Context, objects: &mut Objects) -> Option<()> {
         let Head::Decided(decision, holder) = &self.head else { return None };
         let entry = objects.request_object::<Entry>(context, decision.get_decision()?.1, *holder)?;
         let receivers = match entry.get_open_header() {
-            Some(header) => Some(self.request_committee(context, objects, header.receivers, *holder)?),
+            Some(header) => {
+                // Every later Open needs the table, and only one correct endorser may remain to serve it.
+                let has_table = header.identity_table.is_none_or(|hash| {
+                    objects.request_object::<IdentityTable>(context, hash, *holder).is_some()
+                });
+                let receivers = self.request_committee(context, objects, header.receivers, *holder);
+                Some(receivers.filter(|_| has_table)?)
+            }
             None => None,
         };
         let mut files = vec![(self.id, self.file.clone())];

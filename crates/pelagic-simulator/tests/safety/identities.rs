@@ -6,8 +6,9 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::entry::{Draft, Entry, Open, ReceiverKey};
 use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
+use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{
-    Bytes, CommitteeError, IdentityError, IdentityTable, PublicIdentity, RosterError, Validity,
+    Bytes, CommitteeError, IdentityError, IdentityTable, PublicIdentity, RosterError, State, Validity,
 };
 use pelagic_simulator::Simulation;
 
@@ -213,4 +214,52 @@ fn proposer_cannot_swap_or_strip_an_initial_key_or_the_identity_table() {
         |open| open.header.identity_table = Some(IdentityTable::default().compute_hash()),
     ];
     assert_eq!(alterations.map(count_endorsers), [0; 4]);
+}
+
+/// Member 1 endorses nothing, and tables reach nobody until the seal or for a minute. The leaver then retires and
+/// deletes its data, and member 0 loses its disk, which is the only fault.
+fn refresh_after_delayed_tables(corrupts_table: bool) {
+    const ENDORSER: usize = 2;
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    filter_messages(&mut simulation, |envelope| match Message::decode(&envelope.payload).unwrap() {
+        Message::Ceremony(CeremonyMessage::Candidate { .. }) => {
+            envelope.sender != 1 && envelope.recipient != 1
+        }
+        Message::Ceremony(CeremonyMessage::Registration { .. }) => envelope.recipient != 1,
+        Message::Request(Request::Object(ObjectId::IdentityTable(_))) => false,
+        _ => true,
+    });
+    stop_chain_at(&mut simulation, EPOCH_LENGTH / 2 + 1);
+    if !simulation.run_until(Duration::from_secs(60), |simulation| simulation.get_counter("handoffs") == 1) {
+        simulation.set_message_filter(|_| true);
+    }
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    let is_retired =
+        |simulation: &Simulation| simulation.nodes[LEAVER].get_status().unwrap().state == State::Retired;
+    assert!(simulation.run_until(TIMEOUT, is_retired));
+
+    [LEAVER, ENDORSER].into_iter().for_each(|index| simulation.crash_node(index));
+    simulation.wipe_disk(0);
+    if corrupts_table {
+        let table = (0..2).fold(IdentityTable::default(), |table, epoch| {
+            table.derive_successor(simulation.get_committee(epoch).unwrap(), epoch)
+        });
+        simulation.corrupt_blob(ENDORSER, &ObjectId::IdentityTable(table.compute_hash()).get_blob_name());
+    }
+    [0, ENDORSER].into_iter().for_each(|index| simulation.start_node(index));
+    simulation.set_message_filter(|_| true);
+    let has_refreshed = simulation.run_until(TIMEOUT, |simulation| simulation.get_counter("refreshes") == 1);
+    assert!(has_refreshed, "P8: all members run, and opened no ceremony in {TIMEOUT:?}");
+}
+
+#[test]
+fn identity_table_survives_one_corrupt_file_on_the_last_endorser() {
+    refresh_after_delayed_tables(true);
+}
+
+#[test]
+fn control_identity_table_survives_on_the_last_endorser() {
+    refresh_after_delayed_tables(false);
 }
