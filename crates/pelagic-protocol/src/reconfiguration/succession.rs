@@ -81,8 +81,10 @@ impl Succession {
     }
 
     pub fn set_sealed_table(&mut self, sealed: Arc<IdentityTable>) {
-        let receivers = self.roster.as_ref().unwrap_or(&self.committee);
-        let successor = HashedTable::new(Arc::new(sealed.derive_successor(receivers, self.next_epoch)));
+        let successor = HashedTable::new(Arc::new(match &self.roster {
+            Some(roster) => sealed.derive_successor(roster, self.next_epoch),
+            None => sealed.derive_default_successor(&self.committee, self.next_epoch),
+        }));
         self.tables = Some(Tables { sealed: HashedTable::new(sealed), successor });
     }
 

@@ -110,11 +110,17 @@ impl IdentityTable {
 
     /// Returns the table of `epoch`, whose committee is the valid `roster`.
     pub fn derive_successor(&self, roster: &Committee, epoch: u64) -> Self {
-        let members = roster.get_members();
         let mut records = self.records.clone();
-        records.extend(members.iter().filter_map(|member| self.create_record(member, epoch).ok()));
+        records
+            .extend(roster.get_members().iter().filter_map(|member| self.create_record(member, epoch).ok()));
         records.sort();
+        Self { records, ..*self }.derive_default_successor(roster, epoch)
+    }
 
+    /// Returns the table of `epoch` if `committee` continues without a roster. It records no identity, because
+    /// `committee_root` does not cover the signed fields, and a stored or fetched committee lacks them.
+    pub fn derive_default_successor(&self, committee: &Committee, epoch: u64) -> Self {
+        let (members, records) = (committee.get_members(), &self.records);
         let mut min_last_epoch = self.min_last_epoch.max(epoch);
         if let Some(index) = records.len().checked_sub(MAX_UNEXPIRED_RECORD_COUNT + 1) {
             let mut last_epochs: Vec<u64> = records.iter().map(|record| record.last_epoch).collect();

@@ -36,8 +36,8 @@ pub(crate) struct ControlLog {
     activations: Vec<Activation>,
     /// The index of the newest activated sharing under which a height is final.
     final_activation_index: usize,
-    /// The Open entry of the running ceremony, and its receivers.
-    running: Option<(Open, Arc<Committee>)>,
+    /// The Open entry of the running ceremony, its receivers and their table.
+    running: Option<(Open, Arc<Committee>, IdentityTable)>,
     /// The rosters that have been submitted for each epoch.
     rosters: BTreeMap<u64, Vec<Arc<Committee>>>,
     /// That of the newest activated sharing.
@@ -114,7 +114,7 @@ impl ControlLog {
     }
 
     pub fn get_running(&self) -> Option<&Open> {
-        self.running.as_ref().map(|(open, _)| open)
+        self.running.as_ref().map(|(open, ..)| open)
     }
 
     /// Returns the committee of each epoch, up to the one whose handoff or genesis led to the newest final sharing.
@@ -156,14 +156,19 @@ impl ControlLog {
         self.apply_entry(cluster, &entry);
     }
 
-    /// Returns the roster that `open` names. Only the identity table tells apart rosters that differ in initial keys.
-    fn find_receivers(&self, Open { header, .. }: &Open) -> Option<&Arc<Committee>> {
-        let epoch = self.get_newest_log();
-        self.committees.last().into_iter().chain(self.get_rosters(epoch)).find(|roster| {
-            roster.get_root() == header.receivers
-                && (header.kind == CeremonyKind::Refresh
-                    || header.identity_table
-                        == Some(self.identity_table.derive_successor(roster, epoch).compute_hash()))
+    /// Returns the roster and the identity table that `open` names. Only the table tells apart rosters that differ in
+    /// initial keys.
+    fn find_receivers(&self, Open { header, .. }: &Open) -> Option<(&Arc<Committee>, IdentityTable)> {
+        let (epoch, sealed, table) = (self.get_newest_log(), self.committees.last()?, &self.identity_table);
+        let default_table = match header.kind {
+            CeremonyKind::Genesis => table.derive_successor(sealed, epoch),
+            CeremonyKind::Handoff => table.derive_default_successor(sealed, epoch),
+            CeremonyKind::Refresh => table.clone(),
+        };
+        let rosters =
+            self.get_rosters(epoch).iter().map(|roster| (roster, table.derive_successor(roster, epoch)));
+        [(sealed, default_table)].into_iter().chain(rosters).find(|(roster, table)| {
+            roster.get_root() == header.receivers && header.identity_table == Some(table.compute_hash())
         })
     }
 
@@ -172,19 +177,19 @@ impl ControlLog {
             entry.get_activation().map(|activation| find_object(cluster, activation.transcript_root));
         match (entry, sharing) {
             (Entry::Open(open), _) => {
-                let receivers = self.find_receivers(open).expect("log: Open names an unknown roster").clone();
+                let (receivers, table) =
+                    self.find_receivers(open).expect("log: Open names an unknown roster");
                 let source = self.activations.last().map_or(Hash::ZERO, |activation| activation.root);
                 assert_eq!(open.header.source, source, "log: Open does not name the last activated sharing");
-                self.running = Some((open.clone(), receivers));
+                self.running = Some((open.clone(), receivers.clone(), table));
             }
             (Entry::Activate { activation, complaints, .. }, Some(sharing)) => {
                 self.check_group_key(activation.group_key.0, cluster.genesis);
-                let (open, receivers) =
+                let (open, receivers, table) =
                     self.running.take().expect("log: Activate without a running ceremony");
                 let kind = open.header.kind;
                 if kind != CeremonyKind::Refresh {
-                    self.identity_table =
-                        self.identity_table.derive_successor(&receivers, self.get_newest_log());
+                    self.identity_table = table;
                     self.committees.push(receivers.clone());
                 }
                 self.activations.push(Activation {

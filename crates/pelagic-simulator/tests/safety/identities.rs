@@ -216,6 +216,34 @@ fn proposer_cannot_swap_or_strip_an_initial_key_or_the_identity_table() {
     assert_eq!(alterations.map(count_endorsers), [0; 4]);
 }
 
+/// The roster of epoch 1 lists a member with an identity that is valid from epoch 2, for which no roster is supplied.
+fn hand_off_after_premature_identity(restarted: &[usize]) {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.crash_node(2);
+    renew_identity(&mut simulation, 2, Validity::new(2, 2));
+    simulation.start_node(2);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    for &index in restarted {
+        simulation.crash_node(index);
+        simulation.start_node(index);
+        simulation.advance_time(Duration::from_secs(10));
+    }
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    assert_eq!([simulation.get_counter("handoffs"), simulation.get_counter("carry_overs")], [2, 0], "P8");
+}
+
+#[test]
+fn restarted_members_derive_the_same_table_for_a_handoff_without_a_roster() {
+    hand_off_after_premature_identity(&[0, 1]);
+}
+
+#[test]
+fn control_running_members_derive_the_same_table_for_a_handoff_without_a_roster() {
+    hand_off_after_premature_identity(&[]);
+}
+
 /// Member 1 endorses nothing, and tables reach nobody until the seal or for a minute. The leaver then retires and
 /// deletes its data, and member 0 loses its disk, which is the only fault.
 fn refresh_after_delayed_tables(corrupts_table: bool) {
