@@ -216,7 +216,7 @@ impl BorshDeserialize for OpenHeader {
 impl Open {
     /// Returns the receivers whose registrations ask for a refresh.
     pub fn iterate_requesters(&self) -> impl Iterator<Item = u16> {
-        (0..).zip(&self.keys).filter_map(|(receiver, key)| {
+        (0..=u16::MAX).zip(&self.keys).filter_map(|(receiver, key)| {
             matches!(key, ReceiverKey::Fresh(registration) if registration.needs_share).then_some(receiver)
         })
     }
@@ -253,5 +253,18 @@ impl Draft {
     /// Returns the hash by which it is announced and fetched.
     pub fn compute_hash(&self) -> Hash {
         Hash::compute_tagged("PELAGIC-DRAFT-V1", self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn draft_with_more_keys_than_member_indices_causes_no_overflow() {
+        let keys = vec![ReceiverKey::Inherited(None); 1 << 16];
+        let open = Open { header: Fixture::new(4).create_genesis_header(), keys };
+        assert_eq!(open.iterate_requesters().next(), None);
     }
 }
