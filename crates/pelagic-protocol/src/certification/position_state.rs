@@ -226,7 +226,8 @@ impl PositionState {
         context.report_event(Event::Retried { attempt });
         if self.pacemaker.is_stalled() {
             collector.clear_quarantine();
-        } else if is_overloaded(context) {
+        } else if is_overloaded(context) || context.is_congested() {
+            // The others' tickets suffice if this member errs, so the less robust signal counts too.
             return Vec::new();
         }
         if collector.start_attempt(context, position, attempt, |claim| replica.signer.create_ticket(claim)) {
