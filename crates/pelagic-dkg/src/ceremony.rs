@@ -199,8 +199,19 @@ impl Ceremony {
         encoding: &[u8],
         rng: &mut RandomGenerator,
     ) -> Result<(), EncryptionError> {
-        let statement = self.build_statement(dealing, receivers)?;
-        verifiable::verify_encryption(&statement, &dealing.content.commitments, encoding, rng)
+        self.verify_encryptions([(dealing, receivers, encoding)], rng).remove(0)
+    }
+
+    /// Like [`Self::verify_encryption`] for each dealing with its receivers and encoding, in cheaper batches.
+    pub fn verify_encryptions<'a>(
+        &self,
+        encryptions: impl IntoIterator<Item = (&'a Dealing, &'a [u16], &'a [u8])>,
+        rng: &mut RandomGenerator,
+    ) -> Vec<Result<(), EncryptionError>> {
+        let claims = encryptions.into_iter().map(|(dealing, receivers, encoding)| {
+            Ok((self.build_statement(dealing, receivers)?, &dealing.content.commitments[..], encoding))
+        });
+        verifiable::verify_encryptions(claims, rng)
     }
 
     fn derive_polynomial(&self, dealing: &Dealing, secret: &SecretScalar) -> SecretPolynomial {

@@ -16,7 +16,7 @@ pub use encoding::compute_encryption_size;
 use pelagic_crypto::bls::PointError;
 pub(crate) use prover::{encrypt_oversized_chunks, encrypt_sub_shares};
 pub(crate) use statement::Statement;
-pub(crate) use verifier::verify_encryption;
+pub(crate) use verifier::verify_encryptions;
 
 const CHUNK_BITS: usize = 16;
 const CHUNK_COUNT: usize = 16;

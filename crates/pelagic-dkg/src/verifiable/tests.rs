@@ -1,6 +1,7 @@
 //! The scheme alone, with statements and chunks that no ceremony produces.
 
 use pelagic_crypto::batch::{decompress_points_unchecked, multiply_generator_secrets};
+use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
@@ -164,4 +165,15 @@ fn oversized_chunks_need_the_search_for_victims_only() {
         check_bundle(&statement, &encoding, receiver, key).decrypt_sub_shares(key, 0).is_some()
     };
     assert_eq!([0, 1].map(decrypts_with_zero_bound), [true, false]);
+}
+
+fn verify_encryption(
+    statement: &Statement,
+    commitments: &[G1Affine],
+    encoding: &[u8],
+    rng: &mut RandomGenerator,
+) -> Result<(), EncryptionError> {
+    let statement =
+        Statement { receivers: statement.receivers.clone(), keys: statement.keys.clone(), ..*statement };
+    verify_encryptions([Ok((statement, commitments, encoding))], rng).remove(0)
 }

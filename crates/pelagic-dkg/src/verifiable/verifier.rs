@@ -1,6 +1,7 @@
-//! Checks all equations of an encryption with one multi-scalar multiplication.
+//! Checks all equations of several encryptions with one multi-scalar multiplication.
 
 use std::iter::repeat_with;
+use std::ops::Range;
 
 use pelagic_crypto::batch::sum_products_vartime;
 use pelagic_crypto::g1::G1Affine;
@@ -12,22 +13,68 @@ use super::encoding::Sections;
 use super::statement::{BitChallenge, ChunkingChallenge, compute_radix_powers, derive_sharing_challenge};
 use super::{CHUNK_COUNT, EncryptionError, Statement, compute_chunk_bound};
 
-/// Returns `Ok` if each receiver can decrypt from `encoding` the sub-share that `commitments` define.
-pub(crate) fn verify_encryption(
-    statement: &Statement,
-    commitments: &[G1Affine],
-    encoding: &[u8],
+/// How many encryptions share one multi-scalar multiplication. More save little, and need more memory.
+const BATCH_SIZE: usize = 8;
+
+/// A statement, its dealing's commitments, and the encoding of its encryption.
+pub(crate) type Claim<'a> = (Statement, &'a [G1Affine], &'a [u8]);
+
+/// Returns `Ok` for each of `claims` whose receivers can decrypt the sub-shares that its commitments define.
+pub(crate) fn verify_encryptions<'a>(
+    claims: impl IntoIterator<Item = Result<Claim<'a>, EncryptionError>>,
     rng: &mut RandomGenerator,
-) -> Result<(), EncryptionError> {
-    let Some(sections) = Sections::parse(statement.format, encoding, statement.receivers.len())? else {
-        return Ok(());
-    };
-    let factors = combine_equations(statement, &sections, commitments.len(), rng)?;
-    let mut points = statement.format.decompress_points(sections.points, sections.hints)?;
-    points.extend(statement.keys.iter().map(|key| key.get_point()).chain(commitments));
-    points.push(G1Affine::GENERATOR);
-    let is_valid = sum_products_vartime(&points, &factors).clear_cofactor().is_identity();
-    is_valid.then_some(()).ok_or(EncryptionError::InvalidProof)
+) -> Vec<Result<(), EncryptionError>> {
+    let (mut claims, mut verdicts) = (claims.into_iter().peekable(), Vec::new());
+    while claims.peek().is_some() {
+        let mut terms = Terms::default();
+        let ranges: Vec<_> =
+            claims.by_ref().take(BATCH_SIZE).map(|claim| terms.append_claim(claim?, rng)).collect();
+        let all = 0..terms.points.len();
+        let are_all_valid = terms.is_sum_zero(all.clone());
+        verdicts.extend(ranges.into_iter().map(|range| {
+            let range = range?;
+            let is_valid = are_all_valid || (range != all && terms.is_sum_zero(range));
+            is_valid.then_some(()).ok_or(EncryptionError::InvalidProof)
+        }));
+    }
+    verdicts
+}
+
+/// The products whose sum is zero if every equation holds.
+#[derive(Default)]
+struct Terms {
+    points: Vec<G1Affine>,
+    factors: Vec<Scalar>,
+}
+
+impl Terms {
+    /// Returns the indices of the appended terms. After an error, there are none.
+    fn append_claim(
+        &mut self,
+        (statement, commitments, encoding): Claim<'_>,
+        rng: &mut RandomGenerator,
+    ) -> Result<Range<usize>, EncryptionError> {
+        let start = self.points.len();
+        let Some(sections) = Sections::parse(statement.format, encoding, statement.receivers.len())? else {
+            return Ok(start..start);
+        };
+        let factors = combine_equations(&statement, &sections, commitments.len(), rng)?;
+        self.points.extend(statement.format.decompress_points(sections.points, sections.hints)?);
+        self.points.extend(statement.keys.iter().map(|key| key.get_point()).chain(commitments));
+        self.points.push(G1Affine::GENERATOR);
+        // One equation of each claim has the weight one, so without another weight two errors could cancel.
+        let weight = if start == 0 { Scalar::ONE } else { Scalar::generate_weight(rng) };
+        self.factors.extend(factors.into_iter().map(|factor| factor * weight));
+        assert_eq!(self.points.len(), self.factors.len(), "each point has one factor");
+        Ok(start..self.points.len())
+    }
+
+    fn is_sum_zero(&self, range: Range<usize>) -> bool {
+        range.is_empty()
+            || sum_products_vartime(&self.points[range.clone()], &self.factors[range])
+                .clear_cofactor()
+                .is_identity()
+    }
 }
 
 /// Returns the factors of a random combination of the equations, as left side minus right side: for the

@@ -114,12 +114,12 @@ impl Verifier {
         let (batch, exemption) = (batch.collect::<Vec<_>>(), self.exemption.clone());
         self.is_busy = true;
         context.spawn_session_job(items.get_parameters(), move |parameters, rng| {
-            let verdicts = batch.into_iter().map(|(dealing, completion, proofs)| {
-                let (hash, exemption) =
-                    (completion.get_hash(), (proofs == Proofs::Assigned).then_some(&exemption));
-                (hash, CheckedCompletion::check_completion(parameters, dealing, completion, exemption, rng))
+            let hashes: Vec<_> = batch.iter().map(|(_, completion, _)| completion.get_hash()).collect();
+            let items = batch.into_iter().map(|(dealing, completion, proofs)| {
+                (dealing, completion, (proofs == Proofs::Assigned).then_some(&exemption))
             });
-            SessionResult::CompletionsVerified(verdicts.collect())
+            let verdicts = CheckedCompletion::check_completions(parameters, items, rng);
+            SessionResult::CompletionsVerified(hashes.into_iter().zip(verdicts).collect())
         });
         size
     }
@@ -129,6 +129,8 @@ impl Verifier {
 mod tests {
     use crate::dkg::test_ceremony::TestCeremony;
     use crate::reconfiguration::Preparation;
+    use crate::safety::CheckedCompletion;
+    use crate::types::completion::HashedCompletion;
 
     #[test]
     fn verifies_a_skipped_proof_only_for_a_proposer() {
@@ -148,6 +150,23 @@ mod tests {
                 Preparation::Waiting => panic!("the proof has no verdict"),
             }
         }
+    }
+
+    #[test]
+    fn rejects_exactly_the_invalid_proofs_of_several_batches() {
+        let mut ceremony = TestCeremony::new(4);
+        let expected: Vec<bool> = (0..20).map(|index| ![0, 5, 19].contains(&index)).collect();
+        let all: Vec<_> = expected.iter().map(|is_valid| ceremony.create_items(1, *is_valid)).collect();
+        ceremony.deliver_items(&all[0]);
+        ceremony.run_passes(|_, _, _| ());
+        let store = &ceremony.board.items;
+        let dealing = store.find_dealing(&all[0].name.dealing_hash).unwrap();
+        let items = all
+            .iter()
+            .map(|items| (dealing.clone(), HashedCompletion::decode(&items.responses[1].1).unwrap(), None));
+        let verdicts =
+            CheckedCompletion::check_completions(store.get_parameters(), items, &mut ceremony.context.rng);
+        assert_eq!(Vec::from_iter(verdicts.iter().map(Option::is_some)), expected);
     }
 
     #[test]

@@ -34,22 +34,40 @@ pub(crate) struct CheckedCompletion {
 }
 
 impl CheckedCompletion {
-    /// Returns `None` unless `completion` completes `dealing`. Without an `exemption`, it verifies every proof.
-    pub fn check_completion(
+    /// Returns `None` for each of `items` whose completion does not complete its dealing. It verifies the proof of
+    /// every item without an exemption.
+    pub fn check_completions<'a>(
         parameters: &CeremonyParameters,
-        dealing: Arc<Dealing>,
-        completion: HashedCompletion,
-        exemption: Option<&Exemption>,
+        items: impl IntoIterator<Item = (Arc<Dealing>, HashedCompletion, Option<&'a Exemption>)>,
         rng: &mut RandomGenerator,
-    ) -> Option<Self> {
-        let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));
-        let is_exempt = endorser
-            .is_some_and(|index| is_endorser_exempt(parameters, index, &completion, &completion.get_hash()));
-        let (is_valid, proof) = match is_exempt {
-            true => (parameters.verify_coverage(&completion, &dealing), Proof::Skipped),
-            false => (parameters.verify_completion(&completion, &dealing, rng), Proof::Verified),
-        };
-        is_valid.then_some(Self { open_hash: parameters.open_hash, dealing, completion, proof })
+    ) -> Vec<Option<Self>> {
+        let covered = items.into_iter().map(|(dealing, completion, exemption)| {
+            if !parameters.verify_coverage(&completion, &dealing) {
+                return None;
+            }
+            let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));
+            let is_exempt = endorser.is_some_and(|index| {
+                is_endorser_exempt(parameters, index, &completion, &completion.get_hash())
+            });
+            let proof = if is_exempt { Proof::Skipped } else { Proof::Verified };
+            Some((
+                parameters.list_unacknowledged(&completion.bitmap),
+                Self { open_hash: parameters.open_hash, dealing, completion, proof },
+            ))
+        });
+        let covered: Vec<_> = covered.collect();
+        let assigned = covered.iter().flatten().filter(|(_, item)| item.is_proof_verified());
+        let encryptions = assigned
+            .map(|(receivers, item)| (&*item.dealing, &receivers[..], &item.completion.encryption[..]));
+        let mut verdicts = parameters.ceremony.verify_encryptions(encryptions, rng).into_iter();
+        let checked = covered.into_iter().map(|entry| {
+            let (_, item) = entry?;
+            if item.is_proof_verified() {
+                verdicts.next().expect("each assigned proof has a verdict").ok()?;
+            }
+            Some(item)
+        });
+        checked.collect()
     }
 
     pub fn is_proof_verified(&self) -> bool {
