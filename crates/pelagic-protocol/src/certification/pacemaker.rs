@@ -49,13 +49,12 @@ impl Pacemaker {
         is_new
     }
 
-    /// Returns whether a new attempt starts. `has_outcome` says whether any collector has completed a step.
-    pub fn poll_expiry(&mut self, context: &mut Context, backoff: &mut Backoff, has_outcome: bool) -> bool {
+    /// Returns whether a new attempt starts. `step_count` is the number of steps that have an outcome.
+    pub fn poll_expiry(&mut self, context: &mut Context, backoff: &mut Backoff, step_count: u8) -> bool {
         let Some(started_at) = self.started_at else { return false };
         let delay = match self.expiry_count {
-            0 if has_outcome => context.config.retry_delay,
-            // One step, after blocks that arrive up to `vote_timeout` apart.
-            0 => context.config.retry_delay * 7 / 10,
+            // Each completed step leaves one round trip less to do after the retry.
+            0 => context.config.retry_delay * (7 + 3 * u32::from(step_count)) / 10,
             count => compute_interval(context, (count - 1).max(backoff.expiry_count)),
         };
         let quiet_period = compute_interval(context, backoff.expiry_count);
@@ -108,7 +107,7 @@ mod tests {
         }
 
         /// Returns the times of the first `count` expiries of a new timer, from its start.
-        fn list_expiries(&mut self, has_outcome: bool, count: usize) -> Vec<u64> {
+        fn list_expiries(&mut self, step_count: u8, count: usize) -> Vec<u64> {
             let Self { fixture, context, backoff, queueing_ms } = self;
             let (start, mut pacemaker) = (context.now, Pacemaker::default());
             pacemaker.start_timer(start);
@@ -116,7 +115,7 @@ mod tests {
             let expiries = (0..10_000).step_by(10).filter(|elapsed_ms| {
                 fixture.advance_with_queue(context, start + Duration::from_millis(*elapsed_ms), *queueing_ms);
                 context.timers.poll_expired_timer(context.now).is_some()
-                    && pacemaker.poll_expiry(context, backoff, has_outcome)
+                    && pacemaker.poll_expiry(context, backoff, step_count)
             });
             expiries.take(count).collect()
         }
@@ -124,14 +123,15 @@ mod tests {
 
     #[test]
     fn expires_after_the_later_deadline_and_backs_off() {
-        for (finalized_ms, has_outcome, expected) in [
-            (0, true, [800, 1300, 2300, 4300, 6300]),
-            (400, true, [900, 1400, 2400, 4400, 6400]),
-            (0, false, [560, 1060, 2060, 4060, 6060]),
+        for (finalized_ms, step_count, expected) in [
+            (0, 2, [1040, 1540, 2540, 4540, 6540]),
+            (0, 1, [800, 1300, 2300, 4300, 6300]),
+            (400, 1, [900, 1400, 2400, 4400, 6400]),
+            (0, 0, [560, 1060, 2060, 4060, 6060]),
         ] {
             let mut harness = Harness::new();
             harness.backoff.finalized_at = Duration::from_millis(finalized_ms);
-            assert_eq!(harness.list_expiries(has_outcome, 5), expected);
+            assert_eq!(harness.list_expiries(step_count, 5), expected);
         }
     }
 
@@ -143,7 +143,7 @@ mod tests {
             harness.queueing_ms = queueing_ms;
             harness.fixture.advance_with_queue(&mut harness.context, end, queueing_ms);
             harness.backoff.record_finalization(&harness.context);
-            harness.list_expiries(true, 1)[0]
+            harness.list_expiries(1, 1)[0]
         });
         assert_eq!(first_expiries, [1600, 2000, 4000, 800]);
     }

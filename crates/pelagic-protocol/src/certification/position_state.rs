@@ -95,11 +95,12 @@ impl PositionState {
 
     /// Returns whether the retry timer has expired.
     pub fn poll_retry(&mut self, context: &mut Context, replica: &Replica, backoff: &mut Backoff) -> bool {
-        let has_outcome = self.instance.is_some_and(|instance| {
-            replica.find_certified(instance.get_position()).is_some()
-                || replica.signer.get_state(&instance).iterate_quorum_values().next().is_some()
-        });
-        self.pacemaker.poll_expiry(context, backoff, has_outcome)
+        let Some(instance) = self.instance else { return false };
+        let step_count = match replica.find_certified(instance.get_position()) {
+            Some(_) => 2,
+            None => replica.signer.get_state(&instance).iterate_quorum_values().next().is_some().into(),
+        };
+        self.pacemaker.poll_expiry(context, backoff, step_count)
     }
 
     /// Returns whether the position `is_overtaken`, and has been for a round trip. A queue delays all heights alike,
