@@ -11,7 +11,6 @@ use crate::config::Config;
 use crate::congestion::CongestionSignal;
 use crate::io::{Effect, Event};
 use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
-use crate::overload_signal::OverloadSignal;
 use crate::pacing::{Broadcasts, Pace};
 use crate::safety::{SecretAccess, SecretName, Signer};
 use crate::timer::{Timer, TimerTable};
@@ -41,7 +40,7 @@ pub(crate) struct Context {
     pub pace: Pace,
     batching_multiple: u32,
     congestion: CongestionSignal,
-    overload: OverloadSignal,
+    is_lagging: bool,
     effects: VecDeque<Effect>,
     broadcasts: Broadcasts,
     /// Messages that this validator sent to itself. They are checked like any other.
@@ -69,7 +68,7 @@ impl Context {
             timers: TimerTable::default(),
             batching_multiple: 1,
             congestion: CongestionSignal::default(),
-            overload: OverloadSignal::default(),
+            is_lagging: false,
             effects: VecDeque::new(),
             broadcasts: Broadcasts::default(),
             local_messages: VecDeque::new(),
@@ -106,14 +105,6 @@ impl Context {
         for (peer, round_trip) in samples {
             if self.admitted_peers.binary_search(peer).is_ok() {
                 self.congestion.record_round_trip(self.now, *peer, *round_trip);
-                let delay =
-                    round_trip.saturating_sub(self.congestion.find_base_round_trip(peer).unwrap_or_default());
-                self.overload.record_sample(
-                    self.now,
-                    delay,
-                    self.get_queueing_delay(),
-                    self.config.max_round_trip / 5,
-                );
             }
         }
         self.update_brake();
@@ -153,14 +144,15 @@ impl Context {
         self.get_queueing_delay() > self.config.max_round_trip / 5
     }
 
-    /// Records whether more heights are pending than P6 allows.
+    /// Records whether finality lags behind the chain (C9).
     pub fn set_lagging(&mut self, is_lagging: bool) {
-        self.overload.set_lagging(is_lagging);
+        self.is_lagging = is_lagging;
     }
 
-    /// Returns the queueing delay if this validator is overloaded, which `f` peers cannot make it believe.
+    /// Returns the queueing delay if this validator is overloaded: it has a queue, and finality lags.
+    /// `f` peers can sometimes fake the queue, so that alone must not delay a view change.
     pub fn find_overload_delay(&self) -> Option<Duration> {
-        self.overload.find_delay(self.now)
+        (self.is_lagging && self.is_congested()).then(|| self.get_queueing_delay())
     }
 
     /// Returns the base round trip within which `0.9 q` of `members` lie; this validator counts as zero.

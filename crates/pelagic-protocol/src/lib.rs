@@ -8,7 +8,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | [`types`], `config`, `timer`, `congestion`, `overload_signal` | formats, tuning parameters, deadlines and the queueing delay |
+//! | [`types`], `config`, `timer`, `congestion` | formats, tuning parameters, deadlines and the queueing delay |
 //! | `pacing` | the rate of background traffic |
 //! | `finality` | submitted blocks, certificates, final heights and their committees |
 //! | `safety` | the keys, shares and journal: all signing and erasure |
@@ -39,7 +39,6 @@ mod job;
 mod migration;
 mod monitoring;
 mod overload;
-mod overload_signal;
 mod pacing;
 mod reconfiguration;
 mod replica;

@@ -55,6 +55,8 @@ mod tests {
                 poll_scaled_delay(&mut context, Timer::Agreement, start, Duration::from_millis(400))
             });
             assert_eq!(expiry_ms, Some(expected_ms));
+            context.set_lagging(false);
+            assert!(!is_overloaded(&context));
         }
     }
 }

@@ -12,7 +12,6 @@ use crate::consensus::{Consensus, Incumbency, Instance};
 use crate::context::Context;
 use crate::finality::Epoch;
 use crate::io::Event;
-use crate::overload::is_overloaded;
 use crate::replica::Replica;
 use crate::safety::{Delivery, Signer, SigningRequest};
 use crate::timer::Timer;
@@ -227,8 +226,8 @@ impl PositionState {
         context.report_event(Event::Retried { attempt });
         if self.pacemaker.is_stalled() {
             collector.clear_quarantine();
-        } else if is_overloaded(context) || context.is_congested() {
-            // The others' tickets suffice if this member errs, so the less robust signal counts too.
+        } else if context.is_congested() {
+            // The others' tickets suffice if this member errs, so finality need not lag.
             return Vec::new();
         }
         if collector.start_attempt(context, position, attempt, |claim| replica.signer.create_ticket(claim)) {
