@@ -4,6 +4,7 @@ use pelagic_crypto::batch::{decompress_points_unchecked, multiply_generator_secr
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::Scalar;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationKey;
 use serde::Deserialize;
@@ -118,6 +119,12 @@ fn the_first_and_last_member_decrypt_and_the_proof_binds_its_statement() {
             Vec::from_iter(statement.receivers.iter().map(|&receiver| polynomial.evaluate_share(receiver)));
         let encoding = encrypt_sub_shares(&statement, &sub_shares, rng);
         assert_eq!(verify_encryption(&statement, &commitments, &encoding, rng), Ok(()));
+        let mut terms = verifier::Terms::default();
+        for _ in 0..2 {
+            terms.append_claim((copy_statement(&statement), &commitments, &encoding), rng).unwrap();
+        }
+        let unweighted_count = terms.factors.iter().filter(|factor| **factor == Scalar::ONE).count();
+        assert_eq!(unweighted_count, 1, "the errors of two equations with the weight one could cancel");
         for index in [0, usize::from(last_index)] {
             assert_eq!(
                 decrypt_sub_share(&statement, &encoding, statement.receivers[index], &keys[index]),
@@ -167,13 +174,15 @@ fn oversized_chunks_need_the_search_for_victims_only() {
     assert_eq!([0, 1].map(decrypts_with_zero_bound), [true, false]);
 }
 
+fn copy_statement(statement: &Statement) -> Statement {
+    Statement { receivers: statement.receivers.clone(), keys: statement.keys.clone(), ..*statement }
+}
+
 fn verify_encryption(
     statement: &Statement,
     commitments: &[G1Affine],
     encoding: &[u8],
     rng: &mut RandomGenerator,
 ) -> Result<(), EncryptionError> {
-    let statement =
-        Statement { receivers: statement.receivers.clone(), keys: statement.keys.clone(), ..*statement };
-    verify_encryptions([Ok((statement, commitments, encoding))], rng).remove(0)
+    verify_encryptions([Ok((copy_statement(statement), commitments, encoding))], rng).remove(0)
 }

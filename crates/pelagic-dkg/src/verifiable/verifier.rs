@@ -42,14 +42,14 @@ pub(crate) fn verify_encryptions<'a>(
 
 /// The products whose sum is zero if every equation holds.
 #[derive(Default)]
-struct Terms {
+pub(super) struct Terms {
     points: Vec<G1Affine>,
-    factors: Vec<Scalar>,
+    pub factors: Vec<Scalar>,
 }
 
 impl Terms {
     /// Returns the indices of the appended terms. After an error, there are none.
-    fn append_claim(
+    pub fn append_claim(
         &mut self,
         (statement, commitments, encoding): Claim<'_>,
         rng: &mut RandomGenerator,
