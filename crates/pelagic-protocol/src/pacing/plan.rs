@@ -30,12 +30,16 @@ const REFRESH_WINDOW_COUNT: u32 = 4;
 const PRIOR_HEIGHT_COUNT: u32 = 20;
 /// After this long without a final height, the quorum may be waiting for a ceremony.
 const STALL_DURATION: Duration = Duration::from_secs(10);
+/// Finality lags while the pending blocks span more than this, which is half of P6's limit. With exactly `q` members
+/// one slow host causes that, and the others' median queueing delay hardly shows it.
+const MAX_LAG: Duration = Duration::from_secs(1);
+/// For how long afterward the lowest queueing delay remains the target.
+const LAG_LIFETIME: Duration = Duration::from_secs(3);
+const DEFAULT_DELAY_MULTIPLE: u32 = 2;
 /// The genesis delays no vote, and must only avoid timeouts.
-const GENESIS_DELAY_MULTIPLE: u32 = 10;
-/// A handoff that is behind its plan may delay votes somewhat more.
-const LATE_DELAY_MULTIPLE: u32 = 2;
-/// The same for a lead so short that it needs more than half of the highest rate from its start.
-const SHORT_LEAD_DELAY_MULTIPLE: u32 = 3;
+const GENESIS_DELAY_MULTIPLE: u32 = 20;
+/// A lead so short that it needs more than half of the highest rate from its start may delay votes more.
+const SHORT_LEAD_DELAY_MULTIPLE: u32 = 6;
 
 /// What the plan depends on.
 #[derive(Clone, Copy)]
@@ -67,6 +71,7 @@ pub(crate) struct Planner {
     handoff_start: Option<(Duration, Height)>,
     /// Since when blocks have been pending above this final height.
     pending_since: Option<(Duration, Height)>,
+    lagging_until: Duration,
 }
 
 impl Planner {
@@ -78,7 +83,14 @@ impl Planner {
         let reserve = RESERVED_DURATION.0
             + RESERVED_DURATION.1 * committee_size.into()
             + schedule.phase_window * RESERVED_WINDOW_COUNT;
-        Self { schedule, ceremony_size, reserve, handoff_start: None, pending_since: None }
+        Self {
+            schedule,
+            ceremony_size,
+            reserve,
+            handoff_start: None,
+            pending_since: None,
+            lagging_until: Duration::ZERO,
+        }
     }
 
     /// `outstanding_size` is the number of a ceremony's bytes that are known to be missing.
@@ -91,10 +103,14 @@ impl Planner {
         if self.detect_stall(now, progress) {
             return Plan { rate: MAX_RATE, delay_multiple: 1 };
         }
+        let pending_count = progress.pending_height.map_or(0, |height| (height - progress.final_height.0).0);
+        if pending_count as f64 > MAX_LAG.div_duration_f64(self.schedule.round_interval).max(1.0) {
+            self.lagging_until = now + LAG_LIFETIME;
+        }
         let delay_multiple = match self.handoff_start {
+            _ if now < self.lagging_until => 1,
             Some(_) if even_rate > MAX_RATE / 2.0 => SHORT_LEAD_DELAY_MULTIPLE,
-            Some(_) if catch_up_rate > even_rate => LATE_DELAY_MULTIPLE,
-            _ => 1,
+            _ => DEFAULT_DELAY_MULTIPLE,
         };
         if progress.running_ceremony == Some(CeremonyKind::Refresh) {
             let duration = MAX_REFRESH_DURATION.min(self.schedule.phase_window * REFRESH_WINDOW_COUNT);
@@ -186,6 +202,23 @@ mod tests {
             let rate = create_plan(handoff_lead, phase_window_ms)(0, 0, 1, 0);
             assert!(expected.contains(&rate), "handoff_lead {handoff_lead}: {rate} kB/s");
         }
+    }
+
+    #[test]
+    fn short_lead_accepts_more_queueing_only_while_finality_keeps_up() {
+        let mut planner = Planner::new(crate::test_support::Fixture::new(4).genesis.schedule, 400);
+        let multiples =
+            [(0, 52, 2), (1, 53, 3), (3, 59, 1), (4, 61, 1)].map(|(second, height, pending_count)| {
+                let progress = ChainProgress {
+                    log: ControlLogId::from_epoch(0),
+                    running_ceremony: Some(CeremonyKind::Handoff),
+                    is_backfilling: false,
+                    final_height: Height(height),
+                    pending_height: Some(Height(height + pending_count)),
+                };
+                planner.update_plan(Duration::from_secs(second), progress, 0).delay_multiple
+            });
+        assert_eq!(multiples, [SHORT_LEAD_DELAY_MULTIPLE, 1, 1, SHORT_LEAD_DELAY_MULTIPLE]);
     }
 
     #[test]
