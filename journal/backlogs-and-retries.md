@@ -29,17 +29,27 @@ The input is four extra blocks for 10 simulated members whose links or processor
 | Retry timers scaled by the 10th percentile of the queueing delay | never drains | never drains |
 | A faster signal, and a pipeline that shrinks to 1 | never | never |
 | The view timeouts scaled too; one copy per datagram under congestion | 14.9 s | 2.6 s |
-| The final rules | 13.5 s | 1.0 s |
+| The same, with a floor of 6 heights in flight | 13.5 s | 1.0 s |
+| **Only while more than 6 heights are pending** | 12.8 s | 1.0 s |
 
 The second row was a wrong guess. A count of the messages by kind showed a timeout at every height: the vote timeout
 had been left unscaled. The other findings were these.
 
 - **The median is unsafe for timeouts.** A third of the peers is the majority of 5.6% of the samples of 21, and with
-  exactly `q` correct members, one member's longer timeout delays everyone. An overload therefore starts only when no
-  peer answers promptly. That missed 3 of 200 seeds, two or more with shared hosts, so the median decides once finality lags.
+  exactly `q` correct members, one member's longer timeout delays everyone. A second signal, which required that no peer answered
+  promptly, missed 3 of 200 seeds. It was removed: the median now counts only once finality lags.
 - **Silence is no overload.** Blocked datagrams also end the samples, and then the retry is what restores progress.
 - **The pipeline needs a floor.** When others cause the delay, two heights in flight fall behind the chain. It stays at 6.
 - **Waits must not be scaled.** On saturated hosts, forks had gaps of 1.3 to 1.9 s, which fit a scaled election on the slowest host.
+
+| 400 processes; p50 / p99 in ms | `forks` | `dishonest` |
+| --- | --- | --- |
+| 0.2 on the same hosts | 653 / 1,434 | 612 / 1,448 |
+| all delays scaled, targets reduced from 3 pending heights under overload | 763 / 3,245 | 611 / 1,980 |
+| no scaling, and no reduction below 8 | 653 / 1,394 | 632 / 1,958 |
+| only timeouts scaled | 664 / 1,537 | 670 / 2,638 |
+
+The ceremony and the transport changed between these rows too. The rule that waits for 6 pending heights followed from them.
 
 A first retry after 560 ms instead of 800, if no step has completed, lowered the simulated maximum with all collectors
 crashed from 1,282 to 1,143 ms at 100 members. At 500 ms it would fire on 400 ms of block jitter.
@@ -63,4 +73,6 @@ another's round trips, and a coalition can produce variants without leading.
 The slowest 1% of the heights in `no-faults`, `dishonest` and `forks` all lay in the handoff, with the median host 80 to
 100% busy; the first heights of an epoch were no slower than others. No datagram was lost. With exactly `q` correct
 members every step waits for the slowest host, whose queue the other members' signals do not show, so they still retry.
-Outside the handoff, `dishonest` stayed under 900 ms.
+Outside the handoff, `dishonest` stayed under 950 ms; within it, **these runs violate P6**. Its variants double the
+messages per height before the handoff adds its load. Ignoring the claims of members that send variants would defeat that
+scripted behavior, but not a coalition that equivocates only once it leads, so it was not built.

@@ -52,6 +52,7 @@ percentile hid the median fork. With 400 processes in three regions and 267 aliv
 | **The incumbent waits only for an hour after a late quorum or a failed view** | Private sibling, silent coalition, 16 members: p50 728 to 496 ms. No strategy's count of late rounds rose. A coalition gains one failed view per hour. |
 
 Each member also answered about 12 prepares with a view entry. It now does so only if it has a vote quorum to report.
+Letting only the lowest ticket propose was tried too, and removed: late rounds under failing proposers rose from 10 to 22 of 1,440.
 
 ## Result
 
