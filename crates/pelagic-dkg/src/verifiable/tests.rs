@@ -4,7 +4,6 @@ use pelagic_crypto::batch::{decompress_points_unchecked, multiply_generator_secr
 use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::SecretPolynomial;
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_crypto::scalar::Scalar;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationKey;
 use serde::Deserialize;
@@ -119,12 +118,6 @@ fn the_first_and_last_member_decrypt_and_the_proof_binds_its_statement() {
             Vec::from_iter(statement.receivers.iter().map(|&receiver| polynomial.evaluate_share(receiver)));
         let encoding = encrypt_sub_shares(&statement, &sub_shares, rng);
         assert_eq!(verify_encryption(&statement, &commitments, &encoding, rng), Ok(()));
-        let mut terms = verifier::Terms::default();
-        for _ in 0..2 {
-            terms.append_claim((copy_statement(&statement), &commitments, &encoding), rng).unwrap();
-        }
-        let unweighted_count = terms.factors.iter().filter(|factor| **factor == Scalar::ONE).count();
-        assert_eq!(unweighted_count, 1, "the errors of two equations with the weight one could cancel");
         for index in [0, usize::from(last_index)] {
             assert_eq!(
                 decrypt_sub_share(&statement, &encoding, statement.receivers[index], &keys[index]),
@@ -174,8 +167,37 @@ fn oversized_chunks_need_the_search_for_victims_only() {
     assert_eq!([0, 1].map(decrypts_with_zero_bound), [true, false]);
 }
 
-fn copy_statement(statement: &Statement) -> Statement {
-    Statement { receivers: statement.receivers.clone(), keys: statement.keys.clone(), ..*statement }
+/// Returns an encryption of zero to one receiver, in which every scalar is zero and every point but `W` is the
+/// identity. For any challenges, only equation 6 can fail, and its two sides differ by `error`.
+fn encode_with_error(format: Format, error: G1Affine) -> Vec<u8> {
+    let mut encoding = vec![0; compute_encryption_size(format, 1)];
+    let sections = encoding::Sections::parse(format, &encoding, 1).unwrap().unwrap();
+    let mut points = vec![G1Affine::IDENTITY; sections.points.len()];
+    points[sections.points.len() - sections.knowledge_points.len() - 1] = error;
+    let compressed = Vec::from_iter(points.iter().flat_map(G1Affine::to_compressed));
+    let hints = format.compute_hints(&points).into_flattened();
+    let hints_offset = encoding.len() - hints.len();
+    encoding[..compressed.len()].copy_from_slice(&compressed);
+    encoding[hints_offset..].copy_from_slice(&hints);
+    encoding
+}
+
+#[test]
+fn opposite_errors_of_two_encryptions_do_not_cancel_in_a_batch() {
+    let rng = &mut RandomGenerator::from_seed([5; 32]);
+    // Version 2 has no hint for the identity.
+    let statement = Statement { format: Format::V1, ..create_statement(vec![0], rng).0 };
+    for errors in [[0, 0, 0], [1, -1, 0], [1, 0, -1], [0, 1, -1]] {
+        let points = multiply_generator_secrets(&errors.map(SecretScalar::from_i64));
+        let encodings =
+            Vec::from_iter(points.iter().map(|error| encode_with_error(statement.format, *error)));
+        let claims = encodings
+            .iter()
+            .map(|encoding| Ok((statement.clone(), &[G1Affine::IDENTITY][..], &encoding[..])));
+        let expected =
+            errors.map(|error| if error == 0 { Ok(()) } else { Err(EncryptionError::InvalidProof) });
+        assert_eq!(verify_encryptions(claims, rng), expected, "errors {errors:?}");
+    }
 }
 
 fn verify_encryption(
@@ -184,5 +206,7 @@ fn verify_encryption(
     encoding: &[u8],
     rng: &mut RandomGenerator,
 ) -> Result<(), EncryptionError> {
-    verify_encryptions([Ok((copy_statement(statement), commitments, encoding))], rng).remove(0)
+    let statement =
+        Statement { receivers: statement.receivers.clone(), keys: statement.keys.clone(), ..*statement };
+    verify_encryptions([Ok((statement, commitments, encoding))], rng).remove(0)
 }

@@ -42,14 +42,14 @@ pub(crate) fn verify_encryptions<'a>(
 
 /// The products whose sum is zero if every equation holds.
 #[derive(Default)]
-pub(super) struct Terms {
+struct Terms {
     points: Vec<G1Affine>,
-    pub factors: Vec<Scalar>,
+    factors: Vec<Scalar>,
 }
 
 impl Terms {
     /// Returns the indices of the appended terms. After an error, there are none.
-    pub fn append_claim(
+    fn append_claim(
         &mut self,
         (statement, commitments, encoding): Claim<'_>,
         rng: &mut RandomGenerator,
