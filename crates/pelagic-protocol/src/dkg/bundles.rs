@@ -9,7 +9,7 @@ use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::ControlLog;
 use crate::safety::Retention;
 use crate::sync::Objects;
-use crate::types::bundle_file::BundleFile;
+use crate::types::bundle_file::{BundleFile, write_bundles};
 use crate::types::bytes::Hash;
 use crate::types::endorsement_file::EndorsementFile;
 use crate::types::identifiers::LogPosition;
@@ -75,8 +75,8 @@ impl Bundles {
     }
 }
 
-/// Returns the bundles of the `live` sharings that were stored and are corrupt. If `is_newest_final`, which supersedes
-/// every earlier ceremony, it deletes the blobs of other bundles.
+/// Replaces each corrupt copy of a bundle of the `live` sharings, and returns the bundles that have no intact one. If
+/// `is_newest_final`, which supersedes every earlier ceremony, it deletes the blobs of other bundles.
 fn sweep_bundles(
     store: &dyn Store,
     files: &[EndorsementFile],
@@ -86,15 +86,20 @@ fn sweep_bundles(
     let stored = BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?);
     let (mut needed, mut corrupt) = (BTreeSet::new(), Vec::new());
     for (root, sharing) in live {
-        let is_endorsed = files.iter().any(|file| file.root == *root);
+        let entry = files.iter().find(|file| file.root == *root).map(|file| file.entry);
+        let copies: Vec<_> = files.iter().copied().filter(|file| Some(file.entry) == entry).collect();
         for (_, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
             let name = id.get_blob_name();
-            if let Some(file) = BundleFile::read_from(store, &name)? {
+            let mut file = BundleFile::read_from(store, &name)?;
+            if file.is_none() && (stored.contains(&name) || has_corrupt_copy(store, &copies, &id)?) {
+                match EndorsementFile::find_object(store, &id)? {
+                    Some(bundle) => write_bundles(store, [(name.clone(), bundle)])?,
+                    None => corrupt.push(id),
+                }
+                file = BundleFile::read_from(store, &name)?;
+            }
+            if let Some(file) = file {
                 needed.extend([name, file.common_blob_name]);
-            } else if (is_endorsed || stored.contains(&name))
-                && EndorsementFile::find_object(store, &id)?.is_none()
-            {
-                corrupt.push(id);
             }
         }
     }
@@ -103,4 +108,13 @@ fn sweep_bundles(
         stored.difference(&needed).try_for_each(|name| store.delete_blob(name))?;
     }
     Ok(corrupt)
+}
+
+fn has_corrupt_copy(store: &dyn Store, copies: &[EndorsementFile], id: &ObjectId) -> io::Result<bool> {
+    for copy in copies {
+        if copy.read_intact_object(store, id)?.is_none() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

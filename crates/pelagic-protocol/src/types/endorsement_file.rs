@@ -107,14 +107,17 @@ impl EndorsementFile {
     /// Returns the encoding of `id` from any file in which it is intact.
     pub fn find_object(store: &dyn Store, id: &ObjectId) -> io::Result<Option<Vec<u8>>> {
         for file in Self::list_files(store)? {
-            if let Some(encoded) =
-                tolerate_error(file.read_object(store, id), io::ErrorKind::InvalidData)?.flatten()
-                && id.matches_encoding(&encoded)
-            {
+            if let Some(encoded) = file.read_intact_object(store, id)? {
                 return Ok(Some(encoded));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the encoding of `id` if it is intact in this file.
+    pub fn read_intact_object(&self, store: &dyn Store, id: &ObjectId) -> io::Result<Option<Vec<u8>>> {
+        let encoded = tolerate_error(self.read_object(store, id), io::ErrorKind::InvalidData)?.flatten();
+        Ok(encoded.filter(|encoded| id.matches_encoding(encoded)))
     }
 
     /// Makes the encoded `objects` durable, with one in memory at a time.
