@@ -232,6 +232,8 @@ impl Ledger {
         let Some(range) = self.missing.last().filter(|range| *range.end() >= epoch_start) else { return };
         let first_height = epoch_start.max(*range.start());
         self.missing.remove(first_height..=u64::MAX);
+        // These heights are filled in like new ones, but no earlier sync of the history covers them (S6).
+        self.backfill_count += 1;
         self.final_height = Height(first_height) - 1;
         std::mem::take(&mut self.recent).into_iter().for_each(|certificate| self.insert_final(certificate));
     }
@@ -270,7 +272,7 @@ impl Ledger {
         self.missing.iter().map(|range| range.end() - range.start() + 1).sum()
     }
 
-    /// Returns how many missing heights have been filled in.
+    /// Returns how often missing heights have been filled in or reopened.
     pub fn get_backfill_count(&self) -> u64 {
         self.backfill_count
     }
