@@ -35,7 +35,7 @@ pub(crate) use completions::{CheckedCompletion, Exemption};
 pub(crate) use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration};
 #[cfg(test)]
 pub(crate) use recovery::RecoveryProof;
-pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll};
+pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, compute_decided_head};
 pub(crate) use retention::Retention;
 pub(crate) use retirement::Retirement;
 pub(crate) use secrets::{Acknowledgement, DealerKey, SecretAccess, StoredSecret};

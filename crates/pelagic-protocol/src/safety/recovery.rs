@@ -41,6 +41,13 @@ pub(crate) struct RecoveryRequirements {
 /// Shows that enough members have answered, and holds the unverified vote quorums that each has reported.
 pub(crate) struct RecoveryProof(pub(super) Vec<(PeerId, Vec<QuorumCertificate>)>);
 
+/// Returns a position below which this validator knows every entry to be decided. An anchor proves the seal of the
+/// genesis log, of which a former member without its data knows nothing else.
+pub(crate) fn compute_decided_head(head: LogPosition, ledger: &Ledger) -> LogPosition {
+    let first_position = LogPosition { log: ControlLogId::from_epoch(0), index: 0 };
+    if ledger.get_anchor().is_some() { head.max(first_position) } else { head }
+}
+
 impl RecoveryPoll {
     pub fn new(rng: &mut RandomGenerator) -> Self {
         Self { nonce: Bytes(rng.generate_array()), replies: BTreeMap::new() }
@@ -118,7 +125,7 @@ impl RecoveryPoll {
         };
         // The only correct member that knows of a height may be one that reports a longer log, so such a reply does
         // not count yet.
-        let is_synchronized = head >= requirements.checkpoint_head
+        let is_synchronized = head >= compute_decided_head(requirements.checkpoint_head, ledger)
             && has_holder_quorum(newest, &|reply| reply.log_position <= head);
         // Members that have all lost their journals would vouch for each other, and sign a final height again.
         let needs_witnesses =

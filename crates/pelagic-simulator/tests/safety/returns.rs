@@ -2,16 +2,18 @@
 //!
 //! It then reaches only the dishonest member 0, and member 3, which is still in epoch 0.
 
-use pelagic_protocol::types::identifiers::Position;
+use std::time::Duration;
+
+use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::log_file::LogFile;
-use pelagic_protocol::types::message::Message;
+use pelagic_protocol::types::message::{Message, Outcome, PeerStatus};
 use pelagic_protocol::{State, Validity};
 use pelagic_simulator::Simulation;
 
 use crate::partition::{LAGGING, RESTARTED, start_in_partition};
 use crate::support::{
-    TIMEOUT, create_simulation, filter_messages, get_first_position, mark_dishonest, renew_identity,
-    replace_member, start_joiner, stop_chain_at,
+    DISHONEST, TIMEOUT, create_parameters, create_simulation, filter_messages, get_first_position,
+    mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -28,14 +30,18 @@ fn retire_member(lagging_height: u64, deletes_data: bool) -> Simulation {
             || matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(message))
                 if matches!(message.get_position(), Position::Height(height) if height.0 <= lagging_height))
     });
-    stop_chain_at(&mut simulation, FINAL_HEIGHT);
+    stop_after_retirement(&mut simulation, deletes_data);
+    simulation
+}
+
+fn stop_after_retirement(simulation: &mut Simulation, deletes_data: bool) {
+    stop_chain_at(simulation, FINAL_HEIGHT);
     assert_eq!(simulation.nodes[RESTARTED].get_status().unwrap().state, State::Retired);
     simulation.crash_node(RESTARTED);
     if deletes_data {
         simulation.wipe_disk(RESTARTED);
     }
-    renew_identity(&mut simulation, RESTARTED, Validity::new(9, 0));
-    simulation
+    renew_identity(simulation, RESTARTED, Validity::new(9, 0));
 }
 
 fn assert_catch_up(simulation: &mut Simulation) {
@@ -83,4 +89,55 @@ fn returning_member_without_its_data_ends_no_recovery_in_its_former_epoch() {
 #[test]
 fn control_returning_member_with_its_data_ends_no_recovery_in_its_former_epoch() {
     return_during_recovery(false);
+}
+
+/// Member 3 has missed the whole genesis, and member 0 claims the same. The checker asserts P5 at each publication.
+fn return_to_genesis_log(deletes_data: bool) {
+    let get_state = |simulation: &Simulation, index: usize| Some(simulation.nodes[index].get_status()?.state);
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| get_state(simulation, LAGGING) == Some(State::Genesis))
+    );
+    filter_messages(&mut simulation, |envelope| envelope.recipient != LAGGING);
+    stop_chain_at(&mut simulation, 2);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, RESTARTED, joiner);
+    mark_dishonest(&mut simulation);
+    stop_after_retirement(&mut simulation, deletes_data);
+
+    let is_inside = |index| [RESTARTED, LAGGING].contains(&index);
+    let inbox = filter_messages(&mut simulation, move |envelope| {
+        is_inside(envelope.sender) == is_inside(envelope.recipient)
+    });
+    simulation.crash_node(LAGGING);
+    [RESTARTED, LAGGING].into_iter().for_each(|index| simulation.start_node(index));
+    for _ in 0..300 {
+        simulation.advance_time(Duration::from_millis(100));
+        for (sender, message) in inbox.take() {
+            if let Message::Poll { nonce } = message
+                && is_inside(sender)
+            {
+                let status = Box::new(PeerStatus::new(nonce, LogPosition::default()));
+                send_dishonest_message(&mut simulation, sender, Message::Status(status));
+            }
+        }
+    }
+    let certificate = simulation.nodes[DISHONEST].read_certificate(1).unwrap();
+    send_dishonest_message(&mut simulation, RESTARTED, Outcome::from(&certificate));
+    simulation.advance_time(Duration::from_secs(1));
+    for index in [RESTARTED, LAGGING] {
+        assert_eq!(simulation.nodes[index].get_published_height(), None, "P5: node {index}");
+        assert_eq!(get_state(&simulation, index), Some(State::Recovering), "S8: node {index}");
+    }
+    assert_catch_up(&mut simulation);
+}
+
+#[test]
+fn returning_member_without_its_data_ends_no_recovery_in_the_genesis_log() {
+    return_to_genesis_log(true);
+}
+
+#[test]
+fn control_returning_member_with_its_data_ends_no_recovery_in_the_genesis_log() {
+    return_to_genesis_log(false);
 }
