@@ -24,7 +24,7 @@ pub(crate) struct Upgrades {
 }
 
 /// Returns the anchor that the operator of node `index` must supply: it missed the genesis, one of `peers` has upgraded,
-/// and retirements have left at most `f` other correct genesis members, whose keys are all that it trusts.
+/// and retirements have left at most `f` correct genesis members with an anchor, whose keys are all that it trusts.
 pub(crate) fn find_required_anchor(
     cluster: Cluster<'_>,
     index: usize,
@@ -40,7 +40,8 @@ pub(crate) fn find_required_anchor(
     let (retired, remaining): (Vec<_>, Vec<_>) =
         others.iter().map(|other| &cluster.nodes[*other]).partition(|node| node.is_decommissioned);
     if retired.is_empty()
-        || remaining.iter().filter(|node| !node.is_faulty()).count() >= committee.get_weak_quorum()
+        || remaining.iter().filter(|node| !node.is_faulty() && node.anchor.is_some()).count()
+            >= committee.get_weak_quorum()
     {
         return None;
     }

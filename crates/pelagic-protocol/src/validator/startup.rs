@@ -105,7 +105,11 @@ pub(super) fn restore_replica(
     )?;
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
     let certified_height = stored_height.max(signer.get_checkpoint().height);
-    let certified_logs = oldest_log..=schedule.compute_log(Position::Height(certified_height));
+    // Without an anchor, only the genesis log has the group key, so replay must not skip it.
+    let certified_logs = match ledger.get_anchor() {
+        Some(_) => oldest_log..=schedule.compute_log(Position::Height(certified_height)),
+        None => oldest_log..=oldest_log,
+    };
     let log =
         ControlLog::read_from(context, store, certified_logs, signer.get_checkpoint().restore_decision())?;
     signer.initialize_checkpoint(log.build_stored_checkpoint(stored_height));
