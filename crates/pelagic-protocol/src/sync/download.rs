@@ -51,10 +51,20 @@ impl Download {
         Self { sponsor: Some(announcer), ..Self::new(context, request, Priority::Ceremony, Some(announcer)) }
     }
 
+    /// Returns whether a quick answer is worth redundant copies. A returning member needs several objects in sequence,
+    /// the quorum may be waiting for it, and two thirds of its peers may be absent or lack them too.
+    pub(super) fn is_hedged(&self, context: &Context) -> bool {
+        matches!(self.request, Request::Object(_)) && !context.is_congested()
+    }
+
     /// Returns the time in which the slowest acceptable source serves it over idle links.
     pub(super) fn compute_timeout(&self, context: &Context, peers: &[PeerId]) -> Duration {
         let round_trip = peers.iter().filter_map(|peer| context.find_base_round_trip(peer)).min();
-        let min_source_rate = if self.priority == Priority::Finality { 128 << 10 } else { 32 << 10 };
+        let min_source_rate = match self.priority {
+            _ if self.is_hedged(context) => 2 << 20,
+            Priority::Finality => 128 << 10,
+            Priority::Ceremony | Priority::Backfill => 32 << 10,
+        };
         context.config.fetch_timeout
             + round_trip.unwrap_or_default().min(context.config.max_round_trip) * HANDSHAKE_ROUND_TRIP_COUNT
             + Duration::from_secs(self.size as u64) / min_source_rate

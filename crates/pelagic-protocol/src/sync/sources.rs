@@ -6,7 +6,7 @@ use super::download::Download;
 use crate::context::Context;
 use crate::types::identifiers::PeerId;
 
-/// An attempt goes to several peers only while all their responses together have at most this many bytes.
+/// Unless it is hedged, an attempt goes to several peers only if their responses fit in this many bytes.
 const MAX_REDUNDANT_SIZE: usize = 16 << 10;
 /// One in this many attempts also considers the peers that answer no probes.
 const UNIFORM_ATTEMPT_PERIOD: u32 = 5;
@@ -32,7 +32,8 @@ impl Sources {
         let mut peers = Vec::from_iter(if attempt.is_multiple_of(2) { holder } else { None });
         let random_count =
             (attempt as usize + usize::from(holder.is_none())).min(context.config.limits.max_fetch_fan_out);
-        let free_count = (MAX_REDUNDANT_SIZE / download.size.max(1)).max(1) - peers.len();
+        let max_size = if download.is_hedged(context) { usize::MAX } else { MAX_REDUNDANT_SIZE };
+        let free_count = (max_size / download.size.max(1)).max(1) - peers.len();
         if random_count == 0 || free_count == 0 {
             return peers;
         }

@@ -91,6 +91,15 @@ fn retries_of_unserved_items_leave_most_of_the_rate_to_a_sponsor_that_serves() {
 }
 
 #[test]
+fn unanswered_request_for_an_object_reaches_more_peers_in_each_attempt() {
+    let mut harness = Harness::new();
+    let request = Request::Object(crate::types::object::ObjectId::Sharing(Bytes([1; 32])));
+    let download =
+        Download { size: SIZE, ..Download::new(&harness.context, request, Priority::Finality, None) };
+    assert_eq!([0, 500, 1000].map(|delay_ms| harness.run_pass(delay_ms, &[download]).len()), [1, 2, 3]);
+}
+
+#[test]
 fn verification_backlog_stops_all_but_the_downloads_that_finality_needs() {
     let mut harness = Harness { backlog_size: 50 * SIZE, ..Harness::new() };
     let urgent = Download { priority: Priority::Finality, ..harness.create_download(1, 2) };
