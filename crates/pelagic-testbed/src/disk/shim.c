@@ -4,7 +4,7 @@
  * PELAGIC_SHIM_CONTROL  file that holds a `struct control`; the runner rewrites it at any time
  * PELAGIC_SHIM_CRASH_EXEMPT  colon-separated path prefixes whose syncs are not crash points
  * PELAGIC_SHIM_UNDO     log of overwritten bytes, from which the runner emulates a power loss
- * PELAGIC_SHIM_SOURCE   optional IPv4 address from which the process connects, so that a shaper knows its packets
+ * PELAGIC_SHIM_SOURCE   optional IPv4 source address of outgoing connections, which a shaper matches
  *
  * `shim.rs` and `power_loss.rs` mirror the two structure layouts. */
 #define _GNU_SOURCE
@@ -229,7 +229,8 @@ int connect(int fd, const struct sockaddr *address, socklen_t size) {
     const char *source = getenv("PELAGIC_SHIM_SOURCE");
     if (source && address->sa_family == AF_INET) {
         struct sockaddr_in local = {.sin_family = AF_INET, .sin_addr.s_addr = inet_addr(source)};
-        if (bind(fd, (struct sockaddr *)&local, sizeof local) != 0) return -1;
+        if (bind(fd, (struct sockaddr *)&local, sizeof local) != 0)
+            return -1;
     }
-    return syscall(SYS_connect, fd, address, size);
+    return (int)syscall(SYS_connect, fd, address, size);
 }
