@@ -156,8 +156,11 @@ fn members_get_shares_through_paths_that_drop_large_packets() {
             }
         });
     }
-    network.start_nodes(0..10);
-    network.wait_for_shares(0..10);
+    // A present member can get its share in small packets alone. A late one must download large completions.
+    network.start_nodes(0..7);
+    network.wait_for_shares(0..7);
+    network.start_nodes(7..10);
+    network.wait_for_shares(7..10);
     assert!(
         network.processes.iter().flatten().any(|process| process.read_log().contains("a transfer stalled"))
     );
