@@ -43,6 +43,14 @@ fn fixed_seeds_pass_and_exercise_faults() {
 }
 
 #[test]
+fn backlogs_of_overload_seeds_drain() {
+    for seed in [4, 6, 10] {
+        let outcome = run_seed(Attack::Overload.draw_parameters(seed));
+        assert_eq!(outcome.statistics["drained_backlogs"], 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn run_is_deterministic() {
     for seed in 0..2 {
         assert_eq!(
