@@ -31,11 +31,11 @@ the corruption.
   could then remove every copy of an old epoch within the fault bound. The assumption now lasts until it has backfilled.
 - S12 can count a returning member's claim from before it deleted its data. It must miss exactly one epoch, retire
   without knowing the roster that adds it again, and then not reach the leaver. Fewer than `f + 1` correct successors may
-  then hold the older epochs. Left open. Counting only claims that name a share of the successors' epoch would close it.
+  then hold the older epochs. Fixed afterward: a claim counts only if it names a share of the successors' epoch.
 - Nothing stops a returning genesis member from starting without the anchor, against `docs/membership.md`. S13 then lets
   it vote in the genesis log again.
 - A returning member's block votes can complete a second vote quorum of a final height. P1 then needs the holders of that
-  height's certificate to refuse it. Until the checkpoint passes the height, the signer does not enforce that; its callers do.
+  height's certificate to refuse it. Until the checkpoint passes the height, only the signer's callers enforced that. The signer now does.
 
 ## Read without a finding
 

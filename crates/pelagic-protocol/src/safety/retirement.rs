@@ -5,23 +5,25 @@ use std::collections::BTreeMap;
 use super::key_store::KeyStore;
 use crate::finality::{Epochs, Ledger};
 use crate::types::identifiers::{ControlLogId, PeerId};
+use crate::types::message::{Inventory, MAX_CLAIMED_SHARINGS};
 
 #[derive(Default)]
 pub(crate) struct Retirement {
-    /// How many epochs, from the first, each peer claims to store whole.
-    stored_epoch_counts: BTreeMap<PeerId, u64>,
+    /// The latest claim of each peer.
+    claims: BTreeMap<PeerId, Inventory>,
     /// The first log whose committee was found to store all epochs before its own.
     successor_log: Option<ControlLogId>,
 }
 
 impl Retirement {
-    pub fn record_claim(&mut self, peer: PeerId, stored_epoch_count: u64) {
-        self.stored_epoch_counts.insert(peer, stored_epoch_count);
+    pub fn record_claim(&mut self, peer: PeerId, inventory: &Inventory) {
+        let sharings = inventory.sharings.iter().copied().take(MAX_CLAIMED_SHARINGS).collect();
+        self.claims.insert(peer, Inventory { sharings, ..*inventory });
     }
 
     /// Forgets the claims of all but `peers`, which ascend.
     pub fn retain_peers(&mut self, peers: &[PeerId]) {
-        self.stored_epoch_counts.retain(|peer, _| peers.binary_search(peer).is_ok());
+        self.claims.retain(|peer, _| peers.binary_search(peer).is_ok());
     }
 
     /// Checks whether a committee without this validator holds the history on `f + 1` correct members.
@@ -39,9 +41,12 @@ impl Retirement {
             && let Some(epoch) = epochs.find_epoch(log)
         {
             // By S7, the final certificate itself vouches for the epoch before its own.
-            let counts =
-                epoch.committee.iterate_peers().map(|peer| self.stored_epoch_counts.get(&peer).copied());
-            let holders = counts.filter(|count| count.unwrap_or(0) >= final_epoch.saturating_sub(1));
+            // A claim without a share of `epoch` may precede the deletion of a returning member's data.
+            let claims = epoch.committee.iterate_peers().filter_map(|peer| self.claims.get(&peer));
+            let holders = claims.filter(|claim| {
+                claim.stored_epoch_count >= final_epoch.saturating_sub(1)
+                    && claim.sharings.iter().any(|root| epoch.has_finalized(root))
+            });
             if holders.count() >= epoch.committee.get_quorum() {
                 self.successor_log = Some(log);
             }
@@ -51,5 +56,36 @@ impl Retirement {
     /// Returns whether successors hold the history, and every secret is erased.
     pub fn is_complete(&self, keys: &KeyStore) -> bool {
         self.successor_log.is_some() && keys.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{Fixture, SHARING};
+
+    #[test]
+    fn counts_only_claims_with_the_history_and_a_share_of_the_final_epoch() {
+        let fixture = Fixture::new(4);
+        let leaver_keys = Fixture::new(5).keys[4].derive_public_keys();
+        let (mut ledger, mut epochs) = (fixture.create_ledger(), Epochs::default());
+        let certificate = fixture.create_final(301);
+        let log = ControlLogId::from_epoch(certificate.body.epoch);
+        epochs.insert_epoch(log, fixture.genesis.committee.clone(), SHARING, &leaver_keys);
+        epochs.record_final(&certificate.body);
+        ledger.insert_certificate(certificate);
+        let valid = Inventory { sharings: vec![SHARING], stored_epoch_count: 2 };
+        for (third_claim, expected) in [
+            (Inventory { sharings: Vec::new(), ..valid }, None),
+            (Inventory { stored_epoch_count: 1, ..valid.clone() }, None),
+            (valid.clone(), Some(log)),
+        ] {
+            let mut retirement = Retirement::default();
+            for (index, claim) in (0..).zip([&valid, &valid, &third_claim]) {
+                retirement.record_claim(fixture.get_peer(index), claim);
+            }
+            retirement.find_successor(&ledger, &epochs);
+            assert_eq!(retirement.successor_log, expected, "{third_claim:?}");
+        }
     }
 }

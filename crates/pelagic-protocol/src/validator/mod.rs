@@ -213,7 +213,7 @@ impl Validator {
     fn record_inventory(&mut self, peer: PeerId, inventory: &Inventory) {
         if self.peers.is_admitted(&peer) {
             self.peers.record_sharings(&peer, &inventory.sharings);
-            self.retirement.record_claim(peer, inventory.stored_epoch_count);
+            self.retirement.record_claim(peer, inventory);
         }
     }
 
