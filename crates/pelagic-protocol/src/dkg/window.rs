@@ -8,6 +8,8 @@ use crate::types::identifiers::Height;
 
 /// The last third of the participants gets this multiple of the time that the middle third took.
 const GROWTH_FACTOR: u32 = 2;
+/// It gets at least this multiple of the window's duration, because a few hosts may throttle while the quorum is fast.
+const MIN_GROWTH: u32 = 3;
 /// A window grows to at most this multiple of its duration, and by at most this time.
 const GROWTH_LIMITS: (u32, Duration) = (8, Duration::from_secs(60));
 
@@ -54,7 +56,7 @@ impl Window {
     }
 
     /// K8: returns whether `q` participants have arrived, and the `missing_count` others have had their time. That is
-    /// `duration`, or longer if the quorum was slow and others keep arriving: each one that is left out costs
+    /// `duration`, or longer while others keep arriving: each one that is left out costs
     /// everyone more arithmetic.
     pub fn poll_close(
         &mut self,
@@ -73,7 +75,8 @@ impl Window {
         }
         let start = *self.quorum_at.get_or_insert(Timestamp::new(context, next_height));
         let limit = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
-        let grown_duration = ((start.time - weak_quorum_at) * GROWTH_FACTOR).min(limit);
+        let grown_duration =
+            ((start.time - weak_quorum_at) * GROWTH_FACTOR).max(duration * MIN_GROWTH).min(limit);
         if arrived_count > self.last_arrival.0 {
             self.last_arrival = (arrived_count, context.now);
         }
@@ -116,9 +119,9 @@ mod tests {
 
     #[test]
     fn grows_with_the_time_that_its_quorum_took_up_to_a_limit() {
-        let cases = [(2, 0), (2, 3), (2, 100), (120, 70), (120, 500)];
+        let cases = [(2, 0), (2, 5), (2, 100), (120, 0), (120, 500)];
         let durations = cases.map(|(duration_s, quorum_s)| measure_window(duration_s, quorum_s, 1000, 2));
-        assert_eq!(durations, [2, 6, 16, 140, 180].map(Some));
+        assert_eq!(durations, [6, 10, 16, 180, 180].map(Some));
     }
 
     #[test]
