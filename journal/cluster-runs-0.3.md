@@ -1,0 +1,46 @@
+# Full-size runs on the way to 0.3
+
+These are development runs, not release runs: single, on changing builds, with up to five deployments on one farm at once.
+The slowest host of a run lost up to 39% of its processor time to other guests. Latency is p50 / p99 in ms, and `!` marks
+a violation of P6. Builds of experiments are not in the history.
+
+| Scenario | Build and result | 0.2.0 |
+| --- | --- | --- |
+| `ordinary-network` | 79b424d 475 / 2,684 !, with a handoff of 92 s and 6.6 core-s | 601 / 19,562 ! |
+| `steady-loss` | 0925676 438 / 593; 4e5d26b 414 / 527 | 544 / 761 |
+| `paused-with-loss`, `false-accusers` | 401a4ba | |
+| `no-faults` | 401a4ba 242 / 457; e605871 290 / 534 | 269 / 505 |
+| `dishonest` | 0925676 648 / 1,890; e607917 611 / 1,980; 6c62929 670 / 2,638 !; 1b77842 609 / 2,420 !; with the brake of 54f04ac 670 / 1,548 and 640 / 1,027; 1bdaef4 590 / 1,968 ! | 612 / 1,448; 623 / 1,306 |
+| `dishonest-collectors` | e605871 833 / 4,123 ! without a handoff, and 788 / 2,804 !; 1bdaef4 on the same hosts 626 / 1,880 and 619 / 1,361 | 662 / 1,721 |
+| `forks`, never with a handoff | 0925676 818 / 2,135 !; 401a4ba 983 / 2,695 !; e607917 763 / 3,245 !; 6c62929 664 / 1,537; e605871 631 / 1,285 | 653 / 1,434; 579 / 1,311 |
+| `collectors-paused`, `backlog`, `one-site-burst`, `private-siblings` | e607917 | |
+| `late-locks`; `outages`; `one-site` | bfcf705; 1b77842; 4e5d26b | |
+| `handoff-crash-points` | It carried over at 401a4ba, 4e5d26b and e607917. | |
+| `absence-and-disk-loss` | bfcf705 !, with 1 of 3 handoffs; e605871 255 / 3,380 !, with none. Not repeated at 1bdaef4. | 116 / 349 at its release, with 1 of 3 |
+
+The batch of 4e5d26b was started late by mistake, so its figures are doubtful. Its `dishonest` gave 1,138 / 7,845.
+
+## Findings
+
+**A throttled host counted as absent, which made everyone slower.** In `dishonest-collectors` every member acknowledges,
+yet each validator downloaded 25 MB instead of 10, and the hosts were 98% busy. The quorum of acknowledgements arrived
+quickly, so K8's window did not grow, and dealers encrypted to the late receivers. Since 1bdaef4 a window grows at least
+threefold while arrivals continue: 9.8 and 13.4 MB. `dishonest` still took 14.3 MB, and its best run had 9.6.
+
+**Longer timers showed no gain.** Three concurrent runs of `dishonest` had p99 1,686 with a `vote_timeout` of 1.3 s, 1,235 with
+a `retry_delay` of 1,150 ms, and 1,027 with the defaults. Both changes together had given 1,007. The hosts matter more, so the defaults stay.
+
+**Rule C10 slowed forks.** Without it, `forks` fell from p99 3,245 to 1,394, and `dishonest` did not change.
+
+**A round costs more than in 0.2:** 10.7 against 8.3 core-ms on the same hosts. With exactly `q` correct members, the
+slowest host decides the latency, so processor time is the first thing to reduce.
+
+## Seeds
+
+At about 1b77842, 2 of 100,000 seeds failed. Seed 14281 was a panic without an anchor, fixed in 9c2222a. Seed 48712 led to the
+assumption on anchors in `docs/security.md`. At 1bdaef4, two others failed, both with four members:
+
+- **Seed 33802 halts.** A member is isolated for two epochs. Two of the three members that it knows retire, and the third is
+  dishonest. The correct members are now its guests, and it accepts a guest's certificates only during recovery.
+- **Seed 48797 leaves one node in recovery,** while the chain continues. It has no anchor, and only one other genesis
+  member still runs. That matches the assumption on anchors, but the simulated operator does not supply one. The check is unchanged.
