@@ -35,6 +35,9 @@ pub(crate) struct Peers {
     heartbeat_at: Duration,
     /// The nonce and time of the last probe.
     probe: Option<(Bytes<16>, Duration)>,
+    /// The guest that was polled last, and the nonce, until it is answered.
+    guest_poll: Option<(PeerId, Bytes<16>)>,
+    next_guest_poll_at: Duration,
 }
 
 impl Peers {
@@ -147,6 +150,25 @@ impl Peers {
             }
         }
         context.send_message(recipients, Message::Poll { nonce });
+    }
+
+    /// Polls `guest`, unless a quorum of the admitted peers was heard recently. After a long partition, the known
+    /// members may have retired, so that only guests can report the current committee.
+    pub fn poll_guest(&mut self, context: &mut Context, guest: PeerId, lane: Lane) {
+        let is_recent = |time| context.now < time + context.config.presence_timeout;
+        let present = self.admitted.values().filter(|state| is_recent(state.heard_at.unwrap_or_default()));
+        if context.now < self.next_guest_poll_at || present.count() + 1 >= context.get_quorum() {
+            return;
+        }
+        self.next_guest_poll_at = context.now + context.config.heartbeat_interval;
+        let nonce = Bytes(context.rng.generate_array());
+        self.guest_poll = Some((guest, nonce));
+        context.send_payload(vec![guest], lane, Message::Poll { nonce }.encode().into());
+    }
+
+    /// Returns whether `nonce` is that of the unanswered poll of `guest`.
+    pub fn accept_guest_reply(&mut self, guest: PeerId, nonce: Bytes<16>) -> bool {
+        self.guest_poll.take_if(|sent| *sent == (guest, nonce)).is_some()
     }
 
     /// Returns whether `nonce` is that of the unanswered heartbeat to `peer`.

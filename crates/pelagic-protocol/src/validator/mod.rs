@@ -132,8 +132,11 @@ impl Validator {
                 if self.server.admit_request(context, peer) {
                     let status = Message::Status(Box::new(build_peer_status(replica, nonce)));
                     context.send_payload(vec![peer], lane, status.encode().into());
-                    if !self.peers.is_admitted(&peer) && self.catch_up.needs_contacts(&replica.ledger) {
-                        self.downloader.sources.add_contact(context, peer);
+                    if !self.peers.is_admitted(&peer) {
+                        self.peers.poll_guest(context, peer, lane);
+                        if self.catch_up.needs_contacts(&replica.ledger) {
+                            self.downloader.sources.add_contact(context, peer);
+                        }
                     }
                 }
             }
@@ -193,7 +196,10 @@ impl Validator {
                     || self.peers.accept_heartbeat(&peer, &status.nonce)
                     || self.peers.accept_probe(self.context.now, &peer, &status.nonce)
             }
-            false => is_recovery_reply && self.server.admit_request(&self.context, peer),
+            false => {
+                (is_recovery_reply || self.peers.accept_guest_reply(peer, status.nonce))
+                    && self.server.admit_request(&self.context, peer)
+            }
         };
         if !is_solicited {
             return Ok(());
