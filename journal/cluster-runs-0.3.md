@@ -6,7 +6,7 @@ a violation of P6. Builds of experiments are not in the history.
 
 | Scenario | Build and result | 0.2.0 |
 | --- | --- | --- |
-| `ordinary-network` | 79b424d 475 / 2,684 !, with a handoff of 92 s and 6.6 core-s | 601 / 19,562 ! |
+| `ordinary-network` | 79b424d 475 / 2,684 !, with a handoff of 92 s and 6.6 core-s; 1bdaef4, as the only deployment, 450 / 764, with 70 s and 4.9 core-s | 601 / 19,562 ! |
 | `steady-loss` | 0925676 438 / 593; 4e5d26b 414 / 527 | 544 / 761 |
 | `paused-with-loss`, `false-accusers` | 401a4ba | |
 | `no-faults` | 401a4ba 242 / 457; e605871 290 / 534 | 269 / 505 |
@@ -38,9 +38,12 @@ slowest host decides the latency, so processor time is the first thing to reduce
 ## Seeds
 
 At about 1b77842, 2 of 100,000 seeds failed. Seed 14281 was a panic without an anchor, fixed in 9c2222a. Seed 48712 led to the
-assumption on anchors in `docs/security.md`. At 1bdaef4, two others failed, both with four members:
+assumption on anchors in `docs/security.md`. At 1bdaef4, three others failed:
 
 - **Seed 33802 halts.** A member is isolated for two epochs. Two of the three members that it knows retire, and the third is
   dishonest. The correct members are now its guests, and it accepts a guest's certificates only during recovery.
+  Fixed by rule B8.
+- **Seed 40682 never ends.** A restarted node, whose log is behind a final sharing, generates a fresh key, erases it as
+  obsolete, and repeats. Fixed: it generates one key per position.
 - **Seed 48797 leaves one node in recovery,** while the chain continues. It has no anchor, and only one other genesis
   member still runs. That matches the assumption on anchors, but the simulated operator does not supply one. The check is unchanged.
