@@ -47,3 +47,5 @@ assumption on anchors in `docs/security.md`. At 1bdaef4, three others failed:
   obsolete, and repeats. Fixed: it generates one key per position.
 - **Seed 48797 leaves one node in recovery,** while the chain continues. It has no anchor, and only one other genesis
   member still runs. That matches the assumption on anchors, but the simulated operator does not supply one. The check is unchanged.
+
+With both fixes, at aac2016, seed 48797 is the only failure among the first 100,008.
