@@ -15,6 +15,7 @@ a violation of P6. Builds of experiments are not in the history.
 | `forks`, never with a handoff | 0925676 818 / 2,135 !; 401a4ba 983 / 2,695 !; e607917 763 / 3,245 !; 6c62929 664 / 1,537; e605871 631 / 1,285 | 653 / 1,434; 579 / 1,311 |
 | `collectors-paused`, `backlog`, `one-site-burst`, `private-siblings` | e607917 | |
 | `late-locks`; `outages`; `one-site` | bfcf705; 1b77842; 4e5d26b | |
+| The scheduled upgrade on one machine | 1bdaef4 | 10.4–12.3 s at its release |
 | `handoff-crash-points` | It carried over at 401a4ba, 4e5d26b and e607917. | |
 | `absence-and-disk-loss` | bfcf705 !, with 1 of 3 handoffs; e605871 255 / 3,380 !, with none. Not repeated at 1bdaef4. | 116 / 349 at its release, with 1 of 3 |
 
