@@ -14,7 +14,7 @@ use pelagic_crypto::threshold::aggregate_signatures;
 use pelagic_dkg::{PublicSharing, Registration};
 use zeroize::Zeroizing;
 
-use crate::context::Context;
+use crate::context::{Context, Environment};
 use crate::finality::{Epochs, Ledger};
 use crate::job::JobResult;
 use crate::reconfiguration::ControlLog;
@@ -199,16 +199,20 @@ impl Fixture {
         self.genesis.committee.get_peer(index)
     }
 
-    pub fn create_context(&self, index: u16) -> Context {
+    pub fn create_environment(&self, index: u16) -> Environment {
         let own_peer = self.get_peer(index);
         let own_keys = self.keys[usize::from(index)].derive_public_keys();
-        let mut context =
-            Context::new(Duration::ZERO, Config::default(), self.genesis.clone(), own_keys, [2; 32]);
+        let mut environment =
+            Environment::new(Duration::ZERO, Config::default(), self.genesis.clone(), own_keys);
         let mut peers: Vec<PeerId> =
             self.genesis.committee.iterate_peers().filter(|peer| *peer != own_peer).collect();
         peers.sort_unstable();
-        context.admitted_peers = peers.into();
-        context
+        environment.set_admitted_peers(peers.into());
+        environment
+    }
+
+    pub fn create_context(&self, index: u16) -> Context {
+        Context::new(self.create_environment(index), [2; 32])
     }
 
     pub fn create_genesis_header(&self) -> OpenHeader {

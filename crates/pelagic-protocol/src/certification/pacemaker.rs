@@ -63,7 +63,7 @@ impl Pacemaker {
         {
             return false;
         }
-        context.timers.set_timer(Timer::Agreement, context.now + context.config.min_retry_interval);
+        context.set_timer(Timer::Agreement, context.now + context.config.min_retry_interval);
         backoff.expiry_count += u32::from(is_overloaded(context));
         *self = Self {
             started_at: Some(context.now),
@@ -114,8 +114,7 @@ mod tests {
             context.trigger_timer(Timer::Agreement);
             let expiries = (0..10_000).step_by(10).filter(|elapsed_ms| {
                 fixture.advance_with_queue(context, start + Duration::from_millis(*elapsed_ms), *queueing_ms);
-                context.timers.poll_expired_timer(context.now).is_some()
-                    && pacemaker.poll_expiry(context, backoff, step_count)
+                context.poll_expired_timer().is_some() && pacemaker.poll_expiry(context, backoff, step_count)
             });
             expiries.take(count).collect()
         }

@@ -98,7 +98,7 @@ impl Proposals {
         }
         // The signer keeps one quorum of each kind, and the proposer may hold another.
         let Some(quorum) = quorum.take() else { return false };
-        match context.hasher.verify_quorum(quorum, instance.committee, None) {
+        match context.get_hasher().verify_quorum(quorum, instance.committee, None) {
             Ok(quorum) => signer.cast_justified_vote(&quorum),
             Err(misbehavior) => {
                 context.report_misbehavior(instance.committee.get_peer(sender), misbehavior);

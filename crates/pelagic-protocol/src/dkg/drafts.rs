@@ -75,7 +75,7 @@ impl DraftSource for OpenDrafts<'_> {
             .map(|peer| self.registry.find_verified(&peer).cloned())
             .collect();
         let (open, inputs) = (open.clone(), self.inputs.clone());
-        let (genesis_hash, mut rng) = (context.genesis.hash, context.rng.fork());
+        let (genesis_hash, mut rng) = (context.genesis.hash, context.get_rng().fork());
         Preparation::Ready(Box::new(move |store| {
             CheckedEntry::check_open(store, &genesis_hash, open, &inputs, &known, &mut rng)
         }))

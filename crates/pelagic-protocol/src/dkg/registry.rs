@@ -132,7 +132,7 @@ impl Registry {
         let batch: Vec<_> = self.inbox.extract_if(.., is_due).filter_map(attach_index).collect();
         if !batch.is_empty() {
             self.is_verifying = true;
-            let (genesis_hash, mut rng) = (context.genesis.hash, context.rng.fork());
+            let (genesis_hash, mut rng) = (context.genesis.hash, context.get_rng().fork());
             context.spawn_job(JobQueue::Storage, move |_| {
                 let owners: Vec<PeerId> = batch.iter().map(|(index, _)| receivers.get_peer(*index)).collect();
                 let results = VerifiedRegistration::verify_registrations(
@@ -183,8 +183,8 @@ impl Registry {
             None if std::mem::replace(&mut self.has_generated_key, true) => {}
             None => context.generate_secret(signer, SecretName::FreshKey(self.position)),
             Some(key) => {
-                self.own =
-                    Some(key.create_registration(&context.genesis.hash, needs_share, &mut context.rng));
+                let genesis_hash = context.genesis.hash;
+                self.own = Some(key.create_registration(&genesis_hash, needs_share, context.get_rng()));
                 self.repeat_registration(context, members.iterate_peers());
             }
         }

@@ -40,7 +40,7 @@ impl TestCeremony {
         let (mut context, committee) = (fixture.create_context(0), fixture.genesis.committee.clone());
         let create_key = |_| {
             ReceiverKey::Inherited(Some(Bytes(
-                DecryptionKey::generate(&mut context.rng).get_encryption_key(),
+                DecryptionKey::generate(context.get_rng()).get_encryption_key(),
             )))
         };
         let open = Open {
@@ -50,7 +50,7 @@ impl TestCeremony {
         let parameters =
             CeremonyParameters::new(fixture.genesis.hash, open, committee.clone(), committee, None).unwrap();
         let board = Board::new(Arc::new(parameters), fixture.create_signer(0, &[]).create_exemption());
-        Self { secret: SecretScalar::generate(&mut context.rng), context, board, fixture }
+        Self { secret: SecretScalar::generate(context.get_rng()), context, board, fixture }
     }
 
     /// Returns the dealing of `dealer` with a new completion, which encrypts to the last member.
@@ -74,7 +74,7 @@ impl TestCeremony {
                 &dealing,
                 &self.secret,
                 &[absent],
-                &mut self.context.rng,
+                self.context.get_rng(),
             ),
             signature: Bytes([0; 80]),
         };

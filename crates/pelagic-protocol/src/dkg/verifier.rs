@@ -165,7 +165,7 @@ mod tests {
             .iter()
             .map(|items| (dealing.clone(), HashedCompletion::decode(&items.responses[1].1).unwrap(), None));
         let verdicts =
-            CheckedCompletion::check_completions(store.get_parameters(), items, &mut ceremony.context.rng);
+            CheckedCompletion::check_completions(store.get_parameters(), items, ceremony.context.get_rng());
         assert_eq!(Vec::from_iter(verdicts.iter().map(Option::is_some)), expected);
     }
 

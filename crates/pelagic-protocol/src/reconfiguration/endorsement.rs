@@ -168,7 +168,7 @@ impl Endorser {
             if let Some(Verdict::Valid(checked)) =
                 account.unanswered.and_then(|draft| self.verdicts.get(&draft))
                 && signer.request_endorsement(
-                    &mut context.hasher,
+                    context.get_hasher(),
                     epochs,
                     checked,
                     self.committee.get_peer(*proposer),

@@ -37,7 +37,7 @@ impl Recovery {
     /// Each [`Stage`] on the Certification lane lasts `delay`. Zero skips them.
     pub fn new(context: &mut Context, delay: Duration) -> Self {
         Self {
-            poll: RecoveryPoll::new(&mut context.rng),
+            poll: RecoveryPoll::new(context.get_rng()),
             polled: BTreeSet::new(),
             poll_at: context.now,
             poll_count: 0,

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::context::Context;
+use crate::context::{Context, RootContext};
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
-use crate::replica::Replica;
+use crate::replica::{ControlState, Replica};
 use crate::sync::{Download, Downloader, HistorySync, Priority, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
@@ -64,7 +64,7 @@ impl CatchUp {
 
     /// Polls anew, because earlier replies came from another committee, or could not be verified.
     pub fn restart_recovery(&mut self, context: &mut Context, replica: &mut Replica) {
-        replica.signer.suspend_signing();
+        replica.get_signer_mut().suspend_signing();
         self.recovery = Some(Recovery::new(context, Duration::ZERO));
         if matches!(self.publication, Publication::Awaiting(_)) {
             self.publication = Publication::Recovering;
@@ -116,11 +116,14 @@ impl CatchUp {
         replica: &mut Replica,
         downloader: &mut Downloader,
     ) -> bool {
-        let (Replica { signer, ledger, log, objects, .. }, now) = (replica, context.now);
-        if !self.needs_contacts(ledger) {
+        if !self.needs_contacts(replica.get_ledger()) {
             downloader.sources.clear_contacts();
         }
-        self.history.fetch_missing(context, downloader, ledger);
+        if self.history.fetch_missing(context, downloader, replica.get_ledger()) {
+            replica.reopen_missing();
+        }
+        let (ControlState { signer, ledger, log, objects }, now) =
+            (replica.borrow_control_state(), context.now);
         let head = log.get_head();
         if let Some(certificate) = ledger.find_epoch_certificate()
             && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)
@@ -164,10 +167,8 @@ impl CatchUp {
         downloader: &mut Downloader,
         is_log_current: bool,
     ) {
-        let (Some(recovery), Replica { signer, ledger, log, .. }) = (&mut self.recovery, &mut *replica)
-        else {
-            return;
-        };
+        let Some(recovery) = &mut self.recovery else { return };
+        let ControlState { signer, ledger, log, .. } = replica.borrow_control_state();
         let is_synchronized = is_log_current && log.is_head_undecided() && self.history.is_caught_up(ledger);
         let build_proof =
             || recovery.get_poll().build_proof(signer.get_recovery_requirements(), ledger, log.get_epochs());
@@ -175,25 +176,25 @@ impl CatchUp {
             return recovery.repeat_polls(context, downloader.sources.iterate_contacts());
         };
         self.recovery = None;
-        for (peer, misbehavior) in signer.start_signing(proof, &mut context.hasher, log.get_epochs()) {
+        for (peer, misbehavior) in signer.start_signing(proof, context.get_hasher(), log.get_epochs()) {
             context.report_misbehavior(peer, misbehavior);
         }
         if matches!(self.publication, Publication::Recovering) {
             let certified_height =
-                replica.ledger.get_highest_certified().map(|highest| Height::from_certificate(highest));
+                replica.get_ledger().get_highest_certified().map(|highest| Height::from_certificate(highest));
             let highest_height =
-                replica.ledger.get_highest_final_height().max(certified_height.unwrap_or_default());
+                replica.get_ledger().get_highest_final_height().max(certified_height.unwrap_or_default());
             self.publication = Publication::Awaiting(highest_height);
         }
         context.report_event(Event::Recovered);
-        context.announce_inventory(&replica.signer);
+        context.announce_inventory(replica.get_signer());
         context.trigger_timer(Timer::Agreement);
     }
 
     /// Tells the driver the highest height to serve.
-    pub fn publish_height(&mut self, context: &mut Context, replica: &Replica) {
-        let final_height = replica.ledger.get_final_height();
-        let height = replica.ledger.find_final(final_height).map(|_| final_height);
+    pub fn publish_height(&mut self, context: &mut RootContext, replica: &Replica) {
+        let final_height = replica.get_ledger().get_final_height();
+        let height = replica.get_ledger().find_final(final_height).map(|_| final_height);
         let is_first = match self.publication {
             // At a handoff height, only the next committee can say whether a higher one is final.
             Publication::Awaiting(required_height)
@@ -206,7 +207,9 @@ impl CatchUp {
             _ => return,
         };
         self.publication = Publication::Published(height);
-        height.into_iter().for_each(|height| context.push_effect(Effect::PublishHeight(height.0)));
+        if let Some(height) = height {
+            context.push_effect(Effect::PublishHeight(height.0));
+        }
         if is_first {
             context.push_effect(Effect::CaughtUp);
         }

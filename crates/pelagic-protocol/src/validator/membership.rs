@@ -4,7 +4,7 @@ use pelagic_certificate::Certificate;
 
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
-use crate::replica::Replica;
+use crate::replica::{ControlState, Replica};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 
@@ -24,7 +24,8 @@ pub(super) enum MembershipSearch {
 impl MembershipSearch {
     /// Returns whether a committee lists this validator.
     pub fn poll_membership(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
-        let Replica { schedule, signer, ledger, objects, .. } = replica;
+        let schedule = *replica.get_schedule();
+        let ControlState { signer, ledger, objects, .. } = replica.borrow_control_state();
         let searched_epoch = match *self {
             // A joiner holds its initial key.
             Self::Unstarted

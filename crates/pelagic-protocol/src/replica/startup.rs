@@ -6,12 +6,12 @@ use std::ops::RangeInclusive;
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
 
-use crate::context::Context;
+use super::Replica;
+use crate::context::RootContext;
 use crate::finality::{Blocks, Ledger};
 use crate::io::{Effect, StartError, Startup};
 use crate::migration::{convert_records, erase_legacy_keys};
 use crate::reconfiguration::ControlLog;
-use crate::replica::Replica;
 use crate::safety::Signer;
 use crate::sync::Objects;
 use crate::types::evidence::CONFLICT_PREFIX;
@@ -34,7 +34,7 @@ pub fn check_anchor(genesis: &Genesis, anchor: &TrustAnchor) -> Result<(), Start
 }
 
 /// Gives the ledger the group key of the control log. Returns whether it had none.
-pub(super) fn adopt_group_key(context: &mut Context, replica: &mut Replica) -> Result<bool, StartError> {
+pub(crate) fn adopt_group_key(context: &mut RootContext, replica: &mut Replica) -> Result<bool, StartError> {
     let Some(group_key) = replica.log.get_group_key() else { return Ok(false) };
     if let Some(anchor) = replica.ledger.get_anchor() {
         return if anchor.get_group_public_key().to_bytes() == group_key.0 {
@@ -71,8 +71,8 @@ fn trim_corrupt_ends(
 }
 
 /// Returns the replica, and whether this validator has been a member.
-pub(super) fn restore_replica(
-    context: &mut Context,
+pub(crate) fn restore_replica(
+    context: &mut RootContext,
     startup: Startup,
     store: &dyn SecretStore,
 ) -> Result<(Replica, bool), StartError> {
@@ -156,7 +156,7 @@ mod tests {
     #[test]
     fn corrupt_highest_records_bound_the_signer_but_are_not_final() {
         let fixture = Fixture::new(4);
-        let mut context = fixture.create_context(0);
+        let mut context = RootContext::new(fixture.create_environment(0), [0; 32]);
         let startup = Startup {
             genesis: fixture.genesis.clone(),
             keys: fixture.keys[0].clone(),

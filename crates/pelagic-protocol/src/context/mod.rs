@@ -1,0 +1,263 @@
+//! What every component is called with: a read-only [`Environment`], an append-only [`Outbox`], and randomness.
+
+mod environment;
+mod outbox;
+mod root;
+
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use environment::Environment;
+use outbox::Outbox;
+use pelagic_crypto::random::RandomGenerator;
+pub(crate) use root::RootContext;
+
+use crate::io::{Effect, Event};
+use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
+use crate::pacing::Broadcasts;
+use crate::safety::{SecretAccess, SecretName, Signer};
+use crate::timer::Timer;
+use crate::types::completion::CeremonyParameters;
+use crate::types::hasher::Hasher;
+use crate::types::identifiers::PeerId;
+use crate::types::message::{Lane, Message};
+use crate::types::misbehavior::Misbehavior;
+use crate::types::store::Store;
+
+/// Dereferences to the [`Environment`], but not mutably. Only the [`RootContext`] changes it, and drains the outbox.
+pub(crate) struct Context {
+    environment: Environment,
+    outbox: Outbox,
+    broadcasts: Broadcasts,
+    rng: RandomGenerator,
+    hasher: Hasher,
+    is_lagging: bool,
+}
+
+impl Deref for Context {
+    type Target = Environment;
+
+    fn deref(&self) -> &Environment {
+        &self.environment
+    }
+}
+
+impl Context {
+    pub fn new(environment: Environment, seed: [u8; 32]) -> Self {
+        Self {
+            hasher: Hasher::new(environment.genesis.clone()),
+            environment,
+            outbox: Outbox::default(),
+            broadcasts: Broadcasts::default(),
+            rng: RandomGenerator::from_seed(seed),
+            is_lagging: false,
+        }
+    }
+
+    pub fn get_rng(&mut self) -> &mut RandomGenerator {
+        &mut self.rng
+    }
+
+    pub fn get_hasher(&mut self) -> &mut Hasher {
+        &mut self.hasher
+    }
+
+    pub fn get_hasher_and_rng(&mut self) -> (&mut Hasher, &mut RandomGenerator) {
+        (&mut self.hasher, &mut self.rng)
+    }
+
+    /// Records whether finality lags behind the chain (C9).
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        self.is_lagging = is_lagging;
+    }
+
+    /// Returns the queueing delay if this validator is overloaded: it has a queue, and finality lags.
+    /// `f` peers can sometimes fake the queue, so that alone must not delay a view change.
+    pub fn find_overload_delay(&self) -> Option<Duration> {
+        (self.is_lagging && self.is_congested()).then(|| self.get_queueing_delay())
+    }
+
+    /// Makes `timer` expire at `deadline`, unless it already expires earlier.
+    pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
+        self.outbox.set_timer(timer, deadline);
+    }
+
+    /// Makes `timer` expire at once.
+    pub fn trigger_timer(&mut self, timer: Timer) {
+        self.set_timer(timer, self.now);
+    }
+
+    /// Sets the control timer after a delay in which more messages of the same burst arrive.
+    pub fn schedule_control(&mut self) {
+        self.set_timer(Timer::Control, self.now + self.get_control_delay());
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise sets `timer` for it.
+    pub fn poll_deadline(&mut self, timer: Timer, deadline: Duration) -> bool {
+        if self.now < deadline {
+            self.set_timer(timer, deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// Like [`Self::poll_deadline`], but moves a passed `deadline` to one `interval` from now.
+    pub fn poll_interval(&mut self, timer: Timer, deadline: &mut Duration, interval: Duration) -> bool {
+        let is_due = self.now >= *deadline;
+        if is_due {
+            *deadline = self.now + interval;
+        }
+        self.set_timer(timer, *deadline);
+        is_due
+    }
+
+    /// Returns up to `count` distinct, uniformly random elements of `peers`.
+    pub fn sample_peers(&mut self, peers: impl IntoIterator<Item = PeerId>, count: usize) -> Vec<PeerId> {
+        sample_items(&mut self.rng, peers.into_iter().collect(), count)
+    }
+
+    /// Sends `message` on its lane. `recipients` may include this validator.
+    pub fn send_message(
+        &mut self,
+        recipients: impl IntoIterator<Item = PeerId>,
+        message: impl Into<Message>,
+    ) {
+        let (recipients, message): (Vec<PeerId>, Message) =
+            (recipients.into_iter().collect(), message.into());
+        let is_local = recipients.contains(&self.own_peer);
+        self.send_payload(
+            recipients,
+            message.get_lane().unwrap_or(Lane::Background),
+            message.encode().into(),
+        );
+        if is_local {
+            self.outbox.push_local_message(message);
+        }
+    }
+
+    /// Sends `message` to a few `recipients` at a time, in random order. They may include this validator.
+    pub fn send_paced(&mut self, recipients: impl IntoIterator<Item = PeerId>, message: impl Into<Message>) {
+        let message: Message = message.into();
+        let (own, others): (Vec<PeerId>, Vec<PeerId>) =
+            recipients.into_iter().partition(|peer| *peer == self.own_peer);
+        let others = sample_items(&mut self.rng, others, usize::MAX);
+        let lane = message.get_lane().unwrap_or(Lane::Background);
+        self.broadcasts.push_message(self.now, others, lane, message.encode().into());
+        if !own.is_empty() {
+            self.outbox.push_local_message(message);
+        }
+        self.advance_broadcasts();
+    }
+
+    /// Sends the batches of paced messages that are due.
+    pub fn advance_broadcasts(&mut self) {
+        while let Some((recipients, lane, payload)) =
+            self.broadcasts.poll_batch(self.now, &self.environment.pace)
+        {
+            self.send_payload(recipients, lane, payload);
+        }
+        if let Some(deadline) = self.broadcasts.get_deadline() {
+            self.set_timer(Timer::Upload, deadline);
+        }
+    }
+
+    /// Sends an encoded message to the `recipients` other than this validator.
+    pub fn send_payload(&mut self, mut recipients: Vec<PeerId>, lane: Lane, payload: Arc<[u8]>) {
+        recipients.retain(|peer| *peer != self.own_peer);
+        if !recipients.is_empty() {
+            self.outbox.push_effect(Effect::Send { recipients, lane, payload });
+        }
+    }
+
+    /// Runs `task` in the background. Its result returns as an input.
+    pub fn spawn_job<T: Into<JobResult>>(
+        &mut self,
+        queue: JobQueue,
+        task: impl FnOnce(&dyn Store) -> io::Result<T> + Send + 'static,
+    ) {
+        self.outbox
+            .push_effect(Effect::RunJob(Job { queue, task: Box::new(|store, _| task(store).map(T::into)) }));
+    }
+
+    /// Like [`Self::spawn_job`], for a `task` that has `safety` write or erase secrets.
+    pub fn spawn_secret_job<T: Into<JobResult>>(
+        &mut self,
+        queue: JobQueue,
+        task: impl FnOnce(SecretAccess<'_>) -> io::Result<T> + Send + 'static,
+    ) {
+        self.outbox.push_effect(Effect::RunJob(Job {
+            queue,
+            task: Box::new(|_, secrets| task(secrets).map(T::into)),
+        }));
+    }
+
+    /// Runs `task`, the arithmetic of a ceremony with these `parameters`, in the background.
+    pub fn spawn_session_job(
+        &mut self,
+        parameters: &Arc<CeremonyParameters>,
+        task: impl FnOnce(&CeremonyParameters, &mut RandomGenerator) -> SessionResult + Send + 'static,
+    ) {
+        let (parameters, mut rng) = (parameters.clone(), self.rng.fork());
+        self.spawn_job(JobQueue::Arithmetic, move |_| {
+            Ok(CeremonyResult::Session(parameters.get_id(), task(&parameters, &mut rng)))
+        });
+    }
+
+    /// Has `signer` generate the secret `name`, and stores it in the background.
+    pub fn generate_secret(&mut self, signer: &mut Signer, name: SecretName) {
+        if let Some(secret) = signer.get_keys_mut().generate_secret(name, &mut self.rng) {
+            self.spawn_secret_job(JobQueue::Storage, |store| {
+                secret.write_to(store).map(JobResult::SecretStored)
+            });
+        }
+    }
+
+    /// Tells the admitted peers what `signer` stores.
+    pub fn announce_inventory(&mut self, signer: &Signer) {
+        self.send_paced(self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
+    }
+
+    pub fn report_event(&mut self, event: Event) {
+        self.outbox.push_effect(Effect::Report(event));
+    }
+
+    /// Reports `peer`, which also bans it for a while.
+    pub fn report_misbehavior(&mut self, peer: PeerId, reason: Misbehavior) {
+        debug_assert_ne!(peer, self.own_peer, "this validator rejected its own message: {reason}");
+        self.report_event(Event::InvalidMessage { peer: Some(peer), reason });
+    }
+}
+
+/// Returns up to `count` uniformly random elements of `items`, in random order.
+pub(crate) fn sample_items<T>(rng: &mut RandomGenerator, mut items: Vec<T>, count: usize) -> Vec<T> {
+    for index in 0..count.min(items.len()) {
+        let offset = rng.generate_u64() % (items.len() - index) as u64;
+        items.swap(index, index + offset as usize);
+    }
+    items.truncate(count);
+    items
+}
+
+/// A unit test has the role of the validator.
+#[cfg(test)]
+impl std::ops::DerefMut for Context {
+    fn deref_mut(&mut self) -> &mut Environment {
+        &mut self.environment
+    }
+}
+
+#[cfg(test)]
+impl Context {
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.outbox.poll_effect()
+    }
+
+    pub fn poll_expired_timer(&mut self) -> Option<Timer> {
+        self.outbox.poll_expired_timer(self.environment.now)
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.outbox.get_deadline()
+    }
+}
