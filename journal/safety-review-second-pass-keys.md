@@ -19,17 +19,22 @@ joiner never got its share, and nothing was final in 1,200 s.
 | Copy the whole file | Not built. Each file may be corrupt in another range. |
 | Write that bundle to its own blob, from any intact copy | Chosen. A fetched bundle is stored in the same way. |
 
-## 2. A rolled-back endorser recovers its share, but not its bundles. Not fixed in the code
+## 2. A rolled-back endorser recovers its share, but not its bundles. Fixed
 
 An endorser's disk returns to a moment after its acknowledgements and before its endorsement. It derives its share, and its
 open instances are decided, so the assumptions no longer counted it as faulty. The epoch carries over, and the other endorser
-loses its disk. Nothing was final in 1,200 s. The test is not on main.
+loses its disk. Nothing was final in 1,200 s.
 
 | option | result |
 | --- | --- |
 | Record the endorsement in the journal | The rollback removes that too. |
-| After a start, fetch every bundle of the live sharings | Not built. A member cannot tell that it had endorsed, so each returning one would download them: by calculation 57 MB with 133 of 400 absent. |
-| Count the member as faulty until a sharing whose ceremony opened after its restart is final | This is the assumption that the argument for P7 needs. It narrows the promise, and repairs nothing. |
+| Count the member as faulty until a sharing whose ceremony opened after its restart is final | The first response. It narrowed the promise, and repaired nothing. |
+| Every member fetches every bundle of every sharing | Not built. Each joiner and slow member would download them in each epoch: by calculation 57 MB with 133 of 400 absent. |
+| Assign each bundle to some members | Not built. With `f` absent, `f` faulty and 40 leavers, each bundle needs 307 of 400. |
+| After a start, fetch the bundles of the ceremonies that had opened, unless the receiver claims a share | Chosen, as R5. A member that runs pays nothing, nor do members that return together. One that returns alone while 132 stay absent downloads the 57 MB once, two bundles at a time, at the rate of a backfill. |
+
+With four members, a downloaded bundle had one copy where R3 needs two, and so had the bundles that 0.2 endorsed. R5 writes the
+second copy in both cases. It also covers a deleted endorsement file, and runs while a ceremony does.
 
 ## Batched proofs of encryption
 
@@ -48,7 +53,7 @@ are `G` and `-G` in equation 6, and fails without that weight.
 
 ## Left open, by reading
 
-- Bundles are checked after a start and at a few changes of the log, not periodically, and not while a ceremony runs.
+- Bundles are checked after a start and at a few changes of the log, not periodically.
 - A member that jumped past a refresh lacks that sharing. If it must then sign a receipt of the skipped epoch again, after a
   power loss elsewhere and a corrupt record, it may need a restart first.
 

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, CertificateError, FinalCertificate};
 use pelagic_dkg::{Complaint, Dealing};
 
+use crate::dkg::SweptBundles;
 use crate::safety::{
     Acknowledgement, CheckedCompletion, CheckedEntry, SecretAccess, SecretName, StoredSecret,
     VerifiedRegistration,
 };
 use crate::types::bytes::Hash;
 use crate::types::completion::CeremonyParameters;
-use crate::types::endorsement_file::EndorsementFile;
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{CeremonyId, LogPosition, PeerId};
 use crate::types::message::Request;
@@ -90,11 +90,7 @@ pub(crate) enum CeremonyResult {
         root: Hash,
         secrets: Vec<StoredSecret>,
     },
-    /// `corrupt` has the bundles of live sharings that cannot be read, if the job has tried them.
-    BundlesSwept {
-        files: Vec<EndorsementFile>,
-        corrupt: Option<Vec<ObjectId>>,
-    },
+    BundlesSwept(SweptBundles),
 }
 
 pub(crate) enum SessionResult {

@@ -1,4 +1,4 @@
-//! Keeps the stored bundles of the live sharings intact, and deletes the others (R3).
+//! Restores the bundles of the live sharings that this validator may have endorsed, and deletes the others (R3, R5).
 
 use std::collections::BTreeSet;
 use std::io;
@@ -7,44 +7,72 @@ use std::sync::Arc;
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::ControlLog;
-use crate::safety::Retention;
-use crate::sync::Objects;
-use crate::types::bundle_file::{BundleFile, write_bundles};
+use crate::safety::{Retention, Signer, count_copies};
+use crate::sync::{Objects, Peers};
+use crate::types::bundle_file::{BundleFile, format_copy_name, is_common_name};
 use crate::types::bytes::Hash;
 use crate::types::endorsement_file::EndorsementFile;
 use crate::types::identifiers::LogPosition;
-use crate::types::object::{BUNDLE_PREFIX, ObjectId};
+use crate::types::object::{BUNDLE_PREFIX, EncodedObject, ObjectId};
 use crate::types::sharing::Sharing;
 use crate::types::sharing_with_open::SharingWithOpen;
-use crate::types::store::Store;
+use crate::types::store::{Store, read_intact_blob};
+
+/// More downloads would take the whole rate from the backfill of the history.
+const MAX_DOWNLOAD_COUNT: usize = 2;
+
+/// A bundle of the sharing `root` that has no intact copy here.
+struct MissingBundle {
+    root: Hash,
+    receiver: u16,
+    id: ObjectId,
+}
+
+/// What a sweep has found on the disk.
+pub(crate) struct SweptBundles {
+    files: Vec<EndorsementFile>,
+    /// `None` if the sweep has read no bundle.
+    missing: Option<Vec<MissingBundle>>,
+}
+
+/// Each change of this causes a sweep.
+#[derive(Clone, PartialEq, Eq)]
+struct SweepScope {
+    head: LogPosition,
+    live_roots: Vec<Hash>,
+    /// The live sharings with a share here that this validator may have endorsed before it lost its disk's contents.
+    recovered_roots: Vec<Hash>,
+    /// Whether a height is final under the newest sharing and no ceremony runs, so that other bundles are obsolete.
+    is_deletion_allowed: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Bundles {
-    /// The head, the live sharings and whether the newest was final, at the last sweep.
-    swept_state: Option<(LogPosition, Vec<Hash>, bool)>,
+    /// The head of the log after recovery. Every ceremony in which an earlier process endorsed has opened below it.
+    recovered_head: Option<LogPosition>,
+    swept_scope: Option<SweepScope>,
+    is_sweeping: bool,
     /// Those that the last sweep found, and that are not known to be obsolete.
     files: Vec<EndorsementFile>,
-    /// The stored bundles that are being fetched again, because absent receivers may need them.
-    corrupt: Vec<ObjectId>,
+    missing: Vec<MissingBundle>,
 }
 
 impl Bundles {
-    pub fn handle_swept(&mut self, files: Vec<EndorsementFile>, corrupt: Option<Vec<ObjectId>>) {
-        self.files = files;
-        if let Some(corrupt) = corrupt {
-            self.corrupt = corrupt;
+    pub fn handle_swept(&mut self, SweptBundles { files, missing }: SweptBundles) {
+        (self.files, self.is_sweeping) = (files, false);
+        if let Some(missing) = missing {
+            self.missing = missing;
         }
     }
 
-    /// `log` must have reached the signer's checkpoint, and `live` must have all its live sharings.
+    /// Recovery must have ended, and `live` must have all live sharings of `log`.
     pub fn advance_bundles(
         &mut self,
         context: &mut Context,
+        signer: &Signer,
         log: &ControlLog,
-        objects: &mut Objects,
         live: &[SharingWithOpen],
     ) {
-        self.corrupt.retain(|id| objects.request_by_id(context, *id, None).is_none());
         let retention = Retention::new(log.get_epochs(), live);
         let is_obsolete = |file: &mut EndorsementFile| {
             retention.is_ceremony_obsolete(file.ceremony)
@@ -54,67 +82,122 @@ impl Bundles {
             context.spawn_job(JobQueue::Arithmetic, move |store| store.delete_blob(&file.to_string()));
         }
 
-        let is_newest_final = log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing());
-        let state =
-            Some((log.get_head(), live.iter().map(SharingWithOpen::get_root).collect(), is_newest_final));
-        if self.swept_state == state || log.get_running().is_some() {
+        let recovered_head = *self.recovered_head.get_or_insert(log.get_head());
+        let recovered = live.iter().filter(|sharing| {
+            sharing.get_ceremony() < recovered_head && signer.get_keys().has_share(&sharing.get_root())
+        });
+        let scope = SweepScope {
+            head: log.get_head(),
+            live_roots: live.iter().map(SharingWithOpen::get_root).collect(),
+            recovered_roots: recovered.map(SharingWithOpen::get_root).collect(),
+            is_deletion_allowed: log.get_running().is_none()
+                && log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing()),
+        };
+        if self.is_sweeping || self.swept_scope.as_ref() == Some(&scope) {
             return;
         }
         // Reading every bundle is expensive, so it happens once per start and per sharing.
-        let is_verification_due = self.swept_state.is_none() || is_newest_final;
-        self.swept_state = state;
+        let previous_scope = self.swept_scope.replace(scope.clone());
+        let is_verification_due = scope.is_deletion_allowed
+            || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
         let live: Vec<_> =
             live.iter().map(|sharing| (sharing.get_root(), sharing.get_sharing().clone())).collect();
+        let copy_count = count_copies(&context.genesis.committee);
+        self.is_sweeping = true;
         context.spawn_job(JobQueue::Arithmetic, move |store| {
             let files = EndorsementFile::list_files(store)?;
-            let corrupt = is_verification_due
-                .then(|| sweep_bundles(store, &files, &live, is_newest_final))
+            let missing = is_verification_due
+                .then(|| sweep_bundles(store, &files, &live, &scope, copy_count))
                 .transpose()?;
-            Ok(CeremonyResult::BundlesSwept { files, corrupt })
+            Ok(CeremonyResult::BundlesSwept(SweptBundles { files, missing }))
         });
+    }
+
+    /// Downloads the missing bundles whose receivers claim no share. Returns whether any of those remains.
+    pub fn fetch_missing(
+        &mut self,
+        context: &mut Context,
+        log: &ControlLog,
+        objects: &mut Objects,
+        peers: &Peers,
+    ) -> bool {
+        let mut download_count = 0;
+        self.missing.retain(|&MissingBundle { root, receiver, id }| {
+            let mut epochs = log.iterate_epochs().map(|(_, epoch)| epoch);
+            let Some(epoch) = epochs.find(|epoch| epoch.get_live_sharings().contains(&root)) else {
+                return false;
+            };
+            let has_share = epoch.own_index == Some(receiver)
+                || peers.claims_share(&epoch.committee.get_peer(receiver), &root) == Some(true);
+            if has_share || download_count == MAX_DOWNLOAD_COUNT {
+                return true;
+            }
+            if objects.request_in_background(context, id).is_none() {
+                download_count += 1;
+                return true;
+            }
+            let copy_count = count_copies(&epoch.committee);
+            context.spawn_job(JobQueue::Arithmetic, move |store| {
+                restore_copies(store, id, &[], copy_count).map(drop)
+            });
+            false
+        });
+        download_count > 0
     }
 }
 
-/// Replaces each corrupt copy of a bundle of the `live` sharings, and returns the bundles that have no intact one. If
-/// `is_newest_final`, which supersedes every earlier ceremony, it deletes the blobs of other bundles.
+/// Restores the copies of the bundles of each sharing of `live` that is endorsed or recovered, and returns the bundles
+/// that have no intact one. If `scope` allows it, it deletes the blobs of the bundles of sharings outside `live`.
 fn sweep_bundles(
     store: &dyn Store,
     files: &[EndorsementFile],
     live: &[(Hash, Arc<Sharing>)],
-    is_newest_final: bool,
-) -> io::Result<Vec<ObjectId>> {
-    let stored = BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?);
-    let (mut needed, mut corrupt) = (BTreeSet::new(), Vec::new());
+    scope: &SweepScope,
+    copy_count: usize,
+) -> io::Result<Vec<MissingBundle>> {
+    let (mut obsolete_names, mut missing) =
+        (BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?), Vec::new());
     for (root, sharing) in live {
-        let entry = files.iter().find(|file| file.root == *root).map(|file| file.entry);
-        let copies: Vec<_> = files.iter().copied().filter(|file| Some(file.entry) == entry).collect();
-        for (_, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
-            let name = id.get_blob_name();
-            let mut file = BundleFile::read_from(store, &name)?;
-            if file.is_none() && (stored.contains(&name) || has_corrupt_copy(store, &copies, &id)?) {
-                match EndorsementFile::find_object(store, &id)? {
-                    Some(bundle) => write_bundles(store, [(name.clone(), bundle)])?,
-                    None => corrupt.push(id),
-                }
-                file = BundleFile::read_from(store, &name)?;
+        let files: Vec<_> = files.iter().copied().filter(|file| file.root == *root).collect();
+        let is_holder = !files.is_empty() || scope.recovered_roots.contains(root);
+        for (receiver, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
+            if is_holder && !restore_copies(store, id, &files, copy_count)? {
+                missing.push(MissingBundle { root: *root, receiver, id });
             }
-            if let Some(file) = file {
-                needed.extend([name, file.common_blob_name]);
+            let name = id.get_blob_name();
+            obsolete_names.remove(&name);
+            obsolete_names.remove(&format_copy_name(&name));
+            if let Some(file) = BundleFile::read_from(store, &name)? {
+                obsolete_names.remove(&file.common_blob_name);
             }
         }
     }
-    // A common part may belong to a bundle that is being fetched again.
-    if is_newest_final && corrupt.is_empty() {
-        stored.difference(&needed).try_for_each(|name| store.delete_blob(name))?;
-    }
-    Ok(corrupt)
+    // A common part may belong to a bundle that is being downloaded.
+    obsolete_names.retain(|name| scope.is_deletion_allowed && (missing.is_empty() || !is_common_name(name)));
+    obsolete_names.iter().try_for_each(|name| store.delete_blob(name))?;
+    Ok(missing)
 }
 
-fn has_corrupt_copy(store: &dyn Store, copies: &[EndorsementFile], id: &ObjectId) -> io::Result<bool> {
-    for copy in copies {
-        if copy.read_intact_object(store, id)?.is_none() {
+/// Writes blobs until those and `files` have `copy_count` intact copies of the bundle `id`, which is 1 or 2. Returns
+/// `false` if there is none to copy.
+fn restore_copies(
+    store: &dyn Store,
+    id: ObjectId,
+    files: &[EndorsementFile],
+    copy_count: usize,
+) -> io::Result<bool> {
+    let mut missing_count = copy_count;
+    for file in files {
+        missing_count -= usize::from(file.read_intact_object(store, &id)?.is_some());
+        if missing_count == 0 {
             return Ok(true);
         }
     }
-    Ok(false)
+    let Some(bundle) = EncodedObject::read_from(store, id)? else { return Ok(false) };
+    bundle.write_to(store)?;
+    let copy_name = format_copy_name(&id.get_blob_name());
+    if missing_count > 1 && read_intact_blob(store, &copy_name)?.is_none() {
+        store.write_blob(&copy_name, &bundle.into_bytes())?;
+    }
+    Ok(true)
 }

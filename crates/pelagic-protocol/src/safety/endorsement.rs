@@ -213,7 +213,7 @@ impl CheckedEntry {
 
 /// Returns how many copies of a sharing each member of `endorsers` stores. The correct endorsers that remain after a
 /// handoff then have two together, so that one corrupt file loses nothing.
-fn count_copies(endorsers: &Committee) -> usize {
+pub(crate) fn count_copies(endorsers: &Committee) -> usize {
     let correct_count = endorsers.get_quorum() + 1 - endorsers.get_weak_quorum();
     2usize.div_ceil(correct_count - usize::from(endorsers.get_churn_limit()))
 }

@@ -32,7 +32,7 @@ mod wal;
 
 pub use completions::is_endorser_exempt;
 pub(crate) use completions::{CheckedCompletion, Exemption};
-pub(crate) use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration};
+pub(crate) use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration, count_copies};
 #[cfg(test)]
 pub(crate) use recovery::RecoveryProof;
 pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, compute_decided_head};

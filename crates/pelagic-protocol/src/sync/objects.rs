@@ -33,7 +33,7 @@ pub(crate) struct Objects {
     /// With the time of the last use.
     cache: BTreeMap<ObjectId, (Content, Duration)>,
     /// The absent objects that were asked for since the last [`Self::fetch_absent`], and who may hold each.
-    needed: BTreeMap<ObjectId, Option<PeerId>>,
+    needed: BTreeMap<ObjectId, (Priority, Option<PeerId>)>,
 }
 
 impl Objects {
@@ -58,6 +58,21 @@ impl Objects {
         id: ObjectId,
         holder: Option<PeerId>,
     ) -> Option<Object> {
+        self.request_with_priority(context, id, Priority::Finality, holder)
+    }
+
+    /// Like [`Self::request_by_id`], for an object whose download waits for the rate (B4).
+    pub fn request_in_background(&mut self, context: &mut Context, id: ObjectId) -> Option<Object> {
+        self.request_with_priority(context, id, Priority::Backfill, None)
+    }
+
+    fn request_with_priority(
+        &mut self,
+        context: &mut Context,
+        id: ObjectId,
+        priority: Priority,
+        holder: Option<PeerId>,
+    ) -> Option<Object> {
         let Some((content, used_at)) = self.cache.get_mut(&id) else {
             self.load_object(context, id, move |store| {
                 // No proposer circulates a CarryOver.
@@ -77,7 +92,7 @@ impl Objects {
         match content {
             Content::Loaded(object) => return Some(object.clone()),
             Content::Pending => {}
-            Content::Absent => drop(self.needed.insert(id, holder)),
+            Content::Absent => drop(self.needed.insert(id, (priority, holder))),
         }
         None
     }
@@ -109,9 +124,9 @@ impl Objects {
         downloader: &mut Downloader,
         likely_holders: impl Iterator<Item = PeerId> + Clone,
     ) {
-        for (id, holder) in std::mem::take(&mut self.needed) {
+        for (id, (priority, holder)) in std::mem::take(&mut self.needed) {
             let holder = holder.or_else(|| context.sample_peers(likely_holders.clone(), 1).pop());
-            downloader.require_item(Download::new(context, Request::Object(id), Priority::Finality, holder));
+            downloader.require_item(Download::new(context, Request::Object(id), priority, holder));
         }
         self.cache.retain(|_, (content, used_at)| match content {
             Content::Pending => true,

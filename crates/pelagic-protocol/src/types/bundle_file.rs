@@ -9,6 +9,8 @@ use super::bytes::{Bytes, Hash};
 use super::object_id::BUNDLE_PREFIX;
 use super::store::{Store, read_intact_blob};
 
+const COMMON_INFIX: &str = "common-";
+
 /// A stored bundle, not yet compared with its digest.
 pub struct BundleFile {
     pub bundle: Vec<u8>,
@@ -16,7 +18,17 @@ pub struct BundleFile {
 }
 
 fn format_common_name(hash: Hash) -> String {
-    format!("{BUNDLE_PREFIX}common-{hash}")
+    format!("{BUNDLE_PREFIX}{COMMON_INFIX}{hash}")
+}
+
+/// Returns whether the blob `name` is the common part of some bundles.
+pub(crate) fn is_common_name(name: &str) -> bool {
+    name.contains(COMMON_INFIX)
+}
+
+/// Returns the name of the blob with a second, whole copy of the bundle `name`, which shares no blob with the first.
+pub(crate) fn format_copy_name(name: &str) -> String {
+    format!("{name}-copy")
 }
 
 impl BundleFile {

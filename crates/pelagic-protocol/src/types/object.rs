@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pelagic_dkg::PublicSharing;
 
-use super::bundle_file::{BundleFile, write_bundles};
+use super::bundle_file::{BundleFile, format_copy_name, write_bundles};
 use super::bytes::{Hash, encode_value};
 use super::committee::Committee;
 use super::endorsement_file::EndorsementFile;
@@ -48,9 +48,11 @@ impl ObjectId {
     /// Returns the stored encoding, unchecked, or `None` if a blob is missing or corrupt.
     pub fn read_encoding(&self, store: &dyn Store) -> io::Result<Option<Vec<u8>>> {
         match (self.read_own_blob(store)?, self) {
-            (None, Self::Entry(_) | Self::Sharing(_) | Self::Bundle { .. }) => {
-                EndorsementFile::find_object(store, self)
-            }
+            (None, Self::Entry(_) | Self::Sharing(_)) => EndorsementFile::find_object(store, self),
+            (None, Self::Bundle { .. }) => match EndorsementFile::find_object(store, self)? {
+                None => read_intact_blob(store, &format_copy_name(&self.get_blob_name())),
+                encoded => Ok(encoded),
+            },
             (encoded, _) => Ok(encoded),
         }
     }

@@ -1,11 +1,11 @@
-//! An absent joiner's bundle, of which only one correct member has copies (R3, P7).
+//! An absent joiner's bundle, of which only one correct member has copies (R3, R5, P7).
 
 use std::time::Duration;
 
 use pelagic_protocol::State;
 use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
 use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::types::object::ObjectId;
+use pelagic_protocol::types::object::{BUNDLE_PREFIX, ObjectId};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
@@ -23,6 +23,10 @@ const LEAVER: usize = 3;
 fn list_copies(simulation: &Simulation, index: usize) -> Vec<String> {
     let prefix = format!("{ENDORSEMENT_PREFIX}{}", get_first_position(0));
     simulation.nodes[index].get_store().list_blobs(&prefix).unwrap()
+}
+
+fn list_bundle_blobs(simulation: &Simulation, index: usize) -> Vec<String> {
+    simulation.nodes[index].get_store().list_blobs(BUNDLE_PREFIX).unwrap()
 }
 
 /// Returns a simulation in which no completion reaches [`NON_ENDORSER`], and the stopped joiner of epoch 1.
@@ -81,4 +85,80 @@ fn endorser_replaces_a_corrupt_copy_before_the_other_is_corrupt() {
 #[test]
 fn control_endorser_serves_a_bundle_with_one_corrupt_copy() {
     corrupt_copies_in_turn(&[0]);
+}
+
+/// Completes the handoff, and stops [`ENDORSER`]. If `rolls_back`, its disk is that of just before the endorsement.
+fn stop_endorser(rolls_back: bool) -> (Simulation, usize) {
+    let (mut simulation, joiner) = prepare_handoff();
+    let mut backup = simulation.copy_disk(ENDORSER);
+    simulation.parameters.max_backlog = 1;
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        let has_endorsed = !list_copies(simulation, ENDORSER).is_empty();
+        if !has_endorsed {
+            backup = simulation.copy_disk(ENDORSER);
+        }
+        has_endorsed
+    }));
+    retire_leaver(&mut simulation);
+    simulation.crash_node(ENDORSER);
+    if rolls_back {
+        simulation.restore_disk(ENDORSER, backup);
+    }
+    (simulation, joiner)
+}
+
+/// Every instance that was open at the restart of [`ENDORSER`] is decided, but no later sharing is activated.
+fn restart_endorser(rolls_back: bool) {
+    let (mut simulation, joiner) = stop_endorser(rolls_back);
+    simulation.set_message_filter(|envelope| {
+        !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::Completion(_))))
+    });
+    simulation.start_node(ENDORSER);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    assert_eq!(simulation.get_counter("carry_overs"), 1);
+    assert_eq!(list_bundle_blobs(&simulation, ENDORSER).is_empty(), !rolls_back);
+    assert_eq!(list_bundle_blobs(&simulation, NON_ENDORSER), [""; 0]);
+    assert_progress_with_joiner(&mut simulation, joiner);
+}
+
+#[test]
+fn bundle_survives_the_rollback_of_an_endorser_that_recovers_its_share() {
+    restart_endorser(true);
+}
+
+#[test]
+fn control_bundle_survives_the_restart_of_an_endorser() {
+    restart_endorser(false);
+}
+
+#[test]
+fn restored_bundle_survives_one_corrupt_blob_and_is_deleted_with_its_sharing() {
+    for blob_index in 0..3 {
+        let (mut simulation, joiner) = stop_endorser(true);
+        simulation.start_node(ENDORSER);
+        assert!(
+            simulation.run_until(TIMEOUT, |simulation| list_bundle_blobs(simulation, ENDORSER).len() == 3)
+        );
+        let names = list_bundle_blobs(&simulation, ENDORSER);
+        simulation.corrupt_blob(ENDORSER, &names[blob_index]);
+        assert_progress_with_joiner(&mut simulation, joiner);
+        assert!(
+            simulation.run_until(TIMEOUT, |simulation| list_bundle_blobs(simulation, ENDORSER).is_empty())
+        );
+    }
+}
+
+#[test]
+fn rolled_back_endorser_downloads_no_bundle_of_a_receiver_with_a_share() {
+    let (mut simulation, joiner) = stop_endorser(true);
+    simulation.set_message_filter(|envelope| {
+        envelope.sender != ENDORSER
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::Object(_))))
+    });
+    [ENDORSER, joiner].into_iter().for_each(|index| simulation.start_node(index));
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 3);
+    simulation.set_message_filter(|_| true);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 10);
+    assert!(simulation.nodes[ENDORSER].get_status().unwrap().has_share);
+    assert_eq!(list_bundle_blobs(&simulation, ENDORSER), [""; 0]);
 }
