@@ -14,7 +14,7 @@ const MIN_GROWTH: u32 = 3;
 const GROWTH_LIMITS: (u32, Duration) = (8, Duration::from_secs(60));
 
 /// A point on the local clock and on the chain.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Timestamp {
     pub time: Duration,
     height: Height,
@@ -26,7 +26,7 @@ pub(super) struct Window {
     weak_quorum_at: Option<Duration>,
     quorum_at: Option<Timestamp>,
     /// The highest number of arrivals, and since when.
-    last_arrival: (usize, Duration),
+    last_arrival: (usize, Timestamp),
     is_closed: bool,
 }
 
@@ -78,16 +78,12 @@ impl Window {
         let grown_duration =
             ((start.time - weak_quorum_at) * GROWTH_FACTOR).max(duration * MIN_GROWTH).min(limit);
         if arrived_count > self.last_arrival.0 {
-            self.last_arrival = (arrived_count, context.now);
+            self.last_arrival = (arrived_count, Timestamp::new(context, next_height));
         }
-        let is_extended = self.last_arrival.1 > start.time
-            && !context.poll_deadline(
-                Timer::Control,
-                (start.time + grown_duration).min(self.last_arrival.1 + duration),
-            );
         self.is_closed = self.is_closed
             || missing_count == 0
-            || (start.poll_elapsed(context, next_height, duration) && !is_extended);
+            || self.last_arrival.1.poll_elapsed(context, next_height, duration)
+            || start.poll_elapsed(context, next_height, grown_duration);
         self.is_closed
     }
 }
@@ -132,5 +128,11 @@ mod tests {
     #[test]
     fn shrinks_while_a_backlog_drains() {
         assert_eq!([0, 2, 20, 1000].map(|rate| measure_window(120, 0, 0, rate)), [120, 120, 13, 5].map(Some));
+    }
+
+    #[test]
+    fn growth_also_shrinks_while_a_backlog_drains() {
+        assert_eq!([2, 20, 1000].map(|rate| measure_window(120, 0, 1, rate)), [121, 14, 5].map(Some));
+        assert_eq!([2, 20, 1000].map(|rate| measure_window(120, 0, 1000, rate)), [180, 19, 5].map(Some));
     }
 }
