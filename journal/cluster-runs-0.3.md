@@ -47,6 +47,6 @@ assumption on anchors in `docs/security.md`. At 1bdaef4, three others failed:
 - **Seed 40682 never ends.** A restarted node, whose log is behind a final sharing, generates a fresh key, erases it as
   obsolete, and repeats. Fixed: it generates one key per position.
 - **Seed 48797 leaves one node in recovery,** while the chain continues. It has no anchor, and only one other genesis
-  member still runs. That matches the assumption on anchors, but the simulated operator does not supply one. The check is unchanged.
+  member still runs. Fixed by the [genesis seal](genesis-seal.md).
 
 With both fixes, at aac2016, seed 48797 is the only failure among the first 100,008.

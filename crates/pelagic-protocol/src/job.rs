@@ -12,7 +12,7 @@ use crate::safety::{
     Acknowledgement, CheckedCompletion, CheckedEntry, SecretAccess, SecretName, StoredSecret,
     VerifiedRegistration,
 };
-use crate::types::bytes::Hash;
+use crate::types::bytes::{Bytes, Hash};
 use crate::types::completion::CeremonyParameters;
 use crate::types::evidence::EvidenceId;
 use crate::types::identifiers::{CeremonyId, LogPosition, PeerId};
@@ -71,6 +71,8 @@ pub(crate) enum JobResult {
         committee_root: Hash,
     },
     LogWritten,
+    /// The group key of the durable genesis seal, or `None` if the disk has none.
+    GenesisSealStored(Option<Bytes<96>>),
     Ceremony(CeremonyResult),
 }
 

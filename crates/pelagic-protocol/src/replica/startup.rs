@@ -14,6 +14,7 @@ use crate::migration::{convert_records, erase_legacy_keys};
 use crate::reconfiguration::ControlLog;
 use crate::safety::Signer;
 use crate::sync::Objects;
+use crate::types::bytes::Bytes;
 use crate::types::evidence::CONFLICT_PREFIX;
 use crate::types::genesis::Genesis;
 use crate::types::identifiers::{ControlLogId, Height, Position};
@@ -33,9 +34,13 @@ pub fn check_anchor(genesis: &Genesis, anchor: &TrustAnchor) -> Result<(), Start
     mismatch.map_or(Ok(()), |(field, _)| Err(StartError::AnchorMismatch { field }))
 }
 
-/// Gives the ledger the group key of the control log. Returns whether it had none.
-pub(crate) fn adopt_group_key(context: &mut RootContext, replica: &mut Replica) -> Result<bool, StartError> {
-    let Some(group_key) = replica.log.get_group_key() else { return Ok(false) };
+/// Gives the ledger the decided `group_key`, if there is one. Returns whether it had none.
+pub(crate) fn adopt_group_key(
+    context: &mut RootContext,
+    replica: &mut Replica,
+    group_key: Option<Bytes<96>>,
+) -> Result<bool, StartError> {
+    let Some(group_key) = group_key else { return Ok(false) };
     if let Some(anchor) = replica.ledger.get_anchor() {
         return if anchor.get_group_public_key().to_bytes() == group_key.0 {
             Ok(false)
@@ -121,7 +126,8 @@ pub(crate) fn restore_replica(
         log,
         objects: Objects::default(),
     };
-    adopt_group_key(context, &mut replica)?;
+    let group_key = replica.log.get_group_key();
+    adopt_group_key(context, &mut replica, group_key)?;
     if oldest_log <= ControlLogId::from_epoch(0) {
         replica.objects.store_committee(context, genesis.committee.clone());
     }

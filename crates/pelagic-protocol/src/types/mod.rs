@@ -13,6 +13,7 @@ pub mod endorsement_file;
 pub mod entry;
 pub mod evidence;
 pub mod genesis;
+pub mod genesis_seal;
 pub(crate) mod hasher;
 pub mod identifiers;
 pub mod identity;

@@ -6,7 +6,7 @@ use crate::context::{Context, RootContext};
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
 use crate::replica::{ControlState, Replica};
-use crate::sync::{Download, Downloader, HistorySync, Priority, Recovery};
+use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use crate::types::message::{Lane, PeerStatus, Request};
@@ -33,6 +33,7 @@ enum Publication {
 
 pub(super) struct CatchUp {
     pub history: HistorySync,
+    pub genesis_seal: GenesisSealSync,
     recovery: Option<Recovery>,
     claim: Option<LogClaim>,
     /// Since when a height has been certified beyond the epoch of this log.
@@ -45,6 +46,7 @@ impl CatchUp {
         let delay = context.config.connection_delay_per_member * context.get_committee_size().into();
         Self {
             history: HistorySync::default(),
+            genesis_seal: GenesisSealSync::default(),
             recovery: Some(Recovery::new(context, delay)),
             claim: None,
             outdated_at: None,
@@ -125,6 +127,9 @@ impl CatchUp {
         let (ControlState { signer, ledger, log, objects }, now) =
             (replica.borrow_control_state(), context.now);
         let head = log.get_head();
+        self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
+        let claimant = self.claim.as_ref().map(|claim| claim.claimant);
+        self.genesis_seal.fetch_seal(context, downloader, ledger, head.log, claimant);
         if let Some(certificate) = ledger.find_epoch_certificate()
             && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)
             && certified_log > head.log
@@ -139,14 +144,11 @@ impl CatchUp {
         }
         let is_outdated = self.outdated_at.is_some_and(|(log, _)| log == head.log);
         let (poll, epoch) = (self.recovery.as_ref().map(Recovery::get_poll), log.get_current_epoch());
-        // The keys of a committee that is gone could sign anything. But without an anchor, the genesis members' keys
-        // are all that this validator trusts, and their decisions are its only source of the group key.
-        if ledger.get_anchor().is_none() || poll.is_none_or(|poll| poll.has_quorum(epoch)) {
-            self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
+        // The keys of a committee that is gone could sign anything.
+        if poll.is_none_or(|poll| poll.has_quorum(epoch)) {
             let is_behind = head < signer.get_checkpoint().head
                 || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
-            if log.is_head_undecided() && (is_outdated || is_behind || self.claim.is_some()) {
-                let claimant = self.claim.as_ref().map(|claim| claim.claimant);
+            if log.is_head_undecided() && (is_outdated || is_behind || claimant.is_some()) {
                 downloader.require_item(Download::new(
                     context,
                     Request::Decision(head),

@@ -1,0 +1,53 @@
+//! The proof of the group key for a validator that trusts only the genesis file.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::bytes::{Bytes, encode_value};
+use super::entry::Entry;
+use super::identifiers::ControlLogId;
+use super::log_file::LogFile;
+use super::object::{ObjectKind, Origin};
+use super::statement::QuorumCertificate;
+use super::store::{Store, read_intact_blob, tolerate_error};
+
+/// The name of the blob, which is a version byte and then the encoded seal.
+pub const GENESIS_SEAL_NAME: &str = "genesis-seal";
+const VERSION: u8 = 1;
+
+/// The entry that sealed the genesis log, with its commit quorum.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct GenesisSeal {
+    pub decision: QuorumCertificate,
+    pub entry: Entry,
+}
+
+impl GenesisSeal {
+    /// Returns `None` if the blob is missing or corrupt.
+    pub fn read_from(store: &dyn Store) -> io::Result<Option<Self>> {
+        let blob = read_intact_blob(store, GENESIS_SEAL_NAME)?;
+        Ok(blob.and_then(|blob| borsh::from_slice(blob.strip_prefix(&[VERSION])?).ok()))
+    }
+
+    /// Returns `None` unless the stored genesis log ends with its seal, and that entry is intact.
+    pub fn read_from_log(store: &dyn Store) -> io::Result<Option<Self>> {
+        let file = LogFile::read_from(store, ControlLogId::GENESIS)?;
+        let Some(decision) = file.and_then(|mut file| file.decisions.pop()) else { return Ok(None) };
+        let Some((_, hash)) = decision.get_decision() else { return Ok(None) };
+        let entry = tolerate_error(Entry::read_from(store, hash, Origin::OwnStore), io::ErrorKind::NotFound)?;
+        let seal = entry.map(|entry| Self { decision, entry: (*entry).clone() });
+        Ok(seal.filter(|seal| seal.find_group_key().is_some()))
+    }
+
+    pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
+        store.write_blob(GENESIS_SEAL_NAME, &encode_value(&(VERSION, self)))
+    }
+
+    /// Returns the group key if `decision` names `entry` in the genesis log. It does not verify the signature.
+    pub fn find_group_key(&self) -> Option<Bytes<96>> {
+        let ((position, hash), activation) = (self.decision.get_decision()?, self.entry.get_activation()?);
+        (position.log == ControlLogId::GENESIS && hash == self.entry.compute_hash())
+            .then_some(activation.group_key)
+    }
+}

@@ -1,0 +1,23 @@
+# A member without an anchor
+
+## The genesis log had no successor
+
+Seed 48797 of the model build left a member in recovery forever. It had been isolated from before the genesis seal. The first
+guess was that too few genesis members remained to prove the group key, so that only an operator could help. That was wrong:
+the decision of the seal proves the key, whoever serves it. The trace shows that every peer refused that decision. Joiners jump
+over the genesis log, two genesis members had retired, and the last one had one corrupt file, which it never needed again.
+
+| option | result |
+| --- | --- |
+| Let the simulated operator supply the anchor | Hides the fault: an absence would cost more than time. |
+| Backfill the genesis log on every validator | Not built. It needs the Open and its identity table too, and changes what a joiner replays at a start. |
+| Store the sealing entry with its decision as one blob on every validator | Chosen. By calculation it has under 1 kB at 400 members, plus any complaints. It replaces the exception that let a node without an anchor apply decisions of a committee that had not answered. |
+
+A leaver does not wait for its successors to claim the seal. They request it at their start, and `q` of them hold a share
+before it retires. A chain of 0.2 whose genesis members have all left has no copy, so its validators ask once a minute.
+
+## Across an upgrade. Open
+
+A member that also missed a change of the wire version exchanges only handshakes, and follows `f + 1` upgraded genesis members.
+With fewer, as in seed 48712, it reports `catching_up` and needs the anchor. A handshake could carry the seal, but has a limit of
+2 KiB, which the complaints in the entry can exceed. That was not built.
