@@ -3,7 +3,7 @@
 A model that wrote none of the code read `safety/`, `finality/`, `validator/`, `consensus/`, `certification/`, the
 replica, the control log, the migration and the journal's files at fa78750. It looked for violations of P1, P4, P5 and
 P7, permanent stalls and panics. This is no security audit. It found four faults, so it is not the pass that finds none.
-Each has a test with four members, and a control, in the simulator's `safety` binary. The fourth is open.
+Each has a test with four members, and a control, in the simulator's `safety` binary. The fourth was fixed later.
 
 ## 1. A returning member votes again in its former epoch (P1, P5). Fixed
 
@@ -44,12 +44,12 @@ block, each member signed 41 timeouts. A collector keeps 24 per sender, and so d
 Nothing was final in 200 s. The journal now records evictions. Applying the limit during replay instead could evict a
 block that the running validator had kept, because replay does not know when a finalization pruned that height.
 
-## 4. A vote quorum with a mistaken round. Open
+## 4. A vote quorum with a mistaken round. Fixed later
 
 `f + 1` chain nodes submit heights 3 and 4 with rounds that are too low, and a dishonest member completes the vote quorum
 of height 4. The corrected height 3 becomes final with a round above that quorum's. S4 forbids signing the quorum, and its
 holders never leave the view. Height 4 was not final in 1,200 s. The cause is that an instance names its parent by hash,
-without the round. `docs/security.md` now states the assumption that a hash commits to its round. The test is not on main.
+without the round. [mistaken-blocks.md](mistaken-blocks.md) has the fix, which is none of these options.
 
 | option | result |
 | --- | --- |

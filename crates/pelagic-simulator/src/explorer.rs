@@ -4,17 +4,50 @@
 //! quorum. A validator may enter any view and see any existing quorum or certificate at any time, or none.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::Range;
 use std::rc::Rc;
 
-use pelagic_protocol::rules::{SafetyState, find_signable_parent};
+use pelagic_protocol::rules::{SafetyState, find_signable_parent, is_version_allowed};
 use pelagic_protocol::types::identifiers::View;
 
-/// For each height, the number of candidates per parent and the number of views.
-pub type Configuration = &'static [(usize, u32)];
+/// The hash, the round and the parent's hash of a block, and the views in which it can get votes.
+pub type BlockFields = (char, u8, char, Range<u32>);
 
-/// The configurations that the tests explore.
-pub const CONFIGURATIONS: [Configuration; 4] =
-    [&[(3, 3)], &[(2, 2), (2, 1)], &[(2, 3), (1, 1), (1, 1)], &[(2, 4), (1, 1)]];
+/// The blocks of each height, grouped by parent.
+pub type Configuration = &'static [&'static [BlockFields]];
+
+/// The configurations that are explored.
+pub const CONFIGURATIONS: [Configuration; 7] = [
+    &[&[('a', 1, '-', 0..3), ('b', 1, '-', 0..3), ('c', 1, '-', 0..3)]],
+    &[
+        &[('a', 1, '-', 0..3), ('b', 1, '-', 0..3)],
+        &[('c', 2, 'a', 0..1), ('d', 2, 'b', 0..1)],
+        &[('e', 3, 'c', 0..1), ('f', 3, 'd', 0..1)],
+    ],
+    &[
+        &[('a', 1, '-', 0..2), ('b', 1, '-', 0..2)],
+        &[('c', 2, 'a', 0..1), ('d', 2, 'a', 0..1), ('e', 2, 'b', 0..1), ('f', 2, 'b', 0..1)],
+    ],
+    &[&[('a', 1, '-', 0..4), ('b', 1, '-', 0..4)], &[('c', 2, 'a', 0..1), ('d', 2, 'b', 0..1)]],
+    // One hash under two parents.
+    &[
+        &[('a', 1, '-', 0..1), ('b', 1, '-', 1..2)],
+        &[('c', 2, 'a', 0..1), ('c', 2, 'b', 1..3), ('d', 2, 'b', 2..3)],
+        &[('e', 3, 'c', 0..1)],
+    ],
+    // Two rounds of each hash. The higher round of `a` makes the lower one of `b` void.
+    &[
+        &[('a', 1, '-', 0..1), ('a', 3, '-', 2..3)],
+        &[('b', 2, 'a', 0..1), ('b', 4, 'a', 1..3), ('c', 4, 'a', 2..3)],
+        &[('d', 5, 'b', 0..1)],
+    ],
+    // A void block beside two valid ones.
+    &[
+        &[('a', 3, '-', 0..1)],
+        &[('b', 2, 'a', 0..3), ('c', 4, 'a', 0..3), ('d', 4, 'a', 0..3)],
+        &[('e', 5, 'c', 0..1)],
+    ],
+];
 
 const MAX_VIEW_COUNT: usize = 4;
 
@@ -23,9 +56,11 @@ type Signatures = u64;
 
 struct Candidate {
     height: usize,
-    parent: Option<usize>,
+    hash: char,
+    round: u8,
+    parent_hash: char,
     instance: usize,
-    view_count: u32,
+    views: Range<u32>,
     /// Whether its instance has one candidate and one view, so that signing it disables no other step.
     is_uncontested: bool,
 }
@@ -92,21 +127,21 @@ pub fn explore_states(configuration: Configuration) -> Result<usize, String> {
 
 impl Explorer {
     fn new(configuration: Configuration) -> Self {
-        let (mut blocks, mut instance_heights, mut parents) = (Vec::new(), Vec::new(), vec![None]);
-        for (height, &(candidate_count, view_count)) in configuration.iter().enumerate() {
-            let first_block = blocks.len();
-            for parent in parents {
+        let (mut blocks, mut instance_heights) = (Vec::new(), Vec::new());
+        for (height, fields) in configuration.iter().enumerate() {
+            for siblings in fields.chunk_by(|first, second| first.2 == second.2) {
                 let instance = instance_heights.len();
                 instance_heights.push(height);
-                blocks.extend((0..candidate_count).map(|_| Candidate {
+                blocks.extend(siblings.iter().map(|&(hash, round, parent_hash, ref views)| Candidate {
                     height,
-                    parent,
+                    hash,
+                    round,
+                    parent_hash,
                     instance,
-                    view_count,
-                    is_uncontested: (candidate_count, view_count) == (1, 1),
+                    views: views.clone(),
+                    is_uncontested: siblings.len() == 1 && *views == (0..1),
                 }));
             }
-            parents = (first_block..blocks.len()).map(Some).collect();
         }
         Self { blocks, instance_heights, members: Vec::new(), member_ids: HashMap::new() }
     }
@@ -116,7 +151,11 @@ impl Explorer {
         let instances = vec![SafetyState::default(); self.instance_heights.len()];
         let mut member = Member { instances, votes: 0, shares: 0 };
         for (block, candidate) in self.blocks.iter().enumerate() {
-            if candidate.is_uncontested && member.instances[candidate.instance].try_vote(block, None) {
+            let is_only_version = !(0..self.blocks.len()).any(|other| self.is_other_version(block, other));
+            if candidate.is_uncontested
+                && is_only_version
+                && member.instances[candidate.instance].try_vote(block, None)
+            {
                 member.votes |= compute_bit(block, 0);
             }
         }
@@ -133,13 +172,11 @@ impl Explorer {
     /// Returns the certified blocks, after checking that they lie on one chain (P1).
     fn list_certified(&self, certificates: Signatures) -> Result<Vec<usize>, String> {
         let is_certified = |block: &usize| {
-            (0..self.blocks[*block].view_count).any(|view| certificates & compute_bit(*block, view) != 0)
+            self.blocks[*block].views.clone().any(|view| certificates & compute_bit(*block, view) != 0)
         };
         let certified: Vec<usize> = (0..self.blocks.len()).filter(is_certified).collect();
         for pair in certified.windows(2) {
-            if !std::iter::successors(Some(pair[1]), |block| self.blocks[*block].parent)
-                .any(|block| block == pair[0])
-            {
+            if !self.is_ancestor(pair[0], pair[1]) {
                 let [lower, upper] = [pair[0], pair[1]].map(|block| self.blocks[block].height);
                 return Err(format!(
                     "P1: the certificates at heights {lower} and {upper} are on different forks"
@@ -149,31 +186,75 @@ impl Explorer {
         Ok(certified)
     }
 
+    fn is_other_version(&self, block: usize, other: usize) -> bool {
+        block != other && self.blocks[block].hash == self.blocks[other].hash
+    }
+
+    fn is_ancestor(&self, ancestor: usize, block: usize) -> bool {
+        let child = &self.blocks[block];
+        self.blocks.iter().enumerate().any(|(index, parent)| {
+            parent.hash == child.parent_hash
+                && parent.round < child.round
+                && (index == ancestor || self.is_ancestor(ancestor, index))
+        })
+    }
+
+    fn iterate_instances<'a>(
+        &self,
+        member: &'a Member,
+        height: usize,
+    ) -> impl Iterator<Item = &'a SafetyState<usize>> {
+        let instances = member.instances.iter().zip(&self.instance_heights);
+        instances.filter(move |(_, other)| **other == height).map(|(state, _)| state)
+    }
+
+    /// Returns the view after the highest vote quorum for a block of `instance` that a `certified` one makes void.
+    fn find_release_view(&self, instance: usize, quorums: Signatures, certified: &[usize]) -> Option<View> {
+        let void_blocks = self.blocks.iter().enumerate().filter(|(_, block)| {
+            let mut certified = certified.iter().map(|other| &self.blocks[*other]);
+            block.instance == instance
+                && certified.any(|other| other.height < block.height && other.round >= block.round)
+        });
+        let views = void_blocks.flat_map(|(index, block)| {
+            block.views.clone().filter(move |view| quorums & compute_bit(index, *view) != 0)
+        });
+        views.max().map(|view| View(view + 1))
+    }
+
     fn is_parent_signable(&self, member: &Member, block: usize, certified: &[usize]) -> bool {
-        let Some(parent) = self.blocks[block].parent else { return true };
-        let height = self.blocks[parent].height;
+        let child = &self.blocks[block];
+        let Some(height) = child.height.checked_sub(1) else { return true };
         let certificate = certified.iter().copied().find(|other| self.blocks[*other].height == height);
         [None, certificate].into_iter().any(|known| {
-            let instances = member.instances.iter().zip(&self.instance_heights);
-            let parent_instances = instances.filter(|(_, other)| **other == height).map(|(state, _)| state);
-            find_signable_parent(|value| *value == parent, known, parent_instances).is_some()
+            let is_parent = |other: &usize| self.blocks[*other].hash == child.parent_hash;
+            find_signable_parent(is_parent, known, self.iterate_instances(member, height))
+                .is_some_and(|parent| self.blocks[parent].round < child.round)
         })
     }
 
     /// Returns the states of member `id` after it enters any view, then votes or signs once.
     fn list_successors(&mut self, id: u32, quorums: Signatures, certified: &[usize]) -> Successors {
         let (member, mut results) = (&self.members[id as usize], Vec::new());
-        for (block, &Candidate { instance, view_count, is_uncontested, .. }) in self.blocks.iter().enumerate()
+        for (block, &Candidate { height, instance, ref views, is_uncontested, .. }) in
+            self.blocks.iter().enumerate()
         {
-            let quorum_views = (0..view_count).filter(|view| quorums & compute_bit(block, *view) != 0);
+            let quorum_views = views.clone().filter(|view| quorums & compute_bit(block, *view) != 0);
             let is_signable = self.is_parent_signable(member, block, certified);
-            for view in 0..view_count {
+            let release_view = self.find_release_view(instance, quorums, certified);
+            for view in views.clone() {
                 let mut entered = member.clone();
                 entered.instances[instance].enter_view(View(view));
-                let view = entered.instances[instance].get_view().0;
+                if entered.instances[instance].get_view() != View(view) {
+                    continue;
+                }
+                let is_other_version = |other: &usize| self.is_other_version(block, *other);
+                let can_vote =
+                    is_version_allowed(View(view), is_other_version, self.iterate_instances(member, height));
                 for quorum_view in quorum_views.clone().map(Some).chain([None]) {
                     let mut voter = entered.clone();
-                    if voter.instances[instance].try_vote(block, quorum_view.map(View)) {
+                    if can_vote
+                        && voter.instances[instance].try_vote(block, quorum_view.map(View).max(release_view))
+                    {
                         voter.votes |= compute_bit(block, view);
                         results.push(voter);
                     }

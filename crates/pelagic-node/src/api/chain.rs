@@ -94,7 +94,6 @@ fn convert_block_error(error: BlockError) -> ApiError {
     let (status, code) = match error {
         BlockError::BacklogFull { .. } => (StatusCode::TOO_MANY_REQUESTS, "backlog_full"),
         BlockError::TooManyCandidates { .. } => (StatusCode::TOO_MANY_REQUESTS, "too_many_candidates"),
-        BlockError::Conflict { .. } => (StatusCode::CONFLICT, "block_conflict"),
         _ => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_block"),
     };
     ApiError::new(status, code, error.to_string())

@@ -14,12 +14,6 @@ use crate::types::bytes::{Bytes, Hash};
 use crate::types::identifiers::{Height, InstanceId};
 use crate::types::statement::Value;
 
-/// The values of this validator's votes and locks at one height.
-pub(crate) struct SignedValues {
-    pub votes: Vec<Value>,
-    pub locks: Vec<Value>,
-}
-
 pub(crate) struct Blocks {
     first_height: Height,
     limits: Limits,
@@ -34,12 +28,12 @@ impl Blocks {
         Self { first_height, limits: config.limits, by_height: BTreeMap::new(), orphans: VecDeque::new() }
     }
 
-    /// Adds `block`, and returns `None` if it is new. `signed` is for the height of `block`.
+    /// Adds `block`, and returns `None` if it is new. `locks` are this validator's at that height.
     pub fn submit_block(
         &mut self,
         ledger: &Ledger,
         block: Block,
-        signed: &SignedValues,
+        locks: &[Value],
     ) -> Result<Option<Submission>, BlockError> {
         let height = Height(block.height);
         if height < self.first_height {
@@ -59,9 +53,8 @@ impl Blocks {
         if let Some(orphaned) = detect_low_round(ledger, &block) {
             return Ok(Some(orphaned));
         }
-        self.check_parent_is_unique(&block, signed)?;
         if siblings.iter().all(|sibling| sibling.block_hash != block.block_hash) {
-            self.reserve_capacity(ledger, &block, signed)?;
+            self.reserve_capacity(ledger, &block, locks)?;
         }
         self.insert_block(block);
         Ok(None)
@@ -145,29 +138,12 @@ impl Blocks {
         Ok(())
     }
 
-    /// Refuses a hash for which this validator may have voted under another parent. S4 finds a parent by its hash, so
-    /// with vote quorums under two parents, the locks of both instances would count toward one child's certificate.
-    fn check_parent_is_unique(&self, block: &Block, signed: &SignedValues) -> Result<(), BlockError> {
-        let height = Height(block.height);
-        let replaced = self.get_blocks(height).iter().find(|sibling| sibling.block_hash == block.block_hash);
-        let is_conflicting = |value: &Value| {
-            value.parent != block.parent_hash
-                && (value.hash == block.block_hash
-                    || replaced.is_some_and(|replaced| replaced.parent_hash == value.parent))
-        };
-        // The first height has one instance for all parents.
-        if height > self.first_height && signed.votes.iter().chain(&signed.locks).any(is_conflicting) {
-            return Err(BlockError::Conflict { height: height.0, block_hash: block.block_hash });
-        }
-        Ok(())
-    }
-
     /// Applies the limits to the new `block`, for which it may evict one that is not locked.
     fn reserve_capacity(
         &mut self,
         ledger: &Ledger,
         block: &Block,
-        signed: &SignedValues,
+        locks: &[Value],
     ) -> Result<(), BlockError> {
         let height = Height(block.height);
         if self.by_height.len() >= self.limits.max_pending_heights && !ledger.is_in_window(height) {
@@ -179,7 +155,7 @@ impl Blocks {
         }
         let get_order = |block: &Block| (block.round, block.block_hash);
         let lowest = siblings.iter().map(get_order).fold(get_order(block), Ord::min);
-        let unlocked = siblings.iter().filter(|sibling| !signed.locks.contains(&Value::from_block(sibling)));
+        let unlocked = siblings.iter().filter(|sibling| !locks.contains(&Value::from_block(sibling)));
         let evicted = unlocked
             .map(get_order)
             .max()
@@ -228,21 +204,19 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
-    const UNSIGNED: &SignedValues = &SignedValues { votes: Vec::new(), locks: Vec::new() };
-
     #[test]
     fn children_of_a_lost_fork_do_not_keep_a_viable_block_out() {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         for branch in 1..=16 {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(2, branch, 1), UNSIGNED), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(2, branch, 1), &[]), Ok(None));
         }
         let viable = fixture.create_block(2, 0, 0);
         let overflow = BlockError::TooManyCandidates { height: 2, limit: 16 };
-        assert_eq!(blocks.submit_block(&ledger, viable, UNSIGNED), Err(overflow));
+        assert_eq!(blocks.submit_block(&ledger, viable, &[]), Err(overflow));
         ledger.insert_certificate(fixture.create_final(1));
         blocks.prune_blocks(&ledger);
-        assert_eq!(blocks.submit_block(&ledger, viable, UNSIGNED), Ok(None));
+        assert_eq!(blocks.submit_block(&ledger, viable, &[]), Ok(None));
         assert_eq!(blocks.iterate_blocks().count(), 1);
     }
 
@@ -252,11 +226,11 @@ mod tests {
         let (ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         let create_block = |branch| fixture.create_block(1, branch, 0);
         (1..=16).for_each(|branch| blocks.insert_block(create_block(branch)));
-        let signed = SignedValues { votes: Vec::new(), locks: vec![Value::from_block(&create_block(16))] };
+        let locks = [Value::from_block(&create_block(16))];
         for (branch, expected) in
             [(17, [false, true, false, true, true]), (0, [true, true, false, true, false])]
         {
-            assert_eq!(blocks.submit_block(&ledger, create_block(branch), &signed), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, create_block(branch), &locks), Ok(None));
             let is_held = |branch| blocks.iterate_blocks().any(|block| *block == create_block(branch));
             assert_eq!([0, 14, 15, 16, 17].map(is_held), expected);
         }
@@ -270,7 +244,7 @@ mod tests {
             ..Blocks::new(Height(1), &config)
         };
         let results = [2, 1, 3].map(|branch| {
-            blocks.submit_block(&fixture.create_ledger(), fixture.create_block(1, branch, 0), UNSIGNED)
+            blocks.submit_block(&fixture.create_ledger(), fixture.create_block(1, branch, 0), &[])
         });
         assert_eq!(results, [Ok(None), Ok(None), Err(BlockError::TooManyCandidates { height: 1, limit: 1 })]);
     }
@@ -286,7 +260,7 @@ mod tests {
         blocks.prune_blocks(&ledger);
         assert!(blocks.iterate_blocks().eq([&next, &valid]));
         let expected = Submission::Orphaned { final_height: 1, final_block_hash: next.parent_hash };
-        assert_eq!(blocks.submit_block(&ledger, invalid, UNSIGNED), Ok(Some(expected)));
+        assert_eq!(blocks.submit_block(&ledger, invalid, &[]), Ok(Some(expected)));
     }
 
     #[test]
@@ -296,29 +270,9 @@ mod tests {
         (1..16).for_each(|branch| blocks.insert_block(fixture.create_block(3, branch, 0)));
         let correct = fixture.create_block(3, 0, 0);
         for block in [Block { round: u64::MAX, ..correct }, fixture.create_block(3, 0, 7), correct] {
-            assert_eq!(blocks.submit_block(&ledger, block, UNSIGNED), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, block, &[]), Ok(None));
             assert!(blocks.iterate_blocks().filter(|held| held.block_hash == block.block_hash).eq([&block]));
         }
-    }
-
-    #[test]
-    fn vote_fixes_the_parent_of_a_hash_but_not_its_round() {
-        let fixture = Fixture::new(4);
-        let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
-        let (voted, moved) = (fixture.create_block(2, 0, 1), fixture.create_block(2, 0, 0));
-        let create_signed =
-            |block| SignedValues { votes: vec![Value::from_block(&block)], locks: Vec::new() };
-        let expected = Err(BlockError::Conflict { height: 2, block_hash: voted.block_hash });
-        blocks.insert_block(voted);
-        assert_eq!(
-            blocks.submit_block(&ledger, Block { round: 7, ..voted }, &create_signed(voted)),
-            Ok(None)
-        );
-        let later_vote = create_signed(fixture.create_block(2, 5, 1));
-        assert_eq!(blocks.submit_block(&ledger, moved, &later_vote), expected);
-        ledger.insert_certificate(fixture.create_final(1));
-        blocks.prune_blocks(&ledger);
-        assert_eq!(blocks.submit_block(&ledger, moved, &create_signed(voted)), expected);
     }
 
     #[test]
@@ -328,7 +282,7 @@ mod tests {
         ledger.insert_certificate(fixture.create_final(1));
         let final_block_hash = fixture.create_block(1, 0, 0).block_hash;
         for height in 1..1000 {
-            let submission = blocks.submit_block(&ledger, fixture.create_block(height, 1, 1), UNSIGNED);
+            let submission = blocks.submit_block(&ledger, fixture.create_block(height, 1, 1), &[]);
             assert_eq!(submission, Ok(Some(Submission::Orphaned { final_height: 1, final_block_hash })));
         }
     }
@@ -338,9 +292,9 @@ mod tests {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         ledger.insert_certificate(fixture.create_final(1));
-        assert!(blocks.submit_block(&ledger, fixture.create_block(2, 0, 1), UNSIGNED).unwrap().is_some());
+        assert!(blocks.submit_block(&ledger, fixture.create_block(2, 0, 1), &[]).unwrap().is_some());
         for height in [2, 3] {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(height, 0, 0), UNSIGNED), Ok(None));
+            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(height, 0, 0), &[]), Ok(None));
         }
     }
 }

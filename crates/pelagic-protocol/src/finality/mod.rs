@@ -4,6 +4,6 @@ mod blocks;
 mod epochs;
 mod ledger;
 
-pub(crate) use blocks::{Blocks, SignedValues};
+pub(crate) use blocks::Blocks;
 pub(crate) use epochs::{Epoch, Epochs};
 pub(crate) use ledger::{Ledger, OutcomeStatus};

@@ -5,7 +5,8 @@
 //! # Invariants
 //! - S1: views only increase, and a validator votes at most once per view, only in its current view.
 //! - S2: it signs only a vote quorum of its current view, and locks on it.
-//! - S3: once locked, it votes for another value only if that has a vote quorum from a later view.
+//! - S3: once locked, it votes for another value only if that has a vote quorum from a later view, or if a void block
+//!   has one from the lock's view or later.
 //! - S4: it signs a block only if the parent is certified, or if it has itself signed the parent in view 0 or 1 of
 //!   the same epoch; and only if the block's round exceeds the parent's.
 //! - S5: a signature leaves only after the state that it depends on is durable.
@@ -17,6 +18,7 @@
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 //! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
 //! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor.
+//! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
 
 mod completions;
 mod endorsement;
@@ -28,6 +30,7 @@ mod retirement;
 pub mod rules;
 mod secrets;
 mod signer;
+mod signing_state;
 mod wal;
 
 pub use completions::is_endorser_exempt;
@@ -40,4 +43,5 @@ pub(crate) use retention::Retention;
 pub(crate) use retirement::Retirement;
 pub(crate) use secrets::{Acknowledgement, DealerKey, SecretAccess, StoredSecret};
 pub use secrets::{SecretName, sign_identity};
-pub(crate) use signer::{Delivery, Signer, SigningRequest, SigningState};
+pub(crate) use signer::{Delivery, Signer, SigningRequest};
+pub(crate) use signing_state::SigningState;

@@ -24,7 +24,7 @@ pub struct Block {
     pub height: u64,
     /// The chain's slot; it increases with `height`.
     pub round: u64,
-    /// The block's hash, which must commit to `parent_hash`.
+    /// The block's hash. A later submission with the same `height` and hash corrects `round` and `parent_hash`.
     pub block_hash: Hash,
     /// The `block_hash` at `height - 1`.
     pub parent_hash: Hash,
@@ -50,10 +50,6 @@ pub enum BlockError {
     BelowFirstHeight { height: u64, first_height: u64 },
     #[error("round {round} does not exceed the parent's round {parent_round}")]
     RoundNotIncreasing { round: u64, parent_round: u64 },
-    #[error(
-        "block_hash {block_hash} was submitted at height {height} with another parent_hash, under which this validator has voted"
-    )]
-    Conflict { height: u64, block_hash: Hash },
     /// Retryable.
     #[error("height {height} already has the limit of {limit} candidate blocks; retry later")]
     TooManyCandidates { height: u64, limit: usize },

@@ -39,6 +39,8 @@ pub enum Record {
     Checkpoint(Box<Checkpoint>),
     /// A submitted block that the limit of its height has removed.
     Eviction(Block),
+    /// This validator may have voted for `value` in view 0 or 1 (S14). A snapshot has it instead of that vote's record.
+    EarlyVote { instance: InstanceId, value: Value },
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).
@@ -85,6 +87,12 @@ impl Checkpoint {
     /// Returns whether the entry that ends `ceremony` is decided, so that no dealing may be acknowledged in it.
     pub fn excludes_ceremony(&self, ceremony: CeremonyId) -> bool {
         LogPosition { index: ceremony.index.saturating_add(1), ..ceremony } < self.head
+    }
+
+    /// Returns the round of the highest final block, if `instance` decides a higher block.
+    pub(crate) fn find_final_round(&self, instance: &InstanceId) -> Option<u64> {
+        let body = &self.certificate.as_ref()?.0.body;
+        matches!(instance, InstanceId::Block { height, .. } if height.0 > body.height).then_some(body.round)
     }
 
     /// Returns whether `instance` is decided, so that nothing may be signed in it.

@@ -1,6 +1,6 @@
 //! The fixed seeds, and the exhaustive search of the agreement rules.
 
-use pelagic_simulator::explorer::explore_states;
+use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
 use pelagic_simulator::{Attack, Statistics, run_seed};
 
 fn run_seeds(seeds: impl IntoIterator<Item = u64>) -> Statistics {
@@ -63,7 +63,7 @@ fn run_is_deterministic() {
 /// `scripts/check-mutations` explores the larger configurations.
 #[test]
 fn agreement_rules_never_certify_two_forks() {
-    for configuration in [&[(3, 3)][..], &[(2, 3), (1, 1), (1, 1)]] {
+    for configuration in [0, 1, 5].map(|index| CONFIGURATIONS[index]) {
         assert!(explore_states(configuration).expect("P1 holds") > 100_000);
     }
 }

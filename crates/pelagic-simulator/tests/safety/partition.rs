@@ -76,7 +76,7 @@ pub fn build_hidden_quorum(simulation: &Simulation, inbox: &Inbox, block: &Block
     let statement = Statement::Vote(Vote { instance, view: View(0), value: Value::from_block(block) });
     let own_vote = (DISHONEST, sign_subject(simulation, Subject::Statement(statement)).unwrap());
     let mut votes = BTreeMap::new();
-    for (sender, message) in inbox.take().into_iter().chain([own_vote]) {
+    for (sender, message) in inbox.borrow().iter().cloned().chain([own_vote]) {
         if let Message::Agreement(message) = message
             && let AgreementMessage::Signature { subject, signature, .. } = *message
             && subject == Subject::Statement(statement)
