@@ -30,13 +30,16 @@ if (process.argv.includes("--serve")) {
     delay.enable();
     await setTimeout(10);
     const startMs = performance.now();
+    const startUsage = process.cpuUsage();
     const { length } = await readHeights();
     const rate = (1000 * length) / (performance.now() - startMs);
+    const { user, system } = process.cpuUsage(startUsage);
+    const costMs = (user + system) / 1000 / length;
     // The monitor records a pause only at its next tick.
     await setTimeout(10);
     delay.disable();
     console.log(
-      `${name}: ${rate.toFixed(0)} heights/s, longest pause ${(delay.max / 1e6).toFixed(0)} ms`,
+      `${name}: ${rate.toFixed(0)} heights/s, ${costMs.toFixed(2)} core-ms each, longest pause ${(delay.max / 1e6).toFixed(0)} ms`,
     );
   }
   server.disconnect();

@@ -4,23 +4,20 @@ import { equalBytes, randomBytes } from "@noble/curves/utils.js";
 import { decompressPoint, G1_CURVE } from "./curve/g1.ts";
 import { sumWeightedHashes } from "./curve/hash-to-curve.ts";
 import {
-  getCoordinates,
-  IDENTITY,
-  normalizePoints,
-  type Point,
-  type Weights,
-} from "./curve/weierstrass.ts";
+  computeMillerLines,
+  type G2Point,
+  type MillerLines,
+  multiplyPairings,
+} from "./curve/pairing.ts";
+import { IDENTITY, type Point, type Weights } from "./curve/weierstrass.ts";
 import { PelagicError } from "./errors.ts";
 import type { Steps } from "./scheduling.ts";
 
-const { G2, fields, utils } = bls12_381;
+const { G2, fields } = bls12_381;
 /** An invalid batch passes with probability at most `2^-WEIGHT_BIT_COUNT`. */
 const WEIGHT_BIT_COUNT = 128;
 /** The most signatures per pairing check; `randomBytes` limits the length of its result. */
 const MAX_CHECK_SIZE = 4096;
-
-export type G2Point = typeof G2.Point.BASE;
-type MillerLines = ReturnType<typeof utils.calcPairingPrecomputes>;
 
 export interface SignedMessage {
   readonly message: Uint8Array;
@@ -42,8 +39,8 @@ export class GroupKey {
 
   constructor(bytes: Uint8Array) {
     this.point = decodePoint(decompressKey, bytes, "group_public_key");
-    this.#lines = utils.calcPairingPrecomputes(this.point);
-    negatedGeneratorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE.negate());
+    this.#lines = computeMillerLines(this.point);
+    negatedGeneratorLines ??= computeMillerLines(G2.Point.BASE.negate());
     this.#negatedGeneratorLines = negatedGeneratorLines;
   }
 
@@ -58,24 +55,20 @@ export class GroupKey {
   /** Checks one weighted sum of the signatures. Random weights prevent cancellation. */
   *#checkPairing(batch: readonly SignedMessage[]): Steps<boolean> {
     const weights = generateWeights(batch.length);
-    const [signature, hash] = normalizePoints([
-      yield* G1_CURVE.sumWeightedPoints(
-        batch.map(({ signature }) => signature),
-        weights,
-      ),
-      yield* sumWeightedHashes(
-        batch.map(({ message }) => message),
-        weights,
-      ),
-    ]) as [Point, Point];
+    const signature = yield* G1_CURVE.sumWeightedPoints(
+      batch.map(({ signature }) => signature),
+      weights,
+    );
+    const hash = yield* sumWeightedHashes(
+      batch.map(({ message }) => message),
+      weights,
+    );
     if (signature === IDENTITY || hash === IDENTITY) return false;
-    yield;
-    const product = bls12_381.millerLoopBatch([
-      [this.#negatedGeneratorLines, ...getCoordinates(signature)],
-      [this.#lines, ...getCoordinates(hash)],
+    const product = yield* multiplyPairings([
+      [signature, this.#negatedGeneratorLines],
+      [hash, this.#lines],
     ]);
-    yield;
-    return fields.Fp12.eql(fields.Fp12.finalExponentiate(product), fields.Fp12.ONE);
+    return fields.Fp12.eql(product, fields.Fp12.ONE);
   }
 }
 

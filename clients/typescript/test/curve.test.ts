@@ -1,4 +1,4 @@
-/** Compares the client's G1 arithmetic with the independent implementation in `@noble/curves`. */
+/** Compares the client's arithmetic with the independent implementation in `@noble/curves`. */
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
@@ -15,10 +15,12 @@ import {
   multiply,
   ONE,
   square,
+  sumProducts,
 } from "../src/curve/field.ts";
 import { decompressPoint, G1_CURVE } from "../src/curve/g1.ts";
 import { sumWeightedHashes } from "../src/curve/hash-to-curve.ts";
 import { joinLimbs, type Limbs } from "../src/curve/limbs.ts";
+import { computeMillerLines, multiplyPairings } from "../src/curve/pairing.ts";
 import {
   createPoint,
   getCoordinates,
@@ -94,6 +96,10 @@ test("computes exactly, and keeps the invariants, on extreme limbs and values", 
     for (const right of elements) {
       assertCongruent(multiply(left, right), joinLimbs(left) * joinLimbs(right) * inverseFactor);
       assertCongruent(
+        sumProducts(left, right, right, left),
+        2n * joinLimbs(left) * joinLimbs(right) * inverseFactor,
+      );
+      assertCongruent(
         combineLinearly(8, left, -8, right),
         8n * (joinLimbs(left) - joinLimbs(right)),
       );
@@ -130,6 +136,27 @@ for (const count of [1, 2, 30, 256]) {
     );
   });
 }
+
+test("computes products of pairings, from points that are not normalized", () => {
+  const { G2, fields } = bls12_381;
+  for (const pairCount of [1, 2, 3]) {
+    const pairs = listIntegers(0, pairCount).map((index) => {
+      const scalar = fields.Fr.pow(7n, BigInt(1000 * pairCount + index));
+      return {
+        scalar,
+        g1: Reference.BASE.multiply(scalar),
+        g2: G2.Point.BASE.multiply(scalar + 1n),
+      };
+    });
+    const steps = multiplyPairings(
+      pairs.map(({ scalar, g2 }) => [
+        G1_CURVE.multiplyPoint(convertPoint(Reference.BASE), scalar),
+        computeMillerLines(g2),
+      ]),
+    );
+    assert.deepEqual(runBlocking(steps), bls12_381.pairingBatch(pairs));
+  }
+});
 
 test("draws weights of at least 128 bits from every digit value", () => {
   for (const count of [8, 30, 100, 256, 4096]) {

@@ -5,26 +5,19 @@
  * An element is `x * 2^384 mod p` (Montgomery form).
  *
  * Invariants, of every argument and result:
- * - Each limb is an integer of magnitude at most 2^23 + 2^5. A sum of 32 products of limbs is then
+ * - Each limb is an integer of magnitude at most 2^23 + 2^5. A sum of 48 products of limbs is then
  *   below 2^52, so every operation is exact.
  * - The value's magnitude is below 0.6 p, so zero has one representation.
+ *
+ * `sumProducts(a, b, c, d)` is `a b + c d`. So is `combineLinearly`, for integers `a` and `c` from
+ * -8 to 8.
  */
-import {
-  createLimbs,
-  Fp,
-  joinLimbs,
-  LIMB_COUNT,
-  type Limbs,
-  RADIX,
-  ROUNDING_OFFSET,
-  splitIntoLimbs,
-} from "./limbs.ts";
-import { multiply, square } from "./montgomery.generated.ts";
+import { createLimbs, Fp, joinLimbs, type Limbs, splitIntoLimbs } from "./limbs.ts";
+import { combineLinearly, multiply, square, sumProducts } from "./montgomery.generated.ts";
 
-export { Fp, multiply, square };
+export { combineLinearly, Fp, multiply, square, sumProducts };
 export type FieldElement = Limbs;
 
-const MODULUS = splitIntoLimbs(Fp.ORDER);
 const INVERSE_MONTGOMERY_FACTOR = splitIntoLimbs(1n);
 const EXPONENT_WINDOW_SIZE = 5;
 /** `(p - 3) / 4` in binary, split into zeros and odd windows. */
@@ -47,28 +40,6 @@ export function convertToBigInt(element: FieldElement): bigint {
 
 export function isZero(element: FieldElement): boolean {
   return element.every((limb) => limb === 0);
-}
-
-/** Returns `leftFactor * left + rightFactor * right`, for integer factors from -8 to 8. */
-export function combineLinearly(
-  leftFactor: number,
-  left: FieldElement,
-  rightFactor: number,
-  right: FieldElement,
-): FieldElement {
-  const quotient = Math.round((leftFactor * left[15] + rightFactor * right[15]) / MODULUS[15]);
-  const result = createLimbs();
-  let carry = 0;
-  for (let index = 0; index < LIMB_COUNT; index++) {
-    const sum =
-      leftFactor * (left[index] as number) +
-      rightFactor * (right[index] as number) -
-      quotient * (MODULUS[index] as number);
-    const high = sum + ROUNDING_OFFSET - ROUNDING_OFFSET;
-    result[index] = sum - high + carry;
-    carry = high / RADIX;
-  }
-  return result;
 }
 
 export function add(left: FieldElement, right: FieldElement): FieldElement {

@@ -15,7 +15,7 @@ import {
 import { Curve, IDENTITY, type Point } from "./weierstrass.ts";
 
 /** The magnitude of the curve family's parameter `z`, which is negative. */
-const PARAMETER = 0xd201000000010000n;
+export const PARAMETER = 0xd201000000010000n;
 /** The cube root of unity for which `(x, y) -> (BETA x, y)` multiplies G1 by `-z^2`. */
 const BETA =
   convertFromBigInt(
