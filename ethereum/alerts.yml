@@ -31,4 +31,4 @@ groups:
         expr: pelagic_adapter_deferred_joiners > 0
         labels: { severity: warning }
         annotations:
-          summary: "Absent members delay joiners; the log of {{ $labels.instance }} names both."
+          summary: "Joiners wait because they or members are absent; the log of {{ $labels.instance }} names them."

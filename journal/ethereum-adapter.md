@@ -115,9 +115,19 @@ take the group key, and a vote by stake would belong to the absent stakers. The 
 and existing stakes stay. For the same reason `block.number` is read with nine bytes of creation code,
 not with a new function.
 
-An exact copy of an identity still counts as stake on it. Counting only the first staker would let anyone
-register a member's published identity first, with the minimum stake, and evict it. Telling the two apart
-needs the staker's address in the signed identity.
+With 4 to 6 members that one seat is the whole margin. Reachability is usable there after all, if it decides
+only whether the one agreed roster is submitted: a validator without a roster keeps the members, and an even
+split carries over. Submitting a roster without the joiner first was rejected, because its later replacement
+could overwrite an operator's correction. Refusing such an Open in the protocol would contradict P8. The cost is
+that address changes wait with the joiner, until it runs or is excluded.
+
+### Copies of an identity
+
+An exact copy counted as stake, so anyone could keep a leaver elected. Counting only the first staker would let
+anyone register a published identity first, with the minimum stake, and evict its owner. So the identity signs its
+`staker`. That alone is not enough, since a member's identity is valid without its signed fields: the adapter also
+reads ended registrations. Only the named account's own registration binds the keys, or a mistyped `--staker`
+would void a member's stake. The field is optional, because requiring it would void every registration of 0.2.
 
 ## Wrong guesses
 

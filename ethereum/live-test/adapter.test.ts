@@ -44,6 +44,7 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
   const adapter = await getOperator(0).restartAdapter(adapterOptions);
   await adapter.waitForProblem("validator_unavailable");
   await startMembers(4);
+  getOperator(4).renewIdentity({ staker: chain.account.address });
   const { identity } = getOperator(4);
   await registerIdentity(`\ufeff${JSON.stringify(identity, null, 2)}\r\n`, 20n);
   const { proof_of_possession, transport_key } = getOperator(0).identity;
@@ -59,6 +60,7 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
   ]) {
     await registerIdentity(invalidIdentity, 100n);
   }
+  await registerIdentity(identity, 100n, (await chain.getAddresses())[2]);
 
   // Only one validator receives the first fork, so it cannot be certified.
   await mineThrough(-1);
@@ -73,7 +75,7 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
   await finalizeThrough(3, [0, 1, 2, 3]);
 });
 
-test("admits a joiner despite invalid registrations, by the stakes at the epoch's start", async () => {
+test("admits a joiner once it runs, despite invalid registrations, by the stakes at the epoch's start", async () => {
   await waitForReceipt(
     chain.writeContract({ ...staking, functionName: "deregisterIdentity", args: [1n] }),
   );
@@ -88,8 +90,12 @@ test("admits a joiner despite invalid registrations, by the stakes at the epoch'
     const skips = [...adapter.output.matchAll(/"registration_id":(\d+)/g)];
     assert.deepEqual(
       skips.map((match) => Number(match[1])),
-      listIntegers(5, 7),
+      listIntegers(5, 8),
     );
+    assert.match(adapter.output, /"registration_id":12,"reason":"wrong_staker/);
+    await adapter.waitForOutput(/(roster_withheld.*registration 4 does not answer)/);
+    assert.equal(await operator.client.getRoster(1), undefined);
+    assert.match(await adapter.getMetrics(), /^pelagic_adapter_deferred_joiners 1$/m);
   }
   await startJoiner(getOperator(4));
   await finalizeThrough(HANDOFF_OFFSET, [0]);
@@ -125,6 +131,7 @@ test("stays within the churn limit after a carry-over, and removes a leaver", as
 
 test("submits blocks and the roster again after the validator loses its disk", async () => {
   const [operator, offset] = [getOperator(0), 3 * EPOCH_LENGTH + 3];
+  await startJoiner(getOperator(6));
   for (const { adapter } of [5, 2, 4].map(getOperator)) await adapter?.stopProcess("SIGKILL");
   await mineThrough(offset);
   await waitUntilHeld(operator, offset);

@@ -48,10 +48,14 @@ export async function createNetwork(operatorCount: number) {
     return operators[index] as Operator;
   }
 
-  async function registerIdentity(identity: object | string, value: bigint): Promise<void> {
+  async function registerIdentity(
+    identity: object | string,
+    value: bigint,
+    account = chain.account.address,
+  ): Promise<void> {
     const args = [typeof identity === "string" ? identity : JSON.stringify(identity)] as const;
     await waitForReceipt(
-      chain.writeContract({ ...staking, functionName: "registerIdentity", args, value }),
+      chain.writeContract({ ...staking, functionName: "registerIdentity", args, value, account }),
     );
   }
 

@@ -17,7 +17,8 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: { instance: a, severity: warning }
-            exp_annotations: { summary: Absent members delay joiners; the log of a names both. }
+            exp_annotations:
+              { summary: Joiners wait because they or members are absent; the log of a names them. }
       - alertname: PelagicAdapterProblem
         eval_time: 1m
         exp_alerts:

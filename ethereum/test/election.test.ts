@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
+import { filterRegistrations } from "../src/adapter/candidates.ts";
 import { computeRoster } from "../src/adapter/election.ts";
 import type { PublicIdentity } from "../src/adapter/validator-client.ts";
 
@@ -104,6 +105,40 @@ test("gives joiners that never run at most half of the fault budget", () => {
     assert.deepEqual(new Set(absentIds), new Set(listIntegers(0, expectedCount)));
     assert.deepEqual(deferredIds, listIntegers(expectedCount, Math.ceil(size / 10)));
   }
+});
+
+test("marks a joiner as critical only if it takes the last seat of the margin", () => {
+  for (const [size, absentIndices, expectedCount] of [
+    [4, [], 1],
+    [6, [], 1],
+    [7, [], 0],
+    [4, [3], 0],
+  ] as const) {
+    const members = createIdentities(listIntegers(0, size));
+    const election = runElection(members, [createIdentity(9), ...members], [...absentIndices]);
+    assert.deepEqual(election.roster.at(-1), createIdentity(9));
+    assert.equal(election.criticalJoiners.length, expectedCount);
+  }
+});
+
+test("counts only the registrations of the newest staker that has registered its own identity", () => {
+  const [unsigned, first, second] = [
+    createIdentity(0),
+    createIdentity(0, { staker: "AB", validity: { sequence: 1 } }),
+    createIdentity(0, { staker: "0xcd", validity: { sequence: 2 } }),
+  ];
+  const listIds = (...rows: [`0x${string}`, PublicIdentity, hasEnded?: boolean][]): number[] =>
+    filterRegistrations(
+      rows.map(([owner, identity, hasEnded = false], id) => ({ id, owner, identity, hasEnded })),
+      [],
+      () => undefined,
+    ).map(({ registrationId }) => registrationId);
+  assert.deepEqual(listIds(["0xee", first], ["0xee", unsigned], ["0xaB", first]), [2]);
+  assert.deepEqual(listIds(["0xee", unsigned], ["0xab", first, true]), []);
+  assert.deepEqual(listIds(["0xcd", second], ["0xab", first]), [0]);
+  // A mistyped staker does not void the owner's earlier registration.
+  assert.deepEqual(listIds(["0xab", second], ["0xab", first]), [1]);
+  assert.deepEqual(listIds(["0xab", first], ["0xee", createIdentity(1)]), [0, 1]);
 });
 
 test("replaces an unelected absent member first, even above the limit on absence", () => {

@@ -94,7 +94,10 @@ test("ranks the candidates of a past height across pages, and reads nothing agai
   ] as const) {
     const registrations = await staking.rankRegistrations(head, joinHeight + offset);
     assert.deepEqual(
-      registrations.slice(0, 3).map(({ id }) => id),
+      registrations
+        .filter(({ hasEnded }) => !hasEnded)
+        .slice(0, 3)
+        .map(({ id }) => id),
       expectedIds,
     );
   }

@@ -52,7 +52,12 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
         .map(|_| (Arc::new(IdentityKeys::generate(rng)), DecryptionKey::generate(rng)))
         .collect();
     let members = secrets.iter().enumerate().map(|(index, (keys, initial_key))| {
-        sign_identity(keys, format!("validator-{index}.invalid:7400"), initial_key, Validity::new(1, 0))
+        sign_identity(
+            keys,
+            keys.derive_public_identity(format!("validator-{index}.invalid:7400")),
+            initial_key,
+            Validity::new(1, 0),
+        )
     });
     let file = GenesisFile {
         version: GENESIS_VERSION,

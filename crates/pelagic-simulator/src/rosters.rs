@@ -100,7 +100,7 @@ pub(crate) fn draw_invalid_roster(
         }
         sign_identity(
             &keys,
-            "stranger.invalid:1".into(),
+            keys.derive_public_identity("stranger.invalid:1".into()),
             &DecryptionKey::generate(entropy),
             Validity::new(1, 0),
         )

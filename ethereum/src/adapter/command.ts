@@ -104,13 +104,18 @@ function startRosterTask(service: Service, rosters: RosterSubmitter): void {
   const epochGauge = service.createGauge("roster_epoch", "The epoch of the last accepted roster.");
   const deferredGauge = service.createGauge(
     "deferred_joiners",
-    "The elected joiners that the last roster omits because members are absent.",
+    "The elected joiners that wait because they or members are absent.",
   );
   void service.repeatTask("rosters", ROSTER_INTERVAL_MS, async () => {
     const status = await rosters.submitNextRoster();
     if (status === undefined) return;
-    epochGauge.set(status.epoch);
     deferredGauge.set(status.deferredCount);
+    if (status.withholdingCause) {
+      const message = `the roster of epoch ${status.epoch} is not submitted while ${status.withholdingCause}`;
+      service.logWarning({ code: "roster_withheld" }, message);
+      return;
+    }
+    epochGauge.set(status.epoch);
     if (status.isOverridden) {
       service.logWarning(
         { code: "roster_overridden" },

@@ -23,6 +23,8 @@ export interface Election {
   readonly roster: PublicIdentity[];
   /** The registrations of the joiners that wait because too many members are absent. */
   readonly deferredIds: number[];
+  /** The joiners that must be seen to run, because the roster has no margin without them. */
+  readonly criticalJoiners: Candidate[];
   /** The registrations that keep an absent member elected. */
   readonly absentIds: number[];
 }
@@ -33,7 +35,8 @@ export type SkipHandler = (registrationId: number, reason: string) => void;
  * Moves `members` toward the best `members.length` of `candidates`, which come best first.
  *
  * A joiner may never run, so joiners and absent members together get at most half of the fault
- * budget, rounded up. A joiner that replaces an absent member is always within that limit.
+ * budget, rounded up. A joiner that replaces an absent member is always within that limit. Half of
+ * a budget of 1 is all of it, so any other joiner is then critical.
  */
 export function computeRoster(
   { members, absentIndices }: SealedCommittee,
@@ -68,13 +71,18 @@ export function computeRoster(
     ...vacantIndices.filter((index) => !isAbsent(index)).slice(0, spareCount),
   ];
   const deferredIds: number[] = [];
-  for (const { identity, registrationId } of joiners) {
+  const criticalJoiners: Candidate[] = [];
+  for (const joiner of joiners) {
     const index = replaceableIndices.shift();
-    if (index === undefined) deferredIds.push(registrationId);
-    else roster[index] = identity;
+    if (index === undefined) {
+      deferredIds.push(joiner.registrationId);
+      continue;
+    }
+    roster[index] = joiner.identity;
+    if (faultBudget === 1 && !isAbsent(index)) criticalJoiners.push(joiner);
   }
   const absentIds = absentIndices.flatMap((index) => incumbents[index]?.registrationId ?? []);
-  return { roster, deferredIds, absentIds };
+  return { roster, deferredIds, criticalJoiners, absentIds };
 }
 
 /** Returns whether two rosters have the same keys and addresses at each index. */
@@ -118,17 +126,20 @@ function electCandidates(
 }
 
 /** An identity of 0.2 has no sequence number, and precedes every other. */
-function getSequence({ validity }: PublicIdentity): number {
+export function getSequence({ validity }: PublicIdentity): number {
   return validity?.sequence ?? -1;
 }
 
 /** The result is equal for two identities exactly if all their keys are. */
-function computeFingerprint(identity: PublicIdentity): string {
+export function computeFingerprint(identity: PublicIdentity): string {
   return listKeys(identity).join();
 }
 
 function listKeys(identity: PublicIdentity): string[] {
-  // Validators accept hex in either case, with a prefix and with outer white space.
-  const normalizeHex = (hex: string): string => hex.toLowerCase().replace(/0x|[^0-9a-f]/g, "");
   return KEY_FIELDS.map((field) => `${field}:${normalizeHex(String(identity[field]))}`);
+}
+
+/** Validators accept hex in either case, with a prefix and with outer white space. */
+export function normalizeHex(hex: string): string {
+  return hex.toLowerCase().replace(/0x|[^0-9a-f]/g, "");
 }

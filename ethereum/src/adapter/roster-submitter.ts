@@ -3,13 +3,20 @@
  *
  * The roster of epoch `e + 1` depends only on the sealed state of `e`, on the registrations at the
  * first height of `e`, once that is certified, and on the exclusions. All validators agree on them.
+ * Whether a joiner answers differs between validators, so it decides only when that roster is submitted.
  */
 import type { Logger } from "pino";
 import { Problem } from "../problem.ts";
 import { type Exclusion, selectCandidates } from "./candidates.ts";
 import type { Chain } from "./chain.ts";
 import { checkCertified } from "./divergence.ts";
-import { computeRoster, type Election, isSameRoster, type SkipHandler } from "./election.ts";
+import {
+  type Candidate,
+  computeRoster,
+  type Election,
+  isSameRoster,
+  type SkipHandler,
+} from "./election.ts";
 import type { StakingContract } from "./staking.ts";
 import { ResponseError, type ValidatorClient } from "./validator-client.ts";
 
@@ -23,6 +30,8 @@ export interface RosterSources {
 export interface RosterStatus {
   readonly epoch: number;
   readonly deferredCount: number;
+  /** Why the roster is not submitted yet. */
+  readonly withholdingCause: string | undefined;
   /** Whether the validator holds another roster than the computed one. */
   readonly isOverridden: boolean;
 }
@@ -51,16 +60,28 @@ export class RosterSubmitter {
       if (election === undefined) return undefined;
       this.#election = { ...election, epoch };
     }
-    const { roster, deferredIds } = this.#election;
+    const { roster, deferredIds, criticalJoiners } = this.#election;
     const held = await validator.getRoster(epoch);
-    if (held === undefined) {
+    const withholdingCause = held ? undefined : await this.#probeJoiners(criticalJoiners);
+    if (held === undefined && withholdingCause === undefined) {
       await validator.submitRoster(epoch, roster).catch((error: unknown) => {
         const isFixed = error instanceof ResponseError && error.status === 409;
         throw isFixed ? new Problem("roster_mismatch", error.message) : error;
       });
     }
     const isOverridden = held !== undefined && !isSameRoster(held, roster);
-    return { epoch, deferredCount: deferredIds.length, isOverridden };
+    const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);
+    return { epoch, deferredCount, withholdingCause, isOverridden };
+  }
+
+  /** Describes the first of `joiners` that does not answer. */
+  async #probeJoiners(joiners: readonly Candidate[]): Promise<string | undefined> {
+    for (const { registrationId, identity } of joiners) {
+      const cause = await this.#sources.validator.probeIdentity(identity);
+      if (cause === undefined) continue;
+      return `the joiner of registration ${registrationId} does not answer at ${identity.address}: ${cause}`;
+    }
+    return undefined;
   }
 
   async #runElection(epoch: number, finalHeight: number): Promise<Election | undefined> {

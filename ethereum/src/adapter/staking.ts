@@ -11,11 +11,15 @@ const { abi } = ExampleStaking;
 
 export interface Registration {
   readonly id: number;
+  readonly owner: Address;
+  /** Whether it was deregistered at or below the snapshot's height. */
+  readonly hasEnded: boolean;
   /** Any text that a staker has sent. */
   readonly identityText: string;
 }
 
 interface StakeRecord {
+  readonly owner: Address;
   readonly joinHeight: bigint;
   readonly leaveHeight: bigint;
   readonly stake: bigint;
@@ -40,19 +44,20 @@ export class StakingContract {
   }
 
   /**
-   * Returns the registrations of the certified `snapshotHeight`: highest stake first, then lowest
-   * id. It reads the state of `head`, which must descend from that height's block.
+   * Returns the registrations up to the certified `snapshotHeight`: highest stake first, then
+   * lowest id. It reads the state of `head`, which must descend from that height's block.
    */
   async rankRegistrations(head: Header, snapshotHeight: number): Promise<Registration[]> {
     const block: BlockSelector = { blockHash: `0x${head.block_hash}`, requireCanonical: true };
     await this.#checkBlockNumber(block, head.height);
     const ranking = (await this.#readRecords(block, snapshotHeight))
       .map((record, id) => ({ ...record, id }))
-      .filter((entry) => entry.joinHeight <= snapshotHeight && snapshotHeight < entry.leaveHeight)
+      .filter((entry) => entry.joinHeight <= snapshotHeight)
       .sort((left, right) => Number(right.stake - left.stake) || left.id - right.id);
     const registrations: Registration[] = [];
-    for (const { id } of ranking) {
-      registrations.push({ id, identityText: await this.#readIdentity(block, id) });
+    for (const { id, owner, leaveHeight } of ranking) {
+      const identityText = await this.#readIdentity(block, id);
+      registrations.push({ id, owner, hasEnded: leaveHeight <= snapshotHeight, identityText });
     }
     return registrations;
   }

@@ -4,6 +4,8 @@ import type { Endpoint } from "../endpoint.ts";
 import { describeError, Problem } from "../problem.ts";
 
 const REQUEST_TIMEOUT_MS = 5000;
+/** The validator ends a probe after 10 s. */
+const PROBE_TIMEOUT_MS = 10_000 + REQUEST_TIMEOUT_MS;
 /** The request timed out, the backlog is full, or the validator is catching up or stopping. */
 const RETRYABLE_STATUSES = [408, 429, 503];
 
@@ -18,6 +20,7 @@ export interface Block {
 /** The content of `public-identity.json`. */
 export interface PublicIdentity {
   readonly validity?: { readonly sequence: number };
+  readonly staker?: string | null;
   readonly [field: string]: unknown;
 }
 
@@ -127,6 +130,17 @@ export class ValidatorClient {
     return (await this.#checkCandidates(epoch, [])).absent_indices;
   }
 
+  /** Returns why the validator cannot complete a handshake with `identity`, or undefined if it can. */
+  async probeIdentity(identity: PublicIdentity): Promise<string | undefined> {
+    const request = this.#callChainApi<{ cause?: string }>(
+      "POST",
+      "/v1/probes",
+      identity,
+      PROBE_TIMEOUT_MS,
+    );
+    return (await request).cause;
+  }
+
   /** Returns the last roster that anyone has submitted for `epoch`, if the validator has one. */
   getRoster(epoch: number): Promise<PublicIdentity[] | undefined> {
     const path = `/v1/rosters/${epoch}`;
@@ -147,10 +161,15 @@ export class ValidatorClient {
     return sendRequest(this.#address.clientUrl, path, { method: "GET" });
   }
 
-  #callChainApi<Body>(method: string, path: string, body?: unknown): Promise<Body> {
+  #callChainApi<Body>(
+    method: string,
+    path: string,
+    body?: unknown,
+    timeoutMs?: number,
+  ): Promise<Body> {
     const { chainUrl, token } = this.#address;
     const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
-    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) });
+    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, timeoutMs);
   }
 }
 
@@ -158,6 +177,7 @@ async function sendRequest<Body>(
   endpoint: Endpoint,
   path: string,
   init: RequestInit,
+  timeoutMs = REQUEST_TIMEOUT_MS,
 ): Promise<Body> {
   const request = `${init.method} ${path} at ${endpoint.origin}`;
   try {
@@ -167,7 +187,7 @@ async function sendRequest<Body>(
         if (response.ok) return (await response.json()) as Body;
         throw new ResponseError(request, response.status, await response.text());
       },
-      { timeout: REQUEST_TIMEOUT_MS, signal: true },
+      { timeout: timeoutMs, signal: true },
     );
   } catch (error) {
     if (error instanceof ResponseError) throw error;

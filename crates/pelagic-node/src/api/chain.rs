@@ -17,7 +17,9 @@ use hyper_util::rt::TokioIo;
 use pelagic_certificate::Certificate;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{ApiError, create_connection_builder};
-use pelagic_protocol::{Block, BlockError, Hash, RosterError, Store, Submission};
+use pelagic_protocol::{
+    Block, BlockError, Hash, PublicIdentity, RosterError, Store, Submission, check_peer_address,
+};
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
@@ -30,11 +32,12 @@ use crate::api::rosters::{Refusal, Rosters};
 use crate::diagnostics::ChainFeed;
 use crate::files::{FileError, read_text_file};
 use crate::runtime::commands::{DriverHandle, Stopped};
-use crate::transport::accept_connection;
+use crate::transport::{PeerMonitor, accept_connection};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_HEADER_SIZE: usize = 16 << 10;
 const MAX_BLOCK_SIZE: usize = 4 << 10;
+const MAX_IDENTITY_SIZE: usize = 4 << 10;
 const MAX_ROSTER_SIZE: usize = 2 << 20;
 /// How many roster bodies may be in memory at once.
 const MAX_CONCURRENT_ROSTERS: usize = 2;
@@ -117,6 +120,7 @@ pub(crate) struct ChainApi {
     store: Arc<dyn Store>,
     rosters: Arc<Rosters>,
     roster_permits: Semaphore,
+    monitor: Arc<PeerMonitor>,
     feed: Arc<ChainFeed>,
     chain_clock: Arc<ChainClock>,
 }
@@ -127,6 +131,7 @@ impl ChainApi {
         driver: DriverHandle,
         store: Arc<dyn Store>,
         rosters: Arc<Rosters>,
+        monitor: Arc<PeerMonitor>,
         chain_clock: Arc<ChainClock>,
         feed: Arc<ChainFeed>,
     ) -> Self {
@@ -136,6 +141,7 @@ impl ChainApi {
             store,
             rosters,
             roster_permits: Semaphore::new(MAX_CONCURRENT_ROSTERS),
+            monitor,
             chain_clock,
             feed,
         }
@@ -197,9 +203,11 @@ impl ChainApi {
                 None if head.method == Method::GET => self.read_roster(suffix).await,
                 None => return refuse_method("GET, PUT"),
             },
+            None if path == "/v1/probes" && head.method == Method::POST => self.probe_identity(body).await,
+            None if path == "/v1/probes" => return refuse_method("POST"),
             None if path != "/v1/blocks" => Err(ApiError::not_found(
                 "not_found",
-                "the chain API has only GET and POST /v1/blocks, GET and PUT /v1/rosters/{epoch}, and POST /v1/rosters/{epoch}/candidates",
+                "the chain API has only GET and POST /v1/blocks, GET and PUT /v1/rosters/{epoch}, POST /v1/rosters/{epoch}/candidates, and POST /v1/probes",
             )),
             None if head.method == Method::POST => self.submit_block(body).await,
             None if head.method == Method::GET => self.list_blocks().await,
@@ -258,6 +266,16 @@ impl ChainApi {
         }
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
         Ok(self.rosters.check_candidates(epoch, read_body(body, MAX_ROSTER_SIZE).await?).await?)
+    }
+
+    async fn probe_identity(&self, body: Incoming) -> Result<Value, ApiError> {
+        let identity: PublicIdentity = serde_json::from_slice(&read_body(body, MAX_IDENTITY_SIZE).await?)
+            .map_err(create_malformed_error)?;
+        check_peer_address(&identity.address).map_err(create_malformed_error)?;
+        Ok(match self.monitor.probe_peers(vec![(identity.transport_key, identity.address)]).await.pop() {
+            Some((_, cause)) => json!({"reachable": false, "cause": cause}),
+            None => json!({"reachable": true}),
+        })
     }
 
     async fn read_roster(&self, epoch: &str) -> Result<Value, ApiError> {

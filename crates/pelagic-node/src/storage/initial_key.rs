@@ -38,12 +38,12 @@ impl Drop for InitialKeyFile {
     }
 }
 
-/// Returns the public identity of `keys` with a new initial key, which is durably stored beside `identity_path`.
+/// Signs the `unsigned` identity of `keys` with a new initial key, which is durably stored beside `identity_path`.
 /// Without a path nothing is stored, and the result is what another host derives from the same `rng`.
 pub fn create_signed_identity(
     identity_path: Option<&Path>,
     keys: &IdentityKeys,
-    address: String,
+    unsigned: PublicIdentity,
     validity: Validity,
     rng: &mut RandomGenerator,
 ) -> Result<PublicIdentity, FileError> {
@@ -51,7 +51,7 @@ pub fn create_signed_identity(
     if let Some(identity_path) = identity_path {
         write_key(identity_path, &key, validity)?;
     }
-    Ok(sign_identity(keys, address, &key, validity))
+    Ok(sign_identity(keys, unsigned, &key, validity))
 }
 
 /// Keeps the keys that are already beside `identity_path`, since a roster may name them.

@@ -209,7 +209,12 @@ mod tests {
 
         let mut members = Fixture::new(4).genesis.committee.get_members().to_vec();
         let used_key = keys.iterate_receiver_keys().next().unwrap().key;
-        members[0] = sign_identity(&keys.identity, "host:1".into(), &used_key, used);
+        members[0] = sign_identity(
+            &keys.identity,
+            keys.identity.derive_public_identity("host:1".into()),
+            &used_key,
+            used,
+        );
         let table = IdentityTable::default().derive_successor(&Committee::new(members).unwrap(), 0);
         history.identity_table = Some(Arc::new(table));
         history.activate_refresh(get_first_key(&keys));

@@ -72,14 +72,14 @@ pub(crate) struct Acknowledgement {
     pub(super) signature: Bytes<96>,
 }
 
-/// Returns the public identity of `keys` that has `address`, `validity` and the initial key `initial_key`.
+/// Returns the `unsigned` identity of `keys`, with `validity` and the initial key `initial_key`.
 pub fn sign_identity(
     keys: &IdentityKeys,
-    address: String,
+    unsigned: PublicIdentity,
     initial_key: &DecryptionKey,
     validity: Validity,
 ) -> PublicIdentity {
-    let identity = PublicIdentity { validity: Some(validity), ..keys.derive_public_identity(address) };
+    let identity = PublicIdentity { validity: Some(validity), ..unsigned };
     // The nonces also depend on the keys and the message, so a fixed seed only makes the result reproducible.
     let rng = &mut RandomGenerator::from_seed([0; 32]);
     let registration =

@@ -359,7 +359,12 @@ mod tests {
         let rng = &mut RandomGenerator::from_seed([3; 32]);
         [(); 5].map(|()| {
             let keys = IdentityKeys::generate(rng);
-            sign_identity(&keys, address.into(), &pelagic_dkg::DecryptionKey::generate(rng), validity)
+            sign_identity(
+                &keys,
+                keys.derive_public_identity(address.into()),
+                &pelagic_dkg::DecryptionKey::generate(rng),
+                validity,
+            )
         })
     }
 
@@ -369,7 +374,7 @@ mod tests {
             create_signed_members("host:1", Validity { sequence: 1, first_epoch: 0, last_epoch: 9 });
         let validated = Committee::new(valid.to_vec()).unwrap();
         assert_eq!(Committee::check_member(&valid[2]), Ok(()));
-        let mutations: [fn(&mut PublicIdentity, &PublicIdentity); 10] = [
+        let mutations: [fn(&mut PublicIdentity, &PublicIdentity); 12] = [
             |member, _| member.address = "host:2".into(),
             |member, other| {
                 (member.vote_key, member.proof_of_possession) = (other.vote_key, other.proof_of_possession)
@@ -382,6 +387,10 @@ mod tests {
             |member, _| member.validity.as_mut().unwrap().sequence += 1,
             |member, _| member.validity.as_mut().unwrap().first_epoch += 1,
             |member, _| member.validity.as_mut().unwrap().last_epoch += 1,
+            |member, _| member.staker = Some("0x01".into()),
+            |member, _| {
+                (member.initial_key, member.validity, member.staker) = (None, None, Some("0x01".into()))
+            },
         ];
         for mutate in mutations {
             let (mut members, cause) = (valid.to_vec(), IdentityError::InvalidSignature);

@@ -48,6 +48,10 @@ pub struct PublicIdentity {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub validity: Option<Validity>,
+    /// The only account on the chain that may stake on these keys. It is signed, and otherwise only the chain uses it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staker: Option<Box<str>>,
 }
 
 /// When a signed identity may enter a roster. It stays in the committee for any number of epochs.
@@ -201,14 +205,16 @@ impl PublicIdentity {
     /// Returns what the signature and the proof in `initial_key` are bound to.
     pub(crate) fn compute_signed_context(&self) -> [u8; 32] {
         match self.validity {
-            Some(validity) => Hash::compute_tagged("PELAGIC-IDENTITY-V1", &(self, validity)).0,
+            Some(validity) => Hash::compute_tagged("PELAGIC-IDENTITY-V1", &(self, validity, &self.staker)).0,
             None => Hash::compute_tagged("PELAGIC-INITIAL-KEY-V1", &self.transport_key).0,
         }
     }
 
     /// Checks the fields of an identity that has a `validity`, but not the signature on them.
     pub(super) fn check_signed_fields(&self) -> Result<(), IdentityError> {
-        let Some(Validity { first_epoch, last_epoch, .. }) = self.validity else { return Ok(()) };
+        let Some(Validity { first_epoch, last_epoch, .. }) = self.validity else {
+            return if self.staker.is_none() { Ok(()) } else { Err(IdentityError::InvalidSignature) };
+        };
         if self.initial_key.is_none() {
             return Err(IdentityError::InvalidSignature);
         }
@@ -265,6 +271,7 @@ impl IdentityKeys {
             authentication_key,
             initial_key: None,
             validity: None,
+            staker: None,
         }
     }
 }

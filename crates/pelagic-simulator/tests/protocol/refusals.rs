@@ -21,7 +21,12 @@ fn create_roster(simulation: &Simulation, retained_count: usize, new_count: usiz
     let mut rng = RandomGenerator::from_seed([9; 32]);
     let new_members = (0..new_count).map(|_| {
         let (keys, initial_key) = (IdentityKeys::generate(&mut rng), DecryptionKey::generate(&mut rng));
-        sign_identity(&keys, "joiner.invalid:1".into(), &initial_key, Validity::new(1, 0))
+        sign_identity(
+            &keys,
+            keys.derive_public_identity("joiner.invalid:1".into()),
+            &initial_key,
+            Validity::new(1, 0),
+        )
     });
     let retained = simulation.genesis.committee.get_members()[..retained_count].iter().cloned();
     Arc::new(Committee::new(retained.chain(new_members).collect()).unwrap())

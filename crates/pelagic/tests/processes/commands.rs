@@ -107,13 +107,14 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     }
     let secret_keys = fs::read(workspace.join("keys/identity.json")).unwrap();
     workspace.expect_failure("keygen --directory keys --address example.org:7400", 1, "never overwrites");
-    let moved_identity =
-        workspace.expect_success("keygen --directory keys --address example.net:7400 --reuse-keys");
+    let moved_identity = workspace
+        .expect_success("keygen --directory keys --address example.net:7400 --reuse-keys --staker 0xAb");
     let renewed_identity = workspace.expect_success("keygen --directory keys --reuse-keys --first-epoch 7");
     let [first, moved, renewed] = [identity, moved_identity, renewed_identity]
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     for (previous, next) in [(&first, &moved), (&moved, &renewed)] {
         assert_eq!((&next["address"], &next["vote_key"]), (&"example.net:7400".into(), &first["vote_key"]));
+        assert_eq!(next["staker"], "0xAb");
         assert!(next["validity"]["sequence"].as_u64() > previous["validity"]["sequence"].as_u64());
     }
     assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1023, 1030]);
@@ -121,6 +122,7 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
 
     workspace.expect_failure("keygen --directory other --address example.org", 2, "expected HOST:PORT");
     workspace.expect_failure("keygen --directory other --address 0.0.0.0:7400", 2, "is a wildcard");
+    workspace.expect_failure("keygen --directory other --address a:1 --staker=", 2, "1 to 128 ASCII");
     workspace.expect_failure("keygen --directory other --reuse-keys", 2, "--address is required");
     workspace.expect_failure("keygen --directory other --address a:1 --reuse-keys", 2, "other/identity.json");
     assert!(!workspace.join("other").exists());

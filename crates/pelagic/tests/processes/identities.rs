@@ -72,6 +72,14 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
             (format!("/v1/rosters/{epoch}/candidates"), json!({"candidates": vec![0; candidate_count]}));
         assert_eq!(network.nodes[2].call_chain_api("POST", &path, &body).0, expected, "epoch {epoch}");
     }
+    let misplaced = replace_field(&members[1], "address", members[0]["address"].clone());
+    let malformed = replace_field(&members[1], "address", "no-port".into());
+    for (identity, expected) in
+        [(&members[1], (200, Some(true))), (&misplaced, (200, Some(false))), (&malformed, (400, None))]
+    {
+        let (status, reply) = network.nodes[2].call_chain_api("POST", "/v1/probes", identity);
+        assert_eq!((status, reply["reachable"].as_bool()), expected, "{reply}");
+    }
 
     // The roster names neither the first nor the last of the initial keys that await the leaver's start.
     members[0] = network.renew_identity(LEAVER, "");

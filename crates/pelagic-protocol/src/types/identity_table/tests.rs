@@ -10,7 +10,7 @@ use crate::{IdentityKeys, sign_identity};
 fn create_identity(owner: u8, address: &str, key_seed: u8, validity: Validity) -> PublicIdentity {
     let keys = IdentityKeys::generate(&mut RandomGenerator::from_seed([owner; 32]));
     let key = DecryptionKey::generate(&mut RandomGenerator::from_seed([key_seed; 32]));
-    sign_identity(&keys, address.into(), &key, validity)
+    sign_identity(&keys, keys.derive_public_identity(address.into()), &key, validity)
 }
 
 /// Returns the unsigned identities of owners 0 to 2, followed by `last_member`.
