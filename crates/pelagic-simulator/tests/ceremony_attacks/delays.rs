@@ -6,13 +6,13 @@ use std::time::Duration;
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_dishonest::{Behavior, create_ticket};
 use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
-use pelagic_protocol::types::identifiers::{LogPosition, Position};
+use pelagic_protocol::types::identifiers::Position;
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
 use pelagic_protocol::{Bytes, CeremonyKind, IdentityTable, rank_members};
 use pelagic_simulator::{Parameters, Role, Simulation};
 
-use crate::script::{CEREMONY, Script, get_contribution};
+use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
 
 /// That of an Activate, under a phase window of one second.
 const TIER_DELAY: Duration = Duration::from_secs(1);
@@ -21,7 +21,6 @@ const TIER_DELAY: Duration = Duration::from_secs(1);
 /// colluders would be, and each is revealed just before the turn of the correct proposers of tier 1.
 #[test]
 fn late_complaints_do_not_restart_the_candidate_delay() {
-    let position = LogPosition { index: 1, ..CEREMONY };
     let candidates = (0..).map(|seed| Parameters {
         committee_size: 7,
         epoch_length: 48,
@@ -32,30 +31,31 @@ fn late_complaints_do_not_restart_the_candidate_delay() {
         let Simulation { nodes, genesis, .. } = Simulation::new(parameters.clone());
         let mut tickets = nodes[2..]
             .iter()
-            .map(|node| create_ticket(&node.keys, &genesis.hash, &genesis.committee, position));
+            .map(|node| create_ticket(&node.keys, &genesis.hash, &genesis.committee, ACTIVATION));
         tickets.all(|ticket| ticket.compute_rank(7) >= 4)
     });
     for parameters in matching.take(4) {
-        let (wait, delay) = (measure_first_proposal(parameters, position), TIER_DELAY);
+        let (wait, delay) = (measure_last_proposal(parameters), TIER_DELAY);
         assert!(
             wait < delay * 3 / 2,
-            "the first correct proposer waited {wait:?}; the tier delay is {delay:?}"
+            "the last correct proposer waited {wait:?}; the tier delay is {delay:?}"
         );
     }
 }
 
-/// Returns the time from the last completion to the first correct candidate for `position`, under late complaints.
-fn measure_first_proposal(parameters: Parameters, position: LogPosition) -> Duration {
+fn is_activation_candidate(message: &Message) -> bool {
+    matches!(message, Message::Ceremony(CeremonyMessage::Candidate { position: ACTIVATION, .. }))
+}
+
+/// Returns the time from the last announcement of a completion until every correct member has proposed.
+fn measure_last_proposal(parameters: Parameters) -> Duration {
     let mut script = Script::new(parameters, 2, |_| false);
     // Without the coalition's acknowledgements, the dealers from index `q` on complete last, and are not downloaded.
     script.drop_messages(|envelope, message| match get_contribution(message) {
         Some(Contribution { acknowledgement: Some(_), .. }) => envelope.sender < 2 && envelope.recipient >= 5,
         Some(contribution) => !contribution.complaints.is_empty(),
-        // From index `q` on, a member's own completion replaces a disqualified one without a download.
-        None => {
-            !(2..5).contains(&envelope.sender)
-                && matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }))
-        }
+        // A member that already has a replacement stays ready, and its draft would end the ceremony.
+        None => is_activation_candidate(message),
     });
     for index in script.dishonest.clone() {
         script.simulation.nodes[index].role = Role::Dishonest(Behavior::BadSubShares { percent: 1 });
@@ -64,32 +64,43 @@ fn measure_first_proposal(parameters: Parameters, position: LogPosition) -> Dura
     }
     let delay = TIER_DELAY;
     let (mut complaints, mut completed_at) = (BTreeMap::new(), BTreeMap::new());
-    let (mut revealed_count, mut proposed_at) = (0u16, None);
+    let (mut revealed_count, mut proposed_at) = (0u16, BTreeMap::new());
+    let mut announced_at = BTreeMap::new();
     script.assert_handoff(|script, traffic| {
         let now = script.simulation.now;
         for (envelope, message) in traffic {
-            if let Some(contribution) = get_contribution(message).filter(|contribution| contribution.ceremony == CEREMONY) {
-                complaints.extend(contribution.complaints.iter().map(|complaint| (complaint.dealer, complaint.clone())));
+            if let Some(contribution) =
+                get_contribution(message).filter(|contribution| contribution.ceremony == CEREMONY)
+            {
+                complaints.extend(
+                    contribution.complaints.iter().map(|complaint| (complaint.dealer, complaint.clone())),
+                );
                 if contribution.completion.is_some() {
                     completed_at.entry(envelope.sender).or_insert(now);
+                    announced_at.entry((envelope.sender, envelope.recipient)).or_insert(now);
                 }
-            } else if script.correct.contains(&envelope.sender)
-                && matches!(message, Message::Ceremony(CeremonyMessage::Candidate { position: other, .. }) if *other == position)
-            {
-                proposed_at.get_or_insert(now);
+            } else if script.correct.contains(&envelope.sender) && is_activation_candidate(message) {
+                proposed_at.entry(envelope.sender).or_insert(now);
             }
+        }
+        if proposed_at.len() == script.correct.len() {
+            script.drop_messages(|_, _| false);
         }
         let offset = delay.mul_f64(0.9) * u32::from(revealed_count + 1);
         if let Some(complaint) = complaints.get(&revealed_count)
-            && completed_at.len() == 7 && completed_at.values().max().is_some_and(|time| now >= *time + offset)
+            && completed_at.len() == 7
+            && completed_at.values().max().is_some_and(|time| now >= *time + offset)
         {
             let complaints = vec![complaint.clone()];
-            script.broadcast_message(0, Contribution { ceremony: CEREMONY, complaints, ..Contribution::default() });
+            script.broadcast_message(
+                0,
+                Contribution { ceremony: CEREMONY, complaints, ..Contribution::default() },
+            );
             revealed_count += 1;
         }
     });
-    assert_eq!((revealed_count, completed_at.len()), (2, 7));
-    proposed_at.unwrap().saturating_sub(*completed_at.values().max().unwrap())
+    assert_eq!((revealed_count, completed_at.len(), proposed_at.len()), (2, 7, 5));
+    proposed_at.values().max().unwrap().saturating_sub(*announced_at.values().max().unwrap())
 }
 
 /// Has member 0 of four obtain the endorsements of a refresh that no correct member knows a request for.

@@ -11,7 +11,7 @@ use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::{CompleteDealing, Draft};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
 use pelagic_protocol::types::statement::{Claim, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, Config, Hash};
+use pelagic_protocol::{Bytes, CeremonyKind, Hash};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
@@ -108,8 +108,6 @@ fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
             committee_size,
             epoch_length: 96,
             phase_window_ms: 4000,
-            // Every member must have all announcements when the forged draft arrives.
-            config: Config { max_broadcast_duration: Duration::ZERO, ..Config::default() },
             ..Parameters::new_fault_free(seed)
         };
         let is_in_first_tier = |parameters: &Parameters| {
@@ -146,11 +144,12 @@ fn draft_with_an_invalid_encryption_gets_no_endorsement_quorum() {
                     dealings.insert(envelope.sender as u16, (dealing, completion));
                 }
             }
-            if dealings.len() == quorum && forger.responses.len() == 1 {
+            if dealings.len() >= quorum && forger.responses.len() == 1 {
                 let names = dealings.iter().map(|(&dealer, &(dealing_hash, completion_hash))| {
                     CompleteDealing { dealer, dealing_hash, completion_hash }
                 });
-                let draft = Draft::Activate { dealings: names.collect(), complaints: Vec::new() };
+                let draft =
+                    Draft::Activate { dealings: names.take(quorum).collect(), complaints: Vec::new() };
                 forger.responses.insert(Request::Draft(draft.compute_hash()), borsh::to_vec(&draft).unwrap());
                 script.broadcast_message(
                     FORGER,
