@@ -135,12 +135,7 @@ impl Costs {
         add_cost(self.accounts.entry(index).or_default());
         let (account, member_count) = (&self.accounts[&index], cluster.parameters.committee_size);
         let draft_count = self.count_admissible_drafts(cluster, account.last_entry);
-        // A dealer that restarts has another completion, so in a seed with crashes a draft may differ in all of them.
-        let differing_count = match cluster.parameters.is_synchronous {
-            true => cluster.genesis.committee.get_weak_quorum(),
-            false => cluster.genesis.committee.get_quorum(),
-        };
-        let item_count = member_count + (draft_count + 1) * differing_count;
+        let item_count = member_count + (draft_count + 1) * cluster.genesis.committee.get_weak_quorum();
         let fault_bound = cluster.genesis.committee.get_weak_quorum() - 1;
         let item_size =
             compute_encryption_size(Format::V2, fault_bound) + ITEM_SIZE.0 + ITEM_SIZE.1 * member_count;
