@@ -124,15 +124,16 @@ fn every_scenario_is_tested_and_valid_at_full_size() {
     for path in paths.iter().chain(&host_paths) {
         let scenario = Scenario::load(path).unwrap();
         scenario.validate().unwrap();
-        if path.starts_with(directory.join("overload")) {
-            continue;
-        }
-        let expected_size = match path.file_stem().unwrap().to_str().unwrap() {
-            "fork-backlog-burst" => 10,
-            "thousand-validators" => 1000,
-            _ => 400,
+        let expected = match path.file_stem().unwrap().to_str().unwrap() {
+            "slow-return" => (4, 50),
+            "short-rounds" => (7, 50),
+            "busy-links" | "fork-backlog-burst" => (10, 500),
+            "long-round-trip" | "slow-handoff" => (31, 500),
+            "blocked-datagrams" => (40, 500),
+            "thousand-validators" => (1000, 500),
+            _ => (400, 500),
         };
-        assert_eq!((scenario.committee.validators, scenario.feed.round_interval_ms), (expected_size, 500));
+        assert_eq!((scenario.committee.validators, scenario.feed.round_interval_ms), expected, "{path:?}");
     }
 }
 
@@ -235,6 +236,23 @@ fn limited_links_with_loss_drain_bursts() {
             { target = "all", action = { kind = "packet_loss", percent = 0.2 }, at_round = 7 },
         ]
         expect.max_link_bytes = 1000000"#,
+    );
+}
+
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn limited_links_with_high_loss_drain_a_long_burst() {
+    assert_limited_scenario_passes(
+        r#"description = "a burst on busy links"
+        seed = 1
+        rounds = 100
+        committee.validators = 7
+        feed = { round_interval_ms = 100, burst_every_rounds = 51, burst_rounds = 20 }
+        faults = [
+            { target = "all", action = { kind = "limit_link", rate_kbit_s = 1000, queue_kib = 256 }, at_round = 1 },
+            { target = "all", action = { kind = "packet_loss", percent = 1 }, at_round = 1 },
+        ]
+        expect.max_link_bytes = 2500000"#,
     );
 }
 

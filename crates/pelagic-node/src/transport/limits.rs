@@ -102,3 +102,15 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         Lane::Background => &BACKGROUND,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keepalive_precedes_nat_timeouts() {
+        for lane in [Lane::Certification, Lane::Background] {
+            assert!(get_limits(lane).keepalive_time * 2 < Duration::from_secs(240));
+        }
+    }
+}

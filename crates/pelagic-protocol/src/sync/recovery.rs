@@ -94,3 +94,35 @@ impl Recovery {
         self.poll.record_reply(peer, status);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Effect;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn first_polls_open_one_certification_connection_per_pair() {
+        let (fixture, delay) = (Fixture::new(7), Duration::from_secs(2));
+        let mut polls = [(); 3].map(|()| Vec::new());
+        for index in 0..7 {
+            let mut context = fixture.create_context(index);
+            let own_peer = context.own_peer;
+            let mut recovery = Recovery::new(&mut context, delay);
+            for stage_polls in &mut polls {
+                recovery.repeat_polls(&mut context, std::iter::empty());
+                while let Some(Effect::Send { recipients, lane, .. }) = context.poll_effect() {
+                    stage_polls
+                        .extend(recipients.into_iter().map(|peer| (lane, BTreeSet::from([own_peer, peer]))));
+                }
+                context.now += delay;
+            }
+        }
+        let expected = [(Lane::Certification, 21), (Lane::Certification, 42), (Lane::Background, 42)];
+        for (stage_polls, (expected_lane, expected_count)) in polls.iter().zip(expected) {
+            assert!(stage_polls.iter().all(|(lane, _)| *lane == expected_lane));
+            let pair_count = BTreeSet::from_iter(stage_polls.iter().map(|(_, pair)| pair)).len();
+            assert_eq!((stage_polls.len(), pair_count), (expected_count, 21));
+        }
+    }
+}

@@ -146,6 +146,14 @@ fn members_get_shares_through_paths_that_drop_large_packets() {
         assert!(command.env(NAMESPACE_VARIABLE, "1").status().unwrap().success());
         return;
     }
+    // A present member can get its share in small packets alone. A late one must download large completions.
+    finalize_without_large_packets(10);
+    assert!(finalize_without_large_packets(7), "no transfer stalled");
+}
+
+/// Runs the genesis with `initial_member_count` of 10 members, of which the last three get no large packet. Then makes
+/// a quorum depend on those three. Returns whether a transfer stalled.
+fn finalize_without_large_packets(initial_member_count: usize) -> bool {
     let mut network = Network::create(CURRENT_BINARY, 10, None);
     for dialer in 0..10 {
         network.nodes[dialer].edit_config(|config| {
@@ -156,15 +164,14 @@ fn members_get_shares_through_paths_that_drop_large_packets() {
             }
         });
     }
-    // A present member can get its share in small packets alone. A late one must download large completions.
-    network.start_nodes(0..7);
-    network.wait_for_shares(0..7);
-    network.start_nodes(7..10);
-    network.wait_for_shares(7..10);
-    assert!(
-        network.processes.iter().flatten().any(|process| process.read_log().contains("a transfer stalled"))
-    );
+    for indices in [0..initial_member_count, initial_member_count..10] {
+        network.start_nodes(indices.clone());
+        network.wait_for_shares(indices);
+    }
+    let has_stalled =
+        network.processes.iter().flatten().any(|process| process.read_log().contains("a transfer stalled"));
     // From here, every height needs the signatures of all three.
     network.kill_nodes(0..3);
     network.finalize_height(2);
+    has_stalled
 }
