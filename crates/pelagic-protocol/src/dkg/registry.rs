@@ -29,7 +29,6 @@ pub(super) struct Registry {
     own: Option<KeyRegistration>,
     /// Whether a member has asked for a key, as when this joiner's chain node has not supplied the roster.
     is_invited: bool,
-    has_generated_key: bool,
     refresh_requested_at: Option<Duration>,
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
@@ -179,8 +178,6 @@ impl Registry {
         }
         self.repeat_at = context.now + interval;
         match signer.get_keys().find_fresh_key(self.position) {
-            // S10 erases the key at once if a later sharing is final, and would erase each replacement too.
-            None if std::mem::replace(&mut self.has_generated_key, true) => {}
             None => context.generate_secret(signer, SecretName::FreshKey(self.position)),
             Some(key) => {
                 let genesis_hash = context.genesis.hash;
@@ -243,20 +240,7 @@ impl Registry {
 mod tests {
     use super::*;
     use crate::reconfiguration::poll_open_plan;
-    use crate::test_support::{Fixture, MemoryStore, create_fake_registration, run_jobs};
-
-    #[test]
-    fn replaces_no_erased_key() {
-        let (fixture, mut registry) = (Fixture::new(4), Registry::default());
-        let mut context = fixture.create_context(0);
-        // Each signer lacks the key, as after its erasure.
-        let job_counts = [(); 2].map(|()| {
-            let signer = &mut fixture.create_signer(0, &[]);
-            registry.register_key(&mut context, signer, &fixture.genesis.committee, KeyDemand::Refresh);
-            run_jobs(&mut context, &MemoryStore::default()).len()
-        });
-        assert_eq!(job_counts, [1, 0]);
-    }
+    use crate::test_support::{Fixture, MemoryStore, create_fake_registration};
 
     #[test]
     fn delays_but_never_refuses_an_open_that_omits_a_registration() {

@@ -41,14 +41,15 @@ impl Shares {
         self.derivations.extend((!has_succeeded).then_some((root, Derivation::Impossible)));
     }
 
-    /// `log` must have reached the epoch of the highest final height.
+    /// `log` must have reached the epoch of the highest final height. Returns whether it lacks the Open of a live
+    /// sharing, as after a jump.
     pub fn advance_shares(
         &mut self,
         context: &mut Context,
         signer: &mut Signer,
         log: &ControlLog,
         objects: &mut Objects,
-    ) {
+    ) -> bool {
         let mut live = Vec::new();
         for (_, epoch) in log.iterate_epochs() {
             live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
@@ -77,6 +78,7 @@ impl Shares {
                 erasure.apply_to(store).map(JobResult::SecretsErased)
             });
         }
+        sharings.iter().any(|sharing| sharing.get_ceremony() >= log.get_head())
     }
 }
 

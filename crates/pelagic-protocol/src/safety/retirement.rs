@@ -1,33 +1,25 @@
 //! Decides when nothing depends on a former member, so that its operator may delete its data (S12).
 
-use std::collections::BTreeMap;
-
 use super::key_store::KeyStore;
 use crate::finality::{Epochs, Ledger};
 use crate::types::identifiers::{ControlLogId, PeerId};
-use crate::types::message::{Inventory, MAX_CLAIMED_SHARINGS};
+use crate::types::message::Inventory;
 
 #[derive(Default)]
 pub(crate) struct Retirement {
-    /// The latest claim of each peer.
-    claims: BTreeMap<PeerId, Inventory>,
     /// The first log whose committee was found to store all epochs before its own.
     successor_log: Option<ControlLogId>,
 }
 
 impl Retirement {
-    pub fn record_claim(&mut self, peer: PeerId, inventory: &Inventory) {
-        let sharings = inventory.sharings.iter().copied().take(MAX_CLAIMED_SHARINGS).collect();
-        self.claims.insert(peer, Inventory { sharings, ..*inventory });
-    }
-
-    /// Forgets the claims of all but `peers`, which ascend.
-    pub fn retain_peers(&mut self, peers: &[PeerId]) {
-        self.claims.retain(|peer, _| peers.binary_search(peer).is_ok());
-    }
-
     /// Checks whether a committee without this validator holds the history on `f + 1` correct members.
-    pub fn find_successor(&mut self, ledger: &Ledger, epochs: &Epochs) {
+    /// `find_claim` returns the latest claim of a peer.
+    pub fn find_successor<'a>(
+        &mut self,
+        ledger: &Ledger,
+        epochs: &Epochs,
+        find_claim: impl Fn(&PeerId) -> Option<&'a Inventory>,
+    ) {
         let is_listed_from = |first_log| {
             epochs.iterate_epochs().any(|(log, epoch)| log >= first_log && epoch.own_index.is_some())
         };
@@ -42,7 +34,7 @@ impl Retirement {
         {
             // By S7, the final certificate itself vouches for the epoch before its own.
             // A claim without a share of `epoch` may precede the deletion of a returning member's data.
-            let claims = epoch.committee.iterate_peers().filter_map(|peer| self.claims.get(&peer));
+            let claims = epoch.committee.iterate_peers().filter_map(|peer| find_claim(&peer));
             let holders = claims.filter(|claim| {
                 claim.stored_epoch_count >= final_epoch.saturating_sub(1)
                     && claim.sharings.iter().any(|root| epoch.has_finalized(root))
@@ -81,10 +73,10 @@ mod tests {
             (valid.clone(), Some(log)),
         ] {
             let mut retirement = Retirement::default();
-            for (index, claim) in (0..).zip([&valid, &valid, &third_claim]) {
-                retirement.record_claim(fixture.get_peer(index), claim);
-            }
-            retirement.find_successor(&ledger, &epochs);
+            let claims = [&valid, &valid, &third_claim];
+            retirement.find_successor(&ledger, &epochs, |peer| {
+                claims.get(usize::from(fixture.genesis.committee.find_index(peer)?)).copied()
+            });
             assert_eq!(retirement.successor_log, expected, "{third_claim:?}");
         }
     }
