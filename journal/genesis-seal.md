@@ -16,6 +16,19 @@ over the genesis log, two genesis members had retired, and the last one had one 
 A leaver does not wait for its successors to claim the seal. They request it at their start, and `q` of them hold a share
 before it retires. A chain of 0.2 whose genesis members have all left has no copy, so its validators ask once a minute.
 
+## A returning member took part in the genesis again
+
+S13 relied on the anchor, which an operator can omit. The node then ended its recovery in the genesis log, with one dishonest
+member and one that had missed the genesis. `returns.rs` shows that.
+
+| option | result |
+| --- | --- |
+| Require the initial key that the genesis file lists | Not built. Operators who delete every data directory to repeat a launch would wait forever, and so would a genesis file of 0.1. |
+| Exclude a member that holds only other initial keys | Chosen. A return needs a new initial key, and retirement has erased the old one. The node then takes the group key from the seal. |
+
+A retired member that is started without its data, its anchor and a new identity cannot be told from a first start. It counts
+as a lost disk of the genesis committee.
+
 ## Across an upgrade. Open
 
 A member that also missed a change of the wire version exchanges only handshakes, and follows `f + 1` upgraded genesis members.

@@ -33,7 +33,7 @@ the corruption.
   without knowing the roster that adds it again, and then not reach the leaver. Fewer than `f + 1` correct successors may
   then hold the older epochs. Fixed afterward: a claim counts only if it names a share of the successors' epoch.
 - Nothing stops a returning genesis member from starting without the anchor, against `docs/membership.md`. S13 then lets
-  it vote in the genesis log again.
+  it vote in the genesis log again. [Fixed afterward](genesis-seal.md).
 - A returning member's block votes can complete a second vote quorum of a final height. P1 then needs the holders of that
   height's certificate to refuse it. Until the checkpoint passes the height, only the signer's callers enforced that. The signer now does.
 

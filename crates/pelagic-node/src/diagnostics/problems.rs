@@ -112,6 +112,11 @@ impl Observations {
 
     fn check_recovery(&self) -> Option<String> {
         let activity = match self.status.state {
+            State::Recovering if self.status.symptoms.is_excluded_from_genesis => {
+                "this node has replaced the initial key that genesis_file lists, so it takes no part in the genesis; \
+                 for a new chain, put its current public identity in genesis_file; for a running one, add current \
+                 members to seeds"
+            }
             State::Recovering if self.status.sealed_epoch.is_none() => {
                 "this node awaits the state of a quorum; if the chain already runs, it needs anchor_file and current \
                  members in seeds"

@@ -10,6 +10,7 @@ use pelagic_crypto::scalar::SecretScalar;
 use super::retention::Retention;
 use super::secrets::{DealerKey, NewSecret, ReceiverSecret, Secret, SecretAccess, SecretName, StoredSecret};
 use crate::types::bytes::{Bytes, Hash};
+use crate::types::committee::Committee;
 use crate::types::entry::OpenHeader;
 use crate::types::identifiers::{CeremonyId, LogPosition};
 use crate::types::identity::{IdentityKeys, PublicKeys};
@@ -81,6 +82,19 @@ impl KeyStore {
         self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { validity, .. } if !table.is_spent(&self.owner, *validity)))
     }
 
+    /// Returns whether this is a member of `committee` that holds initial keys, but not the one that is listed there.
+    pub(super) fn has_replaced_initial_key(&self, committee: &Committee) -> bool {
+        let mut held =
+            self.secrets.iter().filter(|(name, _)| matches!(name, SecretName::InitialKey { .. })).peekable();
+        held.peek().is_some()
+            && committee.find_member(&self.owner).is_some_and(|index| {
+                let listed = committee.get_members()[usize::from(index)].initial_key;
+                held.all(|(_, secret)| {
+                    secret.get_encryption_key() != listed.map(|key| key.get_encryption_key())
+                })
+            })
+    }
+
     /// Returns the roots of the newest shares held.
     pub fn list_sharings(&self) -> Vec<Hash> {
         let roots = self.secrets.keys().rev().filter_map(|name| match name {
@@ -150,7 +164,7 @@ impl KeyStore {
 mod tests {
     use super::*;
     use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
-    use crate::{Committee, Validity, sign_identity};
+    use crate::{Validity, sign_identity};
 
     fn create_key_store(names: &[SecretName]) -> KeyStore {
         let (store, identity, mut rng) =

@@ -17,7 +17,8 @@
 //! - S10: it erases a secret on evidence that it can no longer yield a share of a live sharing, and never before.
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 //! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
-//! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor.
+//! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor
+//!   or a replaced initial key.
 //! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
 
 mod completions;
@@ -38,7 +39,7 @@ pub(crate) use completions::{CheckedCompletion, Exemption};
 pub(crate) use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration, count_copies};
 #[cfg(test)]
 pub(crate) use recovery::RecoveryProof;
-pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, compute_decided_head};
+pub(crate) use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll};
 pub(crate) use retention::Retention;
 pub(crate) use retirement::Retirement;
 pub(crate) use secrets::{Acknowledgement, DealerKey, SecretAccess, StoredSecret};

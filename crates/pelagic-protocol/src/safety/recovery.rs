@@ -33,20 +33,13 @@ pub(crate) struct RecoveryPoll {
 
 /// What the signer's durable state requires of a recovery.
 pub(crate) struct RecoveryRequirements {
-    pub(super) checkpoint_head: LogPosition,
+    pub(super) decided_head: LogPosition,
     pub(super) has_intact_journal: bool,
     pub(super) has_share: bool,
 }
 
 /// Shows that enough members have answered, and holds the unverified vote quorums that each has reported.
 pub(crate) struct RecoveryProof(pub(super) Vec<(PeerId, Vec<QuorumCertificate>)>);
-
-/// Returns a position below which this validator knows every entry to be decided. An anchor proves the seal of the
-/// genesis log, of which a former member without its data knows nothing else.
-pub(crate) fn compute_decided_head(head: LogPosition, ledger: &Ledger) -> LogPosition {
-    let first_position = LogPosition { log: ControlLogId::from_epoch(0), index: 0 };
-    if ledger.get_anchor().is_some() { head.max(first_position) } else { head }
-}
 
 impl RecoveryPoll {
     pub fn new(rng: &mut RandomGenerator) -> Self {
@@ -125,7 +118,7 @@ impl RecoveryPoll {
         };
         // The only correct member that knows of a height may be one that reports a longer log, so such a reply does
         // not count yet.
-        let is_synchronized = head >= compute_decided_head(requirements.checkpoint_head, ledger)
+        let is_synchronized = head >= requirements.decided_head
             && has_holder_quorum(newest, &|reply| reply.log_position <= head);
         // Members that have all lost their journals would vouch for each other, and sign a final height again.
         let needs_witnesses =
@@ -186,8 +179,8 @@ mod tests {
         }
 
         fn has_ended(&self, has_intact_journal: bool, checkpoint_index: u32) -> bool {
-            let checkpoint_head = create_position(1, checkpoint_index);
-            let requirements = RecoveryRequirements { checkpoint_head, has_intact_journal, has_share: true };
+            let decided_head = create_position(1, checkpoint_index);
+            let requirements = RecoveryRequirements { decided_head, has_intact_journal, has_share: true };
             self.poll
                 .build_proof(requirements, &self.fixture.create_ledger(), &self.fixture.create_epochs())
                 .is_some()

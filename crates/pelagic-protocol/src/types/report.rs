@@ -217,6 +217,8 @@ pub struct Symptoms {
     pub has_next_block: bool,
     /// Whether this validator is in the sealed committee without a share of its sharing.
     pub lacks_sealed_share: bool,
+    /// Whether this validator has no anchor, and an identity that replaced its one in the genesis file.
+    pub is_excluded_from_genesis: bool,
     /// See [`RosterMismatch`].
     pub roster_mismatch: Option<RosterMismatch>,
     /// What this validator's own link and host add to a round trip.

@@ -172,8 +172,13 @@ impl CatchUp {
         let Some(recovery) = &mut self.recovery else { return };
         let ControlState { signer, ledger, log, .. } = replica.borrow_control_state();
         let is_synchronized = is_log_current && log.is_head_undecided() && self.history.is_caught_up(ledger);
-        let build_proof =
-            || recovery.get_poll().build_proof(signer.get_recovery_requirements(), ledger, log.get_epochs());
+        let build_proof = || {
+            recovery.get_poll().build_proof(
+                signer.get_recovery_requirements(ledger),
+                ledger,
+                log.get_epochs(),
+            )
+        };
         let Some(proof) = is_synchronized.then(build_proof).flatten() else {
             return recovery.repeat_polls(context, downloader.sources.iterate_contacts());
         };

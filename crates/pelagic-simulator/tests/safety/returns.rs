@@ -92,7 +92,7 @@ fn control_returning_member_with_its_data_ends_no_recovery_in_its_former_epoch()
 }
 
 /// Member 3 has missed the whole genesis, and member 0 claims the same. The checker asserts P5 at each publication.
-fn return_to_genesis_log(deletes_data: bool) {
+fn return_to_genesis_log(deletes_data: bool, deletes_anchor: bool) {
     let get_state = |simulation: &Simulation, index: usize| Some(simulation.nodes[index].get_status()?.state);
     let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
     assert!(
@@ -104,6 +104,7 @@ fn return_to_genesis_log(deletes_data: bool) {
     replace_member(&mut simulation, 1, RESTARTED, joiner);
     mark_dishonest(&mut simulation);
     stop_after_retirement(&mut simulation, deletes_data);
+    simulation.nodes[RESTARTED].anchor.take_if(|_| deletes_anchor);
 
     let is_inside = |index| [RESTARTED, LAGGING].contains(&index);
     let inbox = filter_messages(&mut simulation, move |envelope| {
@@ -134,10 +135,15 @@ fn return_to_genesis_log(deletes_data: bool) {
 
 #[test]
 fn returning_member_without_its_data_ends_no_recovery_in_the_genesis_log() {
-    return_to_genesis_log(true);
+    return_to_genesis_log(true, false);
+}
+
+#[test]
+fn returning_member_without_its_data_and_anchor_ends_no_recovery_in_the_genesis_log() {
+    return_to_genesis_log(true, true);
 }
 
 #[test]
 fn control_returning_member_with_its_data_ends_no_recovery_in_the_genesis_log() {
-    return_to_genesis_log(false);
+    return_to_genesis_log(false, false);
 }
