@@ -53,8 +53,21 @@ A past height made a node switch alone. Comparing it with the own final height a
 passes the height while it catches up, a mistyped future height arrives later, and the record of the preceding upgrade satisfied
 any lower height. So a node switches first only if a quorum announces its height too, and the record names its wire version.
 
-One announced certificate still suffices to follow, so a dishonest peer can make a node with a mistyped past height switch.
-Requiring `f + 1` upgraded peers would bring back the split above.
+At first one announced certificate sufficed to follow. Every past height has one, so one dishonest peer could isolate a node
+with a mistyped height.
+
+| condition for following | result |
+| --- | --- |
+| `f + 1` upgraded members | Brings back the split above, if fewer have switched. |
+| `f + 1` other members that have upgraded or announce the height | Two nodes of one operator share the mistake, and `f` dishonest members isolate both. |
+| A quorum that has upgraded or announces the height | A node that missed one handoff waits for good if `f` members are down. |
+| The first or the third | Chosen. `q` correct members that are configured always satisfy the third. |
+| Also one certificate, after a timeout without peers of the own version | Not built. A partition would enable the attack again. |
+
+Only members of the node's newest committee count; before, every admitted peer did. The cost: a node that missed both the upgrade
+and the retirement of most members that it knows cannot tell the truth from the attack, and its operator must start the new
+binary. At 400 members that takes at least four handoffs with the maximum churn. In 1,500 seeds, mostly with 4 to 7 members, it
+concerned 4 of 1,134 switches.
 
 The seeded search found that a member that has missed the genesis can verify no certificate, and never followed. It now follows
 `f + 1` genesis members.

@@ -1,14 +1,12 @@
 //! When a validator leaves its wire version.
 //!
-//! A switch is irreversible, and peers follow only on a certificate. So the driver must store the result of
+//! A switch is irreversible, and peers follow only with a certificate. So the driver must store the result of
 //! [`UpgradeSchedule::verify_certificate`] durably before it switches, and announce that or a higher one afterwards.
-//! It may take the certificate from an upgraded peer's handshake at any time, and from its own history only if
-//! [`UpgradeSchedule::check_first_switch`] passes.
+//! Every past height has a certificate, so [`UpgradeSchedule::check_switch`] must pass too.
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 
 use crate::types::committee::Committee;
-use crate::types::identifiers::PeerId;
 
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,6 +17,15 @@ pub struct UpgradeSchedule {
     pub scheduled_at: Option<u64>,
 }
 
+/// What a member of the validator's committee last announced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum UpgradeClaim {
+    /// This `upgrade_height`.
+    Scheduled(u64),
+    /// A higher wire version.
+    Upgraded,
+}
+
 /// Why a validator keeps its wire version although `upgrade_height` is final.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -26,7 +33,7 @@ pub enum OverdueUpgrade {
     #[error("upgrade_height {height} was read when height {scheduled_at} was already final")]
     Late { height: u64, scheduled_at: u64 },
     #[error(
-        "upgrade_height {height} is final, but only {prepared_count} of the required {quorum} validators announce it"
+        "upgrade_height {height} is final, but only {prepared_count} of the required {quorum} validators announce it or have upgraded"
     )]
     Unprepared { height: u64, prepared_count: usize, quorum: usize },
 }
@@ -41,29 +48,32 @@ impl UpgradeSchedule {
         certificate.verify_final(anchor).ok()
     }
 
-    /// Returns whether a validator without the trust anchor, which can verify no certificate, follows `upgraded_peers`:
-    /// `f + 1` members of the genesis committee include a correct one, which has a certificate.
-    pub fn can_follow_without_anchor(genesis_committee: &Committee, upgraded_peers: &[PeerId]) -> bool {
-        let upgraded_members =
-            genesis_committee.iterate_peers().filter(|member| upgraded_peers.contains(member));
-        upgraded_members.count() >= genesis_committee.get_weak_quorum()
+    /// Returns whether `claims` prove that a correct member has switched. That suffices even for a validator without
+    /// the trust anchor, which can verify no certificate. `committee` gives only the thresholds.
+    pub fn has_correct_upgraded_member(committee: &Committee, claims: &[UpgradeClaim]) -> bool {
+        claims.iter().filter(|claim| **claim == UpgradeClaim::Upgraded).count() >= committee.get_weak_quorum()
     }
 
-    /// Checks that this validator may switch before it has met an upgraded peer, so that a mistyped `height` does not
-    /// isolate it. `peer_heights` has the `upgrade_height` that each admitted peer last announced.
-    pub fn check_first_switch(
+    /// Checks that a switch on a certificate, which `is_announced` by an upgraded peer or is from the own history, does
+    /// not isolate this validator. `claims` includes its own, if it is a member.
+    pub fn check_switch(
         &self,
-        quorum: usize,
-        peer_heights: &[Option<u64>],
+        committee: &Committee,
+        claims: &[UpgradeClaim],
+        is_announced: bool,
     ) -> Result<(), OverdueUpgrade> {
-        let height = self.height;
-        if let Some(scheduled_at) = self.scheduled_at
+        if Self::has_correct_upgraded_member(committee, claims) {
+            return Ok(());
+        }
+        let (height, quorum) = (self.height, committee.get_quorum());
+        if let Some(scheduled_at) = self.scheduled_at.filter(|_| !is_announced)
             && scheduled_at >= height
         {
             return Err(OverdueUpgrade::Late { height, scheduled_at });
         }
-        let prepared_count = 1 + peer_heights.iter().filter(|announced| **announced == Some(height)).count();
-        if prepared_count < quorum.min(1 + peer_heights.len()) {
+        let prepared_claims = [UpgradeClaim::Scheduled(height), UpgradeClaim::Upgraded];
+        let prepared_count = claims.iter().filter(|claim| prepared_claims.contains(claim)).count();
+        if prepared_count < quorum {
             return Err(OverdueUpgrade::Unprepared { height, prepared_count, quorum });
         }
         Ok(())
@@ -72,21 +82,25 @@ impl UpgradeSchedule {
 
 #[cfg(test)]
 mod tests {
+    use super::UpgradeClaim::{Scheduled, Upgraded};
     use super::*;
+    use crate::test_support::Fixture;
 
     #[test]
-    fn first_switch_needs_a_future_height_and_a_prepared_quorum() {
-        let check_switch = |scheduled_at, peer_heights: [Option<u64>; 3]| {
-            UpgradeSchedule { height: 5, scheduled_at }.check_first_switch(3, &peer_heights)
-        };
-        assert_eq!(check_switch(Some(4), [Some(5), Some(5), None]), Ok(()));
-        assert_eq!(
-            check_switch(Some(5), [Some(5); 3]),
-            Err(OverdueUpgrade::Late { height: 5, scheduled_at: 5 })
-        );
-        assert_eq!(
-            check_switch(None, [Some(5), Some(50), None]),
-            Err(OverdueUpgrade::Unprepared { height: 5, prepared_count: 2, quorum: 3 })
-        );
+    fn switch_needs_a_prepared_quorum_or_a_correct_upgraded_member() {
+        let committee = &Fixture::new(4).genesis.committee;
+        let late = Err(OverdueUpgrade::Late { height: 5, scheduled_at: 5 });
+        let unprepared = Err(OverdueUpgrade::Unprepared { height: 5, prepared_count: 2, quorum: 3 });
+        for (scheduled_at, claims, is_announced, expected) in [
+            (4, &[Scheduled(5); 3][..], false, Ok(())),
+            (5, &[Scheduled(5); 3], false, late),
+            (4, &[Scheduled(5), Scheduled(5), Scheduled(50)], false, unprepared),
+            (5, &[Scheduled(5), Upgraded, Scheduled(50)], true, unprepared),
+            (5, &[Scheduled(5), Upgraded, Scheduled(5)], true, Ok(())),
+            (5, &[Upgraded; 2], true, Ok(())),
+        ] {
+            let schedule = UpgradeSchedule { height: 5, scheduled_at: Some(scheduled_at) };
+            assert_eq!(schedule.check_switch(committee, claims, is_announced), expected, "{claims:?}");
+        }
     }
 }

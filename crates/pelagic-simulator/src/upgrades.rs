@@ -1,10 +1,10 @@
 //! A scheduled upgrade, with the driver that [`UpgradeSchedule`] prescribes.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use fastrand::Rng;
-use pelagic_certificate::TrustAnchor;
-use pelagic_protocol::UpgradeSchedule;
+use pelagic_protocol::{Committee, PeerId, UpgradeClaim, UpgradeSchedule};
 
 use crate::cluster::Cluster;
 
@@ -14,8 +14,8 @@ const CONFIGURATION_PROBABILITY: f64 = 0.15;
 /// What a process knows about the upgrade that its operator has configured.
 struct Upgrader {
     schedule: UpgradeSchedule,
-    /// The `upgrade_height` that each node last announced.
-    peer_heights: BTreeMap<usize, Option<u64>>,
+    /// What each node last announced.
+    claims: BTreeMap<PeerId, UpgradeClaim>,
 }
 
 #[derive(Default)]
@@ -23,30 +23,12 @@ pub(crate) struct Upgrades {
     upgraders: BTreeMap<usize, Upgrader>,
 }
 
-/// Returns the anchor that the operator of node `index` must supply: it missed the genesis, one of `peers` has upgraded,
-/// and retirements have left at most `f` correct genesis members with an anchor, whose keys are all that it trusts.
-pub(crate) fn find_required_anchor(
-    cluster: Cluster<'_>,
-    index: usize,
-    peers: &[usize],
-) -> Option<TrustAnchor> {
-    if cluster.nodes[index].anchor.is_some() {
-        return None;
-    }
-    let committee = &cluster.genesis.committee;
-    let others = cluster
-        .nodes
-        .list_indices(|node| node.id.index != index && committee.find_index(&node.get_peer()).is_some());
-    let (retired, remaining): (Vec<_>, Vec<_>) =
-        others.iter().map(|other| &cluster.nodes[*other]).partition(|node| node.is_decommissioned);
-    if retired.is_empty()
-        || remaining.iter().filter(|node| !node.is_faulty() && node.anchor.is_some()).count()
-            >= committee.get_weak_quorum()
-    {
-        return None;
-    }
-    let mut peers = peers.iter().map(|peer| &cluster.nodes[*peer]);
-    peers.find(|peer| peer.disk.lock_contents().upgrade_certificate.is_some())?.anchor.clone()
+/// Returns whether retirements have left `committee`, the newest that a node knows, without a quorum of correct members.
+/// Its operator must then start the next binary.
+fn is_dissolved(cluster: Cluster<'_>, committee: &Committee) -> bool {
+    let members = cluster.nodes.iter().filter(|node| committee.find_index(&node.get_peer()).is_some());
+    let (retired, remaining): (Vec<_>, Vec<_>) = members.partition(|node| node.is_decommissioned);
+    !retired.is_empty() && remaining.iter().filter(|node| !node.is_faulty()).count() < committee.get_quorum()
 }
 
 impl Upgrades {
@@ -62,6 +44,7 @@ impl Upgrades {
         &mut self,
         cluster: Cluster<'_>,
         rng: &mut Rng,
+        committees: &[Arc<Committee>],
         index: usize,
         peers: &[usize],
     ) -> bool {
@@ -74,35 +57,50 @@ impl Upgrades {
         if !self.upgraders.contains_key(&index) && rng.f64() < CONFIGURATION_PROBABILITY {
             self.configure_node(cluster, index, height);
         }
-        let announcements: Vec<_> =
-            peers.iter().map(|peer| (*peer, self.upgraders.contains_key(peer).then_some(height))).collect();
-        let Some(Upgrader { schedule, peer_heights }) = self.upgraders.get_mut(&index) else { return false };
         let read_announced =
             |peer: &usize| cluster.nodes[*peer].disk.lock_contents().upgrade_certificate.clone();
-        let Some(anchor) = &node.anchor else {
-            let upgraded = peers.iter().filter(|peer| read_announced(peer).is_some());
-            let upgraded: Vec<_> = upgraded.map(|peer| cluster.nodes[*peer].get_peer()).collect();
-            let can_follow =
-                UpgradeSchedule::can_follow_without_anchor(&cluster.genesis.committee, &upgraded);
-            node.disk.lock_contents().upgrade_certificate = can_follow.then(Default::default);
-            return can_follow;
+        let announcements = Vec::from_iter(peers.iter().chain([&index]).filter_map(|peer| {
+            let claim =
+                read_announced(peer).map_or(UpgradeClaim::Scheduled(height), |_| UpgradeClaim::Upgraded);
+            self.upgraders.contains_key(peer).then(|| (cluster.nodes[*peer].get_peer(), claim))
+        }));
+        let (Some(Upgrader { schedule, claims }), Some(status)) =
+            (self.upgraders.get_mut(&index), node.get_status())
+        else {
+            return false;
         };
-        peer_heights.extend(announcements);
-        let admitted = cluster.nodes.list_indices(|peer| node.has_address(&peer.get_peer()));
-        let heights: Vec<_> = admitted.iter().map(|peer| *peer_heights.get(peer)?).collect();
-        let mut certificates: Vec<_> = peers.iter().filter_map(read_announced).collect();
+        claims.extend(announcements);
+        let committee =
+            &committees[status.sealed_epoch.map_or(0, |sealed| sealed.min(status.epoch) + 1) as usize];
+        let claims = Vec::from_iter(
+            committee.get_members().iter().filter_map(|member| claims.get(&member.transport_key).copied()),
+        );
+        let announced = Vec::from_iter(peers.iter().filter_map(read_announced));
+        let is_manual = !announced.is_empty() && is_dissolved(cluster, committee);
         let mut contents = node.disk.lock_contents();
-        if schedule.check_first_switch(cluster.genesis.committee.get_quorum(), &heights).is_ok() {
-            certificates.extend(contents.history.values().next_back().cloned());
+        let (certificate, is_allowed) = match &node.anchor {
+            None => {
+                (Some(Default::default()), UpgradeSchedule::has_correct_upgraded_member(committee, &claims))
+            }
+            Some(anchor) => {
+                let is_valid = |encoded: &[u8]| schedule.verify_certificate(encoded, anchor).is_some();
+                let announced = announced.into_iter().find(|encoded| is_valid(encoded));
+                let is_allowed = schedule.check_switch(committee, &claims, announced.is_some()).is_ok();
+                let stored =
+                    contents.history.values().next_back().filter(|encoded| is_allowed && is_valid(encoded));
+                (announced.or(stored.cloned()), is_allowed)
+            }
+        };
+        contents.upgrade_certificate = certificate.filter(|_| is_allowed || is_manual);
+        if contents.upgrade_certificate.is_some() && !is_allowed {
+            cluster.increment_counter("manual_upgrades");
         }
-        contents.upgrade_certificate =
-            certificates.into_iter().find(|encoded| schedule.verify_certificate(encoded, anchor).is_some());
         contents.upgrade_certificate.is_some()
     }
 
     fn configure_node(&mut self, cluster: Cluster<'_>, index: usize, height: u64) {
         let scheduled_at = cluster.nodes[index].disk.lock_contents().history.keys().next_back().copied();
         let schedule = UpgradeSchedule { height, scheduled_at };
-        self.upgraders.insert(index, Upgrader { schedule, peer_heights: BTreeMap::new() });
+        self.upgraders.insert(index, Upgrader { schedule, claims: BTreeMap::new() });
     }
 }

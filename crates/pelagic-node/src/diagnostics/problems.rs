@@ -104,8 +104,8 @@ impl Observations {
 
     fn check_upgrade(&self) -> Option<String> {
         Some(format!(
-            "{}, so this node keeps its wire version until it meets an upgraded peer; compare the upgrade column of \
-             `pelagic members`, correct upgrade_height, and reload",
+            "{}, so this node keeps its wire version; compare the upgrade column of `pelagic members`, correct \
+             upgrade_height, and reload; or run upgrade_binary itself if the network has upgraded",
             self.overdue_upgrade?
         ))
     }

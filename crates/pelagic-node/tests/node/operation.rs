@@ -77,7 +77,13 @@ fn upgrades_only_for_a_valid_certificate_at_the_upgrade_height() {
     write_anchor_file(&member.config.anchor_file, &chain.anchor).unwrap();
     let config =
         NodeConfig { upgrade_height: Some(5), upgrade_binary: Some(binary), ..member.config.clone() };
-    let node = ScriptedNode::start_with_peers(&config, vec![peer.create_entry(config.peer_listen)]);
+    let mut second_peer = RawPeer::generate();
+    second_peer.wire_version = peer.wire_version;
+    let entries = [&peer, &second_peer].map(|peer| peer.create_entry(config.peer_listen));
+    let node = ScriptedNode::start_with_peers(&config, entries.into());
+    assert_closed(
+        &mut second_peer.connect(config.peer_listen, Certification, network.genesis_hash).unwrap().stream,
+    );
     let mut announce_certificate = |encoded| {
         peer.final_certificate = Some(encoded);
         assert_closed(
@@ -86,7 +92,7 @@ fn upgrades_only_for_a_valid_certificate_at_the_upgrade_height() {
     };
     announce_certificate(chain.sign_height(4).encode());
     announce_certificate(TestChain::new(2, 4).sign_height(5).encode());
-    wait_until(|| member.fetch_metric("pelagic_peers_with_other_wire_version") == 1);
+    wait_until(|| member.fetch_metric("pelagic_peers_with_other_wire_version") == 2);
     assert!(node.lock_script().inputs.is_empty());
 
     peer.final_certificate = Some(chain.sign_height(5).encode());

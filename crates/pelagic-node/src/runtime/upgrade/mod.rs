@@ -5,12 +5,14 @@
 
 mod confirmation;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Committee, OverdueUpgrade, UpgradeSchedule};
+use pelagic_certificate::FinalCertificate;
+use pelagic_protocol::{Committee, OverdueUpgrade, UpgradeClaim, UpgradeSchedule};
 use tokio::process::Command;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
@@ -82,6 +84,7 @@ async fn query_version(binary: &Path) -> Result<Version, String> {
 pub(crate) struct Upgrader {
     pub(crate) config: NodeConfig,
     pub(crate) upgrade: Option<Upgrade>,
+    pub(crate) driver: DriverHandle,
     pub(crate) hangups: Signal,
     pub(crate) final_height: watch::Receiver<Option<u64>>,
     pub(crate) announced_certificates: mpsc::Receiver<Vec<u8>>,
@@ -96,18 +99,18 @@ pub(crate) struct Upgrader {
 
 impl Upgrader {
     /// Stops `driver` with [`NodeError::UpgradeRequired`] once the switch is justified and recorded.
-    pub(crate) async fn run(mut self, driver: DriverHandle) {
+    pub(crate) async fn run(mut self) {
         let (error, record) = self.wait_for_switch().await;
         spawn_blocking(move || {
             let result = record.write_to(&self.config.data_directory).map_err(NodeError::from);
-            driver.stop_node(result.and(Err(error)));
+            self.driver.stop_node(result.and(Err(error)));
         });
     }
 
     async fn wait_for_switch(&mut self) -> (NodeError, UpgradeRecord) {
         let (mut announcements, mut announced) = (JoinSet::new(), None);
         loop {
-            let result = self.justify_switch(announced.take()).await;
+            let result = self.justify_switch(announced.as_ref()).await;
             let is_overdue = result.is_err();
             self.overdue.send_replace(result.as_ref().err().copied());
             if let (Some(upgrade), Ok(Some(record))) = (&self.upgrade, result) {
@@ -117,11 +120,11 @@ impl Upgrader {
                 Ok(()) = self.final_height.changed(), if self.upgrade.is_some() && !is_overdue => {}
                 () = sleep(OVERDUE_CHECK_INTERVAL), if is_overdue => {}
                 Some(encoded) = self.announced_certificates.recv(), if self.upgrade.is_some() => {
-                    announced = Some(encoded);
+                    announced = announced.or_else(|| self.verify_certificate(&encoded));
                 }
                 _ = self.hangups.recv() => match self.reload_upgrade().await {
                     Ok(true) => {
-                        self.scheduled_at = *self.final_height.borrow();
+                        (self.scheduled_at, announced) = (*self.final_height.borrow(), None);
                         announcements.shutdown().await;
                         announcements.spawn(announce_to_peers(self.monitor.clone()));
                     }
@@ -132,33 +135,58 @@ impl Upgrader {
         }
     }
 
+    fn get_schedule(&self) -> Option<UpgradeSchedule> {
+        Some(UpgradeSchedule { height: self.upgrade.as_ref()?.height, scheduled_at: self.scheduled_at })
+    }
+
+    fn verify_certificate(&self, encoded: &[u8]) -> Option<FinalCertificate> {
+        self.get_schedule()?.verify_certificate(encoded, self.directory.get_history()?.get_anchor())
+    }
+
     /// Returns the record of a switch, if the `announced` certificate or the highest own one justifies it.
     async fn justify_switch(
         &mut self,
-        announced: Option<Vec<u8>>,
+        announced: Option<&FinalCertificate>,
     ) -> Result<Option<UpgradeRecord>, OverdueUpgrade> {
         let (final_height, wire_version) = (*self.final_height.borrow_and_update(), self.config.wire_version);
-        let Some(Upgrade { height, .. }) = self.upgrade else { return Ok(None) };
-        let Some(history) = self.directory.get_history() else {
-            let peers = self.monitor.list_peers().await.into_iter();
-            let upgraded =
-                peers.filter_map(|peer| (peer.announcement?.version.wire > wire_version).then_some(peer.id));
-            let can_follow = UpgradeSchedule::can_follow_without_anchor(
+        let Some(schedule) = self.get_schedule() else { return Ok(None) };
+        if self.directory.get_history().is_none() {
+            let can_follow = UpgradeSchedule::has_correct_upgraded_member(
                 &self.genesis_committee,
-                &Vec::from_iter(upgraded),
+                &self.list_claims().await,
             );
-            return Ok(can_follow.then(|| UpgradeRecord::without_certificate(wire_version, height)));
-        };
-        let schedule = UpgradeSchedule { height, scheduled_at: self.scheduled_at };
-        let verify = |encoded: Vec<u8>| schedule.verify_certificate(&encoded, history.get_anchor());
-        let mut certificate = announced.and_then(verify);
-        if certificate.is_none() && final_height >= Some(height) {
-            let peers = self.monitor.list_peers().await.into_iter();
-            let peer_heights = Vec::from_iter(peers.map(|peer| peer.announcement?.upgrade_height));
-            schedule.check_first_switch(self.genesis_committee.get_quorum(), &peer_heights)?;
-            certificate = self.directory.read_highest_certificate().and_then(verify);
+            return Ok(can_follow.then(|| UpgradeRecord::without_certificate(wire_version, schedule.height)));
         }
+        if announced.is_none() && final_height < Some(schedule.height) {
+            return Ok(None);
+        }
+        schedule.check_switch(&self.genesis_committee, &self.list_claims().await, announced.is_some())?;
+        let certificate = announced
+            .cloned()
+            .or_else(|| self.verify_certificate(&self.directory.read_highest_certificate()?));
         Ok(certificate.map(|certificate| UpgradeRecord::new(wire_version, &certificate)))
+    }
+
+    /// Returns the claims of one committee, because more than `f` of all admitted peers may be dishonest.
+    async fn list_claims(&self) -> Vec<UpgradeClaim> {
+        let members = self.driver.list_members().await.unwrap_or_default().members;
+        let peers = self.monitor.list_peers().await.into_iter();
+        let mut claims = HashMap::<_, _>::from_iter(peers.filter_map(|peer| {
+            let announcement = peer.announcement?;
+            let is_upgraded = announcement.version.wire > self.config.wire_version;
+            Some((
+                peer.id,
+                if is_upgraded {
+                    UpgradeClaim::Upgraded
+                } else {
+                    UpgradeClaim::Scheduled(announcement.upgrade_height?)
+                },
+            ))
+        }));
+        let own_peer = self.credentials.get_peer_id();
+        claims
+            .extend(self.upgrade.as_ref().map(|upgrade| (own_peer, UpgradeClaim::Scheduled(upgrade.height))));
+        members.iter().filter_map(|member| claims.get(&member.transport_key).copied()).collect()
     }
 
     /// Returns whether the upgrade height changed.

@@ -10,8 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use pelagic_certificate::TrustAnchor;
 use pelagic_node::{NodeConfig, NodeError, StateMachine, run_node_with};
 use pelagic_protocol::{
-    Block, BlockError, Committee, Effect, Input, JournalWrite, Lane, MemberList, PeerId, RosterError,
-    SecretStore, State, StatusReport,
+    Block, BlockError, Committee, Effect, Input, JournalWrite, Lane, MemberList, MemberReport, PeerId,
+    RosterError, SecretStore, State, StatusReport,
 };
 use pelagic_test_support::wait_until;
 
@@ -32,6 +32,7 @@ pub struct Script {
     pub history_ranges: Vec<RangeInclusive<u64>>,
     /// Whether received messages are dropped instead of recorded.
     pub discards_messages: bool,
+    members: Vec<(PeerId, String)>,
     is_running: bool,
     must_crash: bool,
     now: Duration,
@@ -84,7 +85,19 @@ impl StateMachine for ScriptedMachine {
     }
 
     fn list_members(&mut self, _: Duration) -> MemberList {
-        MemberList::default()
+        let members = (0..).zip(self.0.lock().members.clone());
+        let members = members.map(|(index, (transport_key, address))| MemberReport {
+            index,
+            address,
+            transport_key,
+            reachable: false,
+            round_trip_ms: None,
+            last_vote_height: None,
+            has_share: None,
+            dealing: None,
+            participation: None,
+        });
+        MemberList { epoch: 0, members: members.collect() }
     }
 
     fn get_status(&self) -> StatusReport {
@@ -141,9 +154,10 @@ impl ScriptedNode {
         Self::try_start(config, |_| Ok(())).unwrap()
     }
 
-    /// Starts a node that admits `peers` before it accepts connections.
+    /// Starts a node that admits `peers`, and lists them as members, before it accepts connections.
     pub fn start_with_peers(config: &NodeConfig, peers: Vec<(PeerId, String)>) -> Self {
-        let script = Script { effects: [Effect::SetPeers(peers)].into(), ..Script::default() };
+        let script =
+            Script { members: peers.clone(), effects: [Effect::SetPeers(peers)].into(), ..Script::default() };
         Self::launch(config, script, |_| Ok(())).unwrap()
     }
 
