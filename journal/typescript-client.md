@@ -106,3 +106,25 @@ from the registers. The isogeny's kernel is rational, so Vélu's formulas need o
 standard's 53 coefficients, and run once per batch. Subgroup checks stay per point, because the cofactor
 is divisible by 3. Workers were not built: they need bundler support, and one thread meets the target.
 Verification is a generator, which one driver runs at once and another in 8 ms slices.
+
+## Pairings
+
+**Problem.** A first `getLatest` took 961 to 1,607 ms with 16 to 32 forging endpoints; the target is 1 s. Each forgery claims a
+higher height, so each must be rejected, and a batch check cannot find one valid answer among invalid ones. Stopping at the
+grace period was rejected: forgers could then make a stale answer win. The library's pairing was 31 of a rejection's 38 ms.
+
+| Two Miller loops and a final exponentiation, on a shared machine | ms |
+| --- | --- |
+| `@noble/curves` | 31 |
+| The tower on floating-point limbs, with monic lines | 15 |
+| An Fp2 product as two sums of products, without Karatsuba's additions | 13 |
+| Unrolled linear combinations (chosen) | 10.6 |
+
+A first call now takes 772 to 774 ms with 16 forgers, and 872 to 931 ms with 32, at a load average of 50 on 32 cores. At 200, it
+took up to 1,087 and 1,284 ms.
+
+Wrong guess: 7 ms for the second row. Its additions cost more than its multiplications, because each reduces and allocates.
+
+Reading backlogs in pages of 100 had also raised the cost of `watch`. In eight simultaneous runs of a cold process at a load
+average near 300, a height took 4.91 core-ms on 0.2, 5.36 with pages, and 5.01 with this pairing. Squaring in place gained
+2%, which is within the noise, and was not kept.

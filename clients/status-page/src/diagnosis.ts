@@ -118,11 +118,16 @@ export function diagnoseState(observations: Observations): Diagnosis {
 
   const notice =
     causes.length > 0 ? { title: "This server reports a problem", summary: "", causes } : undefined;
-  if (!age || age.isLowerBound) {
-    const badge =
-      status.state === "genesis" ? "Generating the group key" : "Waiting for a certificate";
-    return { level: "waiting", badge, notice, chainView: "stalled" };
+  if (status.state === "genesis") {
+    return {
+      level: "waiting",
+      badge: "Generating the group key",
+      notice: notice && { ...notice, title: "Certification has not started" },
+      chainView: "genesis",
+    };
   }
+  if (!age || age.isLowerBound)
+    return { level: "waiting", badge: "Waiting for a certificate", notice, chainView: "stalled" };
   if (notice) return { level: "warning", badge: "Live, with warnings", notice, chainView: "live" };
   return { level: "live", badge: "Live, verified in this browser", chainView: "live" };
 }

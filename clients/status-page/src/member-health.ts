@@ -7,7 +7,7 @@ import { formatInteger } from "./format.ts";
 const MIN_PARTICIPATION = 0.5;
 
 /** A server that does not follow the committee has `unobserved` members, and can blame none. */
-export type ChainView = "live" | "stalled" | "unobserved";
+export type ChainView = "genesis" | "live" | "stalled" | "unobserved";
 
 export interface MemberHealth {
   readonly index: number;
@@ -46,6 +46,7 @@ export function assessMembers(
     const hasRecentVote = lastVoteHeight > Math.max(finalHeight - WINDOW_SIZE, -1);
     if (chainView === "live" && hasRecentVote && member.has_share !== false) return undefined;
     if (member.reachable === false) return "Unreachable";
+    if (chainView === "genesis") return undefined;
     if (member.has_share === false) return "No share";
     if (hasPendingVotes && lastVoteHeight <= finalHeight)
       return `No vote for ${formatInteger(finalHeight + 1)}`;

@@ -65,6 +65,7 @@ function summarizeMembers(memberCount: number, faultyCount: number, chainView: C
   if (memberCount === 0) return "no list available";
   if (chainView === "unobserved") return `${memberCount}, whose state this server cannot report`;
   if (faultyCount === 0) return `${memberCount}, no fault known`;
+  if (chainView === "genesis") return `${faultyCount} of ${memberCount} did not answer a probe`;
   return `${chainView === "stalled" ? "at least " : ""}${faultyCount} of ${memberCount} not signing`;
 }
 

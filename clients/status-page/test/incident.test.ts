@@ -180,8 +180,13 @@ test("does not call a server that reports no times live until a height arrives",
 
 test("reports the genesis ceremony, warnings and an outage", async (context) => {
   const server = new PageServer({ status: { state: "genesis", final_height: null } });
+  server.documents["v1/members"] = createCommittee((index) => ({
+    has_share: false,
+    reachable: index > 2,
+  }));
   const page = await server.openPage(context);
   await waitForText(page, "#connection", "Generating the group key");
+  await waitForText(page, "#member-summary", /^3 of 400 did not answer/);
   server.status = {
     carried_over: true,
     problems: [{ code: "no_share", message: "no share is stored" }],
