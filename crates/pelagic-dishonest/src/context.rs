@@ -180,8 +180,13 @@ impl Context {
     /// Sends a valid signature on `subject`, unless that needs a share that this validator never had.
     pub fn send_signature(&mut self, recipients: Vec<PeerId>, subject: Subject) {
         if let Some(signature) = self.sign_subject(&subject, subject.get_sharing()) {
-            let message =
-                AgreementMessage::Signature { subject, signature, outcomes: Vec::new(), is_retry: false };
+            let message = AgreementMessage::Signature {
+                subject,
+                signature,
+                outcomes: Vec::new(),
+                sources: Vec::new(),
+                is_retry: false,
+            };
             self.send_message(recipients, message);
         }
     }

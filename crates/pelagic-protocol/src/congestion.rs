@@ -141,9 +141,9 @@ mod tests {
         let peers = || (0..4).map(|index| fixture.get_peer(index)).chain([guest]);
         let [near, far] = [80, 160].map(Duration::from_millis);
         context.record_round_trips(&[(fixture.get_peer(1), far), (guest, near)]);
-        assert_eq!(context.find_quorum_round_trip(peers()), None);
+        assert_eq!(context.find_covering_round_trip(peers(), 3), None);
         context.record_round_trips(&[(fixture.get_peer(2), near), (fixture.get_peer(3), 2 * far)]);
-        assert_eq!(context.find_quorum_round_trip(peers()), Some(far));
+        assert_eq!(context.find_covering_round_trip(peers(), 3), Some(far));
         assert!(!context.is_congested());
         context.now += Duration::from_secs(1);
         context.record_round_trips(&[(fixture.get_peer(2), far)]);

@@ -37,7 +37,16 @@ fn sign_subject(simulation: &Simulation, subject: Subject) -> Option<Message> {
     };
     let signature =
         MemberSignature { point: Bytes(sign_message(key, &message).to_uncompressed()), share_key: None };
-    Some(AgreementMessage::Signature { subject, signature, outcomes: Vec::new(), is_retry: false }.into())
+    Some(
+        AgreementMessage::Signature {
+            subject,
+            signature,
+            outcomes: Vec::new(),
+            sources: Vec::new(),
+            is_retry: false,
+        }
+        .into(),
+    )
 }
 
 /// For 30 s, [`DISHONEST`] reports an empty state to the members 2 and 3, and signs whatever they sign.
