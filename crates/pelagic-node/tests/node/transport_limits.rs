@@ -309,3 +309,27 @@ fn stream_takes_a_copy_of_a_message_only_once_the_first_is_acknowledged() {
     send_message(&other);
     assert_eq!(connection.receive_message(), other);
 }
+
+/// An isolated member fetches the current committee from a guest (B8), and a joiner the history (S12).
+#[test]
+fn guest_delivers_a_committee_and_a_history_page() {
+    let (network, guest) = (Network::create(), RawPeer::generate());
+    let member = &network.members[0];
+    let node = ScriptedNode::start(&member.config);
+    let compute_committee_size = |count| 4 + count * (228 + member.identity.address.len());
+    let page_size = 512 * pelagic_certificate::compute_final_size(400);
+    for size in [compute_committee_size(400), compute_committee_size(600), page_size] {
+        let mut connection =
+            guest.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
+        let delivered_count = node.count_messages(guest.get_peer_id());
+        let _ = connection.send_message(&vec![1; size]);
+        let _ = connection.stream.shutdown(Shutdown::Write);
+        assert_closed(&mut connection.stream);
+        let invalid_count = member.fetch_lane_metric("peer_invalid_frames_total", "background");
+        assert_eq!(
+            invalid_count, 0,
+            "a response of {size} bytes closed the connection after {delivered_count} messages"
+        );
+        assert_eq!(node.receive_message(guest.get_peer_id(), Background).len(), size);
+    }
+}
