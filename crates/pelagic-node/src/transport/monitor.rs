@@ -1,6 +1,6 @@
 //! What other threads may ask about peers: their state, and whether an address answers.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,7 +91,7 @@ impl PeerMonitor {
     }
 
     /// Returns the admitted peers with a connection on either lane.
-    pub(crate) async fn list_connected_peers(&self) -> HashSet<PeerId> {
+    pub(crate) async fn list_connected_peers(&self) -> foldhash::HashSet<PeerId> {
         let (router, mut ids) = (self.router.clone(), self.background.context.connected_peers.list_peers());
         let task = self
             .router

@@ -1,7 +1,6 @@
 //! A set of peers that other threads read, with a gauge of its size.
 
-use std::collections::HashSet;
-
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use pelagic_protocol::PeerId;
 use prometheus_client::metrics::gauge::Gauge;

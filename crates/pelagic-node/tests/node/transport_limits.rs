@@ -145,7 +145,7 @@ fn evicts_the_idlest_guest_past_the_guest_limit() {
     let (_, mut newest) = connect_guest();
     assert_closed(&mut guests[1].1.stream);
     assert_eq!(member.fetch_lane_metric("lane_connected_guests", "background"), 128);
-    let _ = newest.send_message(&vec![0; (128 << 10) + 1]);
+    let _ = newest.send_message(&vec![0; (512 << 10) + 1]);
     assert_closed(&mut newest.stream);
 }
 

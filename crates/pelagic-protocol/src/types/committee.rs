@@ -43,7 +43,7 @@ pub enum CommitteeError {
 /// The members of one epoch, in index order.
 pub struct Committee {
     members: Vec<PublicIdentity>,
-    indices: BTreeMap<PeerId, u16>,
+    indices: foldhash::HashMap<PeerId, u16>,
     vote_keys: OnceLock<KeySet>,
     authentication_keys: Vec<AuthenticationKey>,
     root: Hash,
@@ -172,7 +172,8 @@ impl Committee {
         if !SIZE_RANGE.contains(&members.len()) {
             return Err(CommitteeError::SizeOutOfRange { member_count: members.len() });
         }
-        let indices = index_members(&members, "transport_key", |member| member.transport_key)?;
+        let indices =
+            index_members(&members, "transport_key", |member| member.transport_key)?.into_iter().collect();
         index_members(&members, "vote_key", |member| member.vote_key)?;
         index_members(&members, "authentication_key", |member| member.authentication_key)?;
         if let Some((index, member)) =

@@ -129,21 +129,22 @@ impl InstanceId {
 }
 
 /// A peer's X25519 transport public key.
-#[derive(
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(from = "Bytes<32>", into = "Bytes<32>")]
 pub struct PeerId(pub [u8; 32]);
+
+impl Ord for PeerId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        Bytes(self.0).cmp(&Bytes(other.0))
+    }
+}
+
+impl PartialOrd for PeerId {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl From<Bytes<32>> for PeerId {
     fn from(bytes: Bytes<32>) -> Self {

@@ -1,11 +1,12 @@
 //! Chooses the medium of each Certification message, and probes the paths. It does no I/O and reads no clock.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use pelagic_protocol::types::delivery::{Delivery, FALLBACK_DURATION};
 use pelagic_protocol::{Input, Lane, NetworkConditions, PeerId};
 use snow::StatelessTransportState;
@@ -60,8 +61,8 @@ impl Endpoint {
         Self {
             output: Output::default(),
             origin: now,
-            links: HashMap::new(),
-            session_peers: HashMap::new(),
+            links: HashMap::default(),
+            session_peers: HashMap::default(),
             unflushed_peers: Vec::new(),
             probed_peers: BTreeSet::new(),
             sweep: Sweep::new(now),

@@ -11,8 +11,10 @@ use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
 
-const SIGNATURE: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 1, is_retry: false };
-const OUTCOME: Delivery = Delivery { uses_datagram: true, copied_recipient_count: 0, is_retry: false };
+const SIGNATURE: Delivery =
+    Delivery { uses_datagram: true, copied_recipient_count: 1, lossy_recipient_count: 2, is_retry: false };
+const OUTCOME: Delivery =
+    Delivery { uses_datagram: true, copied_recipient_count: 0, lossy_recipient_count: 0, is_retry: false };
 const RETRY: Delivery = Delivery::RETRY;
 const MESSAGE: [u8; 200] = [0; 200];
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -243,7 +245,7 @@ fn new_session_is_probed_before_use_and_the_last_one_takes_its_keys_along() {
 }
 
 #[test]
-fn every_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_reordering() {
+fn further_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_reordering() {
     let ([own, remote], origin) = (run_handshake(), Instant::now());
     let (mut endpoint, mut sender) = (Endpoint::new(origin), PacketCodec::new(0, remote));
     open_session(&mut endpoint, origin, 0, own);
