@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use pelagic_dishonest::{Behavior, DeadlockTarget};
 use pelagic_protocol::Config;
-use pelagic_protocol::types::message::AgreementMessage;
+use pelagic_protocol::types::identifiers::{Height, Position};
+use pelagic_protocol::types::message::{AgreementMessage, Message};
 use pelagic_simulator::{LATENCY_LIMIT, Parameters, Placement, Plan, Scenario, Simulation, Step};
 
 use crate::support::{get_agreement, record_traffic, wait_for_height};
@@ -149,4 +150,68 @@ fn lead_moves_to_the_region_that_is_nearest_to_a_quorum() {
         });
         assert!(leaders[0] == leaders[1] && leaders[0].0.is_multiple_of(3), "seed {seed}: {leaders:?}");
     }
+}
+
+fn start_regional_network(collector_count: usize) -> Simulation {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 22,
+        epoch_length: 1000,
+        regional_loss_probability: Some(0.0),
+        config: Config { collector_count, ..Config::default() },
+        ..Parameters::new_fault_free(1)
+    });
+    wait_for_height(&mut simulation, 10);
+    simulation
+}
+
+/// Returns the highest latency at any member during `height_count` further heights.
+fn measure_max_latency(simulation: &mut Simulation, height_count: u64) -> Duration {
+    simulation.take_latencies();
+    wait_for_height(simulation, simulation.get_final_height().unwrap() + height_count);
+    simulation.take_latencies().into_iter().max().unwrap()
+}
+
+#[test]
+fn member_gets_an_outcome_from_few_collectors() {
+    let mut simulation = start_regional_network(6);
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_for_height(&mut simulation, 14);
+    let mut counts = [0; 22];
+    for (envelope, message) in traffic.borrow().iter() {
+        if let Some(message @ AgreementMessage::Outcome { .. }) = get_agreement(message) {
+            counts[envelope.recipient] += usize::from(message.get_position() == Position::Height(Height(13)));
+        }
+    }
+    counts.sort_unstable();
+    // Three steps have three sources each. The nine collectors get all copies.
+    assert!(counts[..13].iter().all(|count| (9..=12).contains(count)), "{counts:?}");
+}
+
+#[test]
+fn sources_that_sign_but_send_no_outcome_cause_one_slow_height() {
+    let mut simulation = start_regional_network(8);
+    let leader = usize::from(simulation.nodes[0].get_status().unwrap().collector_index);
+    // All of the leader's region but one member, whose nearest collectors they are.
+    let victim = (leader % 3..22).step_by(3).rfind(|index| *index != leader).unwrap();
+    simulation.set_message_filter(move |envelope| {
+        let message = Message::decode(&envelope.payload).unwrap();
+        let is_dishonest = envelope.sender % 3 == leader % 3 && envelope.sender != victim;
+        let is_outcome = matches!(get_agreement(&message), Some(AgreementMessage::Outcome { .. }));
+        !(is_dishonest && is_outcome && envelope.recipient == victim)
+    });
+    assert!(measure_max_latency(&mut simulation, 20) < LATENCY_LIMIT);
+    let retry_count = simulation.get_counter("retries");
+    assert!(retry_count > 0);
+    assert!(measure_max_latency(&mut simulation, 20) < Duration::from_millis(500));
+    assert_eq!(simulation.get_counter("retries"), retry_count);
+}
+
+/// With exactly `q` members, a region without a collector adds 80 ms to a height.
+#[test]
+fn deputies_keep_a_collector_in_each_region() {
+    let mut simulation = start_regional_network(2);
+    (15..22).for_each(|index| simulation.crash_node(index));
+    wait_for_height(&mut simulation, 64);
+    let max_latency = measure_max_latency(&mut simulation, 16);
+    assert!(max_latency < Duration::from_millis(440), "{max_latency:?}");
 }
