@@ -155,6 +155,8 @@ fn lead_moves_to_the_region_that_is_nearest_to_a_quorum() {
 fn start_regional_network(collector_count: usize) -> Simulation {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 22,
+        is_synchronous: true,
+        latency_limit: Some(LATENCY_LIMIT),
         epoch_length: 1000,
         regional_loss_probability: Some(0.0),
         config: Config { collector_count, ..Config::default() },
