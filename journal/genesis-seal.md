@@ -29,8 +29,8 @@ member and one that had missed the genesis. `returns.rs` shows that.
 A retired member that is started without its data, its anchor and a new identity cannot be told from a first start. It counts
 as a lost disk of the genesis committee.
 
-## Across an upgrade. Open
+## Across an upgrade
 
 A member that also missed a change of the wire version exchanges only handshakes, and follows `f + 1` upgraded genesis members.
-With fewer, as in seed 48712, it reports `catching_up` and needs the anchor. A handshake could carry the seal, but has a limit of
-2 KiB, which the complaints in the entry can exceed. That was not built.
+With fewer, as in seed 48712, its operator starts the next binary, which then fetches the seal. A handshake cannot carry the
+seal: it has a limit of 2 KiB, which the complaints in the entry can exceed.

@@ -51,7 +51,7 @@ build did.
 
 - A sharing that 0.2 endorsed has one copy of each bundle per endorser, also with four members. Fixed afterward by R5.
 - An endorser fetches corrupt bundles again, but not those of an endorsement file that was deleted. Fixed afterward by R5.
-- An identity names no chain. One whose initial key was erased on one chain is new to another chain's table.
+- An identity names no chain. One whose initial key was erased on one chain is new to another chain's table. [Fixed afterward](identity-replay.md).
 
 ## Point hints, derived sub-shares and proofs of knowledge
 

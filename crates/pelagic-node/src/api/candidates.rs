@@ -1,6 +1,6 @@
 //! `POST /v1/rosters/{epoch}/candidates`: judges identities one by one, by the rules for a roster's members.
 
-use pelagic_protocol::{Committee, PublicIdentity, SealedIdentities};
+use pelagic_protocol::{Committee, Hash, PublicIdentity, SealedIdentities};
 use serde::Deserialize;
 use serde::de::Error;
 use serde_json::{Value, json};
@@ -15,6 +15,7 @@ struct CandidateList {
 
 /// Returns the response to the request `body`. `sealed` are the identities of the epoch before `epoch`.
 pub(super) fn check_candidates(
+    genesis_hash: &Hash,
     sealed: &SealedIdentities,
     epoch: u64,
     body: &[u8],
@@ -32,7 +33,7 @@ pub(super) fn check_candidates(
             Err(error) => return json!({"valid": false, "code": "malformed", "message": error.to_string()}),
         };
         match Committee::check_member(&identity)
-            .and_then(|()| sealed.table.check_candidate(&sealed.committee, &identity, epoch))
+            .and_then(|()| sealed.table.check_candidate(genesis_hash, &sealed.committee, &identity, epoch))
         {
             Ok(role) => json!({"valid": true, "role": role}),
             Err(error) => json!({"valid": false, "code": error.get_code(), "message": error.to_string()}),

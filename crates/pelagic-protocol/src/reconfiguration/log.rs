@@ -128,7 +128,7 @@ impl ControlLog {
             epochs: Epochs::default(),
             unfinished: None,
             refreshes: RefreshHistory::default(),
-            succession: Succession::new(context.genesis.committee.clone()),
+            succession: Succession::new(&context.genesis),
             last_decision: None,
             group_key: None,
             has_carried_over: false,

@@ -8,6 +8,7 @@ use crate::sync::Objects;
 use crate::types::bytes::Hash;
 use crate::types::committee::Committee;
 use crate::types::entry::{Entry, OpenHeader};
+use crate::types::genesis::Genesis;
 use crate::types::identifiers::ControlLogId;
 use crate::types::identity_table::IdentityTable;
 use crate::types::report::CeremonyKind;
@@ -25,6 +26,7 @@ struct Tables {
 }
 
 pub(crate) struct Succession {
+    genesis_hash: Hash,
     committee: Arc<Committee>,
     next_epoch: u64,
     roster: Option<Arc<Committee>>,
@@ -43,10 +45,17 @@ impl HashedTable {
 
 impl Succession {
     /// Starts in the genesis log, which already accepts the roster of epoch 1.
-    pub(super) fn new(committee: Arc<Committee>) -> Self {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let (genesis_hash, committee) = (genesis.hash, genesis.committee.clone());
         let table = IdentityTable::default().derive_successor(&committee, 0);
-        let mut succession =
-            Self { committee, next_epoch: 1, roster: None, tables: None, unloaded_sharing: None };
+        let mut succession = Self {
+            genesis_hash,
+            committee,
+            next_epoch: 1,
+            roster: None,
+            tables: None,
+            unloaded_sharing: None,
+        };
         succession.set_sealed_table(Arc::new(table));
         succession
     }
@@ -56,7 +65,8 @@ impl Succession {
         let Some(epoch) = log.get_epoch() else { return };
         let next_epoch = epoch + 1;
         let roster = self.find_roster(next_epoch).cloned();
-        *self = Self { committee, next_epoch, roster, tables: None, unloaded_sharing: Some(sharing) };
+        *self =
+            Self { committee, next_epoch, roster, tables: None, unloaded_sharing: Some(sharing), ..*self };
     }
 
     /// Returns the table of the epoch that `seal` starts, if it is in memory. `running` is the last Open's header.
@@ -96,7 +106,7 @@ impl Succession {
         let (epoch, root) = (self.next_epoch, roster.get_root());
         let sealed =
             self.tables.as_ref().ok_or(RosterError::IdentityTableLoading { epoch })?.sealed.table.clone();
-        sealed.check_roster(&self.committee, &roster, epoch)?;
+        sealed.check_roster(&self.genesis_hash, &self.committee, &roster, epoch)?;
         let previous = self.roster.replace(roster);
         self.set_sealed_table(sealed);
         Ok(previous.is_none_or(|previous| previous.get_root() != root))

@@ -89,11 +89,13 @@ impl OpenInputs {
     }
 
     /// Returns whether `header` names these objects, and its receivers may succeed the dealers.
-    fn matches_header(&self, header: &OpenHeader) -> bool {
+    fn matches_header(&self, genesis_hash: &Hash, header: &OpenHeader) -> bool {
         let is_successor = match (header.kind, &self.source) {
             (CeremonyKind::Handoff, Some(source)) => source.find_sealed_table().is_some_and(|table| {
                 header.receivers == header.dealers
-                    || table.check_roster(&self.dealers, &self.receivers, header.ceremony.log.0).is_ok()
+                    || table
+                        .check_roster(genesis_hash, &self.dealers, &self.receivers, header.ceremony.log.0)
+                        .is_ok()
             }),
             (CeremonyKind::Refresh, Some(_)) | (CeremonyKind::Genesis, None) => {
                 header.receivers == header.dealers
@@ -120,7 +122,7 @@ impl CheckedEntry {
         rng: &mut RandomGenerator,
     ) -> io::Result<Option<Self>> {
         let (header, receivers) = (open.header, &inputs.receivers);
-        if !inputs.matches_header(&header) || open.keys.len() != receivers.get_members().len() {
+        if !inputs.matches_header(genesis_hash, &header) || open.keys.len() != receivers.get_members().len() {
             return Ok(None);
         }
         let (mut fresh_count, mut unverified) = (0, Vec::new());

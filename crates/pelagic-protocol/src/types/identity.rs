@@ -52,6 +52,11 @@ pub struct PublicIdentity {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staker: Option<Box<str>>,
+    /// The only chain whose rosters may introduce this identity; zero for none. It is signed. `None` allows every
+    /// chain, and is for keys that no node has used.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub genesis_hash: Option<Hash>,
 }
 
 /// When a signed identity may enter a roster. It stays in the committee for any number of epochs.
@@ -98,6 +103,10 @@ pub enum IdentityError {
         "a joiner or a changed address needs initial_key and validity; its owner signs them with `pelagic keygen --reuse-keys`"
     )]
     Unsigned,
+    #[error(
+        "genesis_hash {genesis_hash} is not that of this chain; the owner installs this chain's genesis file, and signs a new identity with `pelagic keygen --reuse-keys`"
+    )]
+    WrongChain { genesis_hash: Hash },
     #[error("first_epoch {first_epoch} is after epoch {epoch}")]
     NotYetValid { first_epoch: u64, epoch: u64 },
     #[error(
@@ -153,6 +162,7 @@ impl IdentityError {
             Self::InvalidSignature => "invalid_signature",
             Self::InvalidRange { .. } => "invalid_range",
             Self::Unsigned => "unsigned",
+            Self::WrongChain { .. } => "wrong_chain",
             Self::NotYetValid { .. } => "not_yet_valid",
             Self::Expired { .. } => "expired",
             Self::InitialKeyUsed => "initial_key_used",
@@ -205,7 +215,13 @@ impl PublicIdentity {
     /// Returns what the signature and the proof in `initial_key` are bound to.
     pub(crate) fn compute_signed_context(&self) -> [u8; 32] {
         match self.validity {
-            Some(validity) => Hash::compute_tagged("PELAGIC-IDENTITY-V1", &(self, validity, &self.staker)).0,
+            Some(validity) => {
+                Hash::compute_tagged(
+                    "PELAGIC-IDENTITY-V1",
+                    &(self, validity, &self.staker, self.genesis_hash),
+                )
+                .0
+            }
             None => Hash::compute_tagged("PELAGIC-INITIAL-KEY-V1", &self.transport_key).0,
         }
     }
@@ -213,7 +229,8 @@ impl PublicIdentity {
     /// Checks the fields of an identity that has a `validity`, but not the signature on them.
     pub(super) fn check_signed_fields(&self) -> Result<(), IdentityError> {
         let Some(Validity { first_epoch, last_epoch, .. }) = self.validity else {
-            return if self.staker.is_none() { Ok(()) } else { Err(IdentityError::InvalidSignature) };
+            let has_signed_field = self.staker.is_some() || self.genesis_hash.is_some();
+            return if has_signed_field { Err(IdentityError::InvalidSignature) } else { Ok(()) };
         };
         if self.initial_key.is_none() {
             return Err(IdentityError::InvalidSignature);
@@ -272,6 +289,7 @@ impl IdentityKeys {
             initial_key: None,
             validity: None,
             staker: None,
+            genesis_hash: None,
         }
     }
 }

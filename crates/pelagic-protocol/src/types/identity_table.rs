@@ -72,6 +72,7 @@ impl IdentityTable {
     /// `sealed` and this table are those of the preceding epoch.
     pub fn check_candidate(
         &self,
+        genesis_hash: &Hash,
         sealed: &Committee,
         candidate: &PublicIdentity,
         epoch: u64,
@@ -90,19 +91,23 @@ impl IdentityTable {
                 RosterRole::Joiner
             }
         };
+        if let Some(other_hash) = candidate.genesis_hash.filter(|hash| hash != genesis_hash) {
+            return Err(IdentityError::WrongChain { genesis_hash: other_hash });
+        }
         self.create_record(candidate, epoch).map(|_| role)
     }
 
     /// Checks that `roster` may be the committee of `epoch`. `sealed` and this table are those of the preceding epoch.
     pub fn check_roster(
         &self,
+        genesis_hash: &Hash,
         sealed: &Committee,
         roster: &Committee,
         epoch: u64,
     ) -> Result<(), CommitteeError> {
         sealed.check_successor(roster)?;
         for (index, member) in (0..).zip(roster.get_members()) {
-            self.check_candidate(sealed, member, epoch)
+            self.check_candidate(genesis_hash, sealed, member, epoch)
                 .map_err(|cause| CommitteeError::InvalidMember { index, cause })?;
         }
         Ok(())

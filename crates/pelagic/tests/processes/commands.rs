@@ -115,6 +115,7 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     for (previous, next) in [(&first, &moved), (&moved, &renewed)] {
         assert_eq!((&next["address"], &next["vote_key"]), (&"example.net:7400".into(), &first["vote_key"]));
         assert_eq!(next["staker"], "0xAb");
+        assert_eq!(next["genesis_hash"], Value::Null, "no node has used the keys");
         assert!(next["validity"]["sequence"].as_u64() > previous["validity"]["sequence"].as_u64());
     }
     assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1023, 1030]);

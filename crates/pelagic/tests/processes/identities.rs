@@ -25,6 +25,31 @@ fn strip_signature(identity: &Value) -> Value {
     replace_field(&replace_field(identity, "initial_key", Value::Null), "validity", Value::Null)
 }
 
+/// Returns an identity with another address, from a copy of the keys of validator `index`. The copy's directory has the
+/// genesis file of another chain, or none.
+fn sign_foreign_identity(network: &Network, index: usize, has_genesis: bool) -> Value {
+    let directory = network.locate_file(index, format!("foreign-{has_genesis}"));
+    fs::create_dir(&directory).unwrap();
+    for name in ["identity.json", "public-identity.json"] {
+        fs::copy(network.locate_file(index, name), directory.join(name)).unwrap();
+    }
+    if has_genesis {
+        let genesis =
+            serde_json::from_slice(&fs::read(network.locate_file(index, "../genesis.json")).unwrap())
+                .unwrap();
+        fs::write(
+            directory.join("genesis.json"),
+            replace_field(&genesis, "chain_id", "other".into()).to_string(),
+        )
+        .unwrap();
+    }
+    let command = format!(
+        "keygen --reuse-keys --first-epoch 0 --address localhost:9 --directory {}",
+        directory.display()
+    );
+    serde_json::from_str(&network.run_binary(&command)).unwrap()
+}
+
 /// Returns each candidate's role, or the code of its refusal.
 fn check_candidates(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec<Value> {
     let (path, body) = (format!("/v1/rosters/{epoch}/candidates"), json!({"candidates": candidates}));
@@ -48,7 +73,15 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
     let partial_match =
         replace_field(&strip_signature(&used), "transport_key", members[0]["transport_key"].clone());
     let premature = network.renew_identity(LEAVER, "--first-epoch 3");
+    let [foreign_joiner, foreign_member, chainless_member] = [(LEAVER, true), (1, true), (1, false)]
+        .map(|(index, has_genesis)| sign_foreign_identity(&network, index, has_genesis));
+    assert!(premature["genesis_hash"].is_string());
+    let unbound = replace_field(&foreign_member, "genesis_hash", Value::Null);
     for (index, identity, code, message) in [
+        (0, &foreign_joiner, "wrong_chain", "is not that of this chain"),
+        (1, &foreign_member, "wrong_chain", "is not that of this chain"),
+        (1, &chainless_member, "wrong_chain", "is not that of this chain"),
+        (1, &unbound, "invalid_signature", "signature on this address"),
         (0, &used, "initial_key_used", "initial_key was used in an earlier epoch"),
         (0, &strip_signature(&used), "unsigned", "needs initial_key and validity"),
         (0, &partial_match, "partial_key_match", "transport_key is that of member 0"),

@@ -27,7 +27,8 @@ fn strip_signature(identity: &PublicIdentity) -> PublicIdentity {
 fn admits_a_joiner_only_within_its_signed_range() {
     let sealed = create_committee(&create_identity(3, "a:1", 0, Validity::new(1, 0)));
     let joiner = create_identity(4, "a:1", 0, Validity { sequence: 1, first_epoch: 5, last_epoch: 7 });
-    let check_joiner = |joiner, epoch| IdentityTable::default().check_candidate(&sealed, joiner, epoch);
+    let check_joiner =
+        |joiner, epoch| IdentityTable::default().check_candidate(&Hash::ZERO, &sealed, joiner, epoch);
     let expected = [
         Err(IdentityError::NotYetValid { first_epoch: 5, epoch: 4 }),
         Ok(RosterRole::Joiner),
@@ -51,7 +52,7 @@ fn rejects_each_partial_key_match() {
         ),
         ("vote_key", PublicIdentity { transport_key: other.transport_key, ..member.clone() }),
     ] {
-        let result = IdentityTable::default().check_candidate(&sealed, &candidate, 1);
+        let result = IdentityTable::default().check_candidate(&Hash::ZERO, &sealed, &candidate, 1);
         assert_eq!(result, Err(IdentityError::PartialKeyMatch { field, index: 3 }));
     }
 }
@@ -61,7 +62,8 @@ fn address_change_needs_a_higher_sequence_even_after_the_sealed_identity_has_exp
     let member = create_identity(3, "a:1", 0, Validity { sequence: 5, first_epoch: 0, last_epoch: 0 });
     let sealed = create_committee(&member);
     let table = IdentityTable::default().derive_successor(&sealed, 0).derive_successor(&sealed, 1);
-    let check_candidate = |candidate: &PublicIdentity| table.check_candidate(&sealed, candidate, 2);
+    let check_candidate =
+        |candidate: &PublicIdentity| table.check_candidate(&Hash::ZERO, &sealed, candidate, 2);
     assert_eq!(
         [&member, &strip_signature(&member)].map(check_candidate),
         [const { Ok(RosterRole::Member) }; 2]
@@ -83,7 +85,12 @@ fn leaver_returns_only_with_a_new_initial_key() {
         IdentityTable::default().derive_successor(&create_committee(&leaver), 0).derive_successor(&sealed, 1);
     let [same_key, new_key] = [0, 1].map(|key_seed| create_identity(3, "a:1", key_seed, Validity::new(2, 0)));
     assert_eq!(
-        [leaver, same_key, new_key].map(|candidate| table.check_candidate(&sealed, &candidate, 2)),
+        [leaver, same_key, new_key].map(|candidate| table.check_candidate(
+            &Hash::ZERO,
+            &sealed,
+            &candidate,
+            2
+        )),
         [Err(IdentityError::InitialKeyUsed), Err(IdentityError::InitialKeyUsed), Ok(RosterRole::Joiner)]
     );
 }
@@ -110,7 +117,7 @@ fn spent_identity_is_never_admitted_again() {
             table = table.derive_successor(&sealed, epoch);
             let is_spent = table.is_spent(&identity.get_keys(), identity.validity);
             assert_eq!(is_spent, epoch >= expected_epoch, "sequence {sequence}, epoch {epoch}");
-            assert!(!is_spent || table.check_candidate(&sealed, &identity, epoch + 1).is_err());
+            assert!(!is_spent || table.check_candidate(&Hash::ZERO, &sealed, &identity, epoch + 1).is_err());
         }
     }
 }
@@ -127,7 +134,7 @@ fn full_table_expires_the_identities_that_it_drops_and_fits_into_a_message() {
     let mut table = table.derive_successor(&sealed, 1);
     assert_eq!(table.records.len(), MAX_UNEXPIRED_RECORD_COUNT);
     let expected = IdentityError::Expired { last_epoch: 50, min_last_epoch: 51, epoch: 2 };
-    assert_eq!(table.check_candidate(&sealed, &leaver, 2), Err(expected));
+    assert_eq!(table.check_candidate(&Hash::ZERO, &sealed, &leaver, 2), Err(expected));
 
     table.records.extend([filler; 1000]);
     let request = Request::Object(ObjectId::IdentityTable(table.compute_hash()));
