@@ -18,8 +18,22 @@ Every scenario file of 0.2 is unchanged, as are `regions/ordinary-network` and `
 The test of one fork under late locks had lost its dishonest proposer. With that proposer, 31 members and 110 ms one way,
 4 of the original 10 seeds exceed 2 s, with up to 2.17 s. With the model arithmetic, 8 of 30 do; with a correct proposer,
 none. The two replacements are weaker, and one of them skips 12 rounds. The cause is the
-[first election](fork-views.md#limits). The percentile of P6 holds in the test with repeated forks: 1 of 2,160 rounds
-was late, in 18 seeds at 80 ms.
+[first election](fork-views.md#limits). The test with repeated forks, which allows 1 late round of 120, depends on its
+seed for the same reason. At 80 ms, the first 18 seeds have 1 late round together; the first 60 have 36 within 24 rounds
+each, and one of them has 9.
+
+That test then failed with a first view that has no proposer. Many seeds showed a regression, beyond the seed's luck.
+Cells are the late rounds and the maximum latency, over 24 rounds per seed.
+
+| version | 13 members, 400 seeds | 31 members, 60 seeds |
+| --- | --- | --- |
+| `8bdcc21` | 135; 3.9 s | 36; 4.2 s |
+| no proposer in view 1 | 383; 16.1 s | 105; 11.6 s |
+| also a later backoff, and an early end of that view | 236; 5.1 s | 111; 7.8 s |
+
+A replacement that allowed one stall of 10 s was rejected. One that allows four late rounds for each view of the first
+election in which the coalition has the lowest ticket was accepted, provided that it also runs seeds without such a view
+and limits every round to 10 s.
 
 ## Tests that no longer reached their attack
 
