@@ -79,19 +79,21 @@ impl Context {
         (self.is_lagging && self.is_congested()).then(|| self.get_queueing_delay())
     }
 
-    /// Makes `timer` expire at `deadline`, unless it already expires earlier.
+    /// Makes `timer` expire at `deadline`, unless it already expires earlier. A control pass looks at every peer, and
+    /// each peer can have its own deadline, so those deadlines are batched like messages.
     pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
-        self.outbox.set_timer(timer, deadline);
+        let min_delay = if timer == Timer::Control { self.get_control_delay() } else { Duration::ZERO };
+        self.outbox.set_timer(timer, deadline.max(self.now + min_delay));
     }
 
     /// Makes `timer` expire at once.
     pub fn trigger_timer(&mut self, timer: Timer) {
-        self.set_timer(timer, self.now);
+        self.outbox.set_timer(timer, self.now);
     }
 
     /// Sets the control timer after a delay in which more messages of the same burst arrive.
     pub fn schedule_control(&mut self) {
-        self.set_timer(Timer::Control, self.now + self.get_control_delay());
+        self.set_timer(Timer::Control, self.now);
     }
 
     /// Returns whether `deadline` has passed, and otherwise sets `timer` for it.
