@@ -49,6 +49,19 @@ struct Path {
     recent: WindowedMinimum,
 }
 
+impl Path {
+    fn get_queueing_delay(&self) -> Duration {
+        self.recent.get_minimum().saturating_sub(self.base.get_minimum())
+    }
+}
+
+/// Returns the upper median, or zero without `delays`. With the lower one, a peer on the same host would hide the queue
+/// from a validator that reaches only one other.
+fn compute_median(mut delays: Vec<Duration>) -> Duration {
+    delays.sort_unstable();
+    delays.get(delays.len() / 2).copied().unwrap_or_default()
+}
+
 struct DelaySample {
     peer: PeerId,
     sampled_at: Duration,
@@ -72,7 +85,7 @@ impl CongestionSignal {
         };
         path.base.record_sample(now, round_trip, BASE_PERIOD);
         path.recent.record_sample(now, round_trip, RECENT_PERIOD);
-        let queueing_delay = path.recent.get_minimum().saturating_sub(path.base.get_minimum());
+        let queueing_delay = path.get_queueing_delay();
         self.samples.retain(|sample| sample.peer != peer);
         self.samples.push_front(DelaySample { peer, sampled_at: now, queueing_delay });
         self.samples.truncate(MEDIAN_PEER_COUNT);
@@ -83,12 +96,17 @@ impl CongestionSignal {
         self.paths.retain(|peer, _| peers.binary_search(peer).is_ok());
     }
 
-    /// Returns the lower median of the recent samples, or zero without any.
+    /// Returns the median of the recent samples.
     pub fn compute_queueing_delay(&self, now: Duration) -> Duration {
         let samples = self.samples.iter().take_while(|sample| now < sample.sampled_at + SAMPLE_LIFETIME);
-        let mut delays: Vec<Duration> = samples.map(|sample| sample.queueing_delay).collect();
-        delays.sort_unstable();
-        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        compute_median(samples.map(|sample| sample.queueing_delay).collect())
+    }
+
+    /// Returns the part of that delay which the median of all peers sampled within `lifetime` confirms. It reacts slowly
+    /// in a large committee, but `f` peers cannot raise it even by chance.
+    pub fn compute_confirmed_delay(&self, now: Duration, lifetime: Duration) -> Duration {
+        let paths = self.paths.values().filter(|path| now < path.recent.started_at + lifetime);
+        compute_median(paths.map(Path::get_queueing_delay).collect()).min(self.compute_queueing_delay(now))
     }
 
     /// Returns about when `peer` was last sampled.
@@ -122,6 +140,24 @@ mod tests {
         assert_eq!(record_batch(&mut signal, 1000, &[1, 80, 160, 220, 9000, 9000]), 0);
         assert_eq!(record_batch(&mut signal, 2000, &[41, 120, 200, 260, 80, 80]), 40);
         assert_eq!(record_batch(&mut signal, 7000, &[]), 0);
+    }
+
+    #[test]
+    fn one_prompt_peer_does_not_hide_the_delay() {
+        let mut signal = CongestionSignal::default();
+        record_batch(&mut signal, 0, &[1, 80]);
+        assert_eq!(record_batch(&mut signal, 1000, &[1, 380]), 300);
+    }
+
+    #[test]
+    fn majority_of_the_recent_samples_does_not_raise_the_confirmed_delay() {
+        let mut signal = CongestionSignal::default();
+        record_batch(&mut signal, 0, &[80; 60]);
+        for (second, slow_count, expected_ms) in [(1, 20, 0), (2, 30, 300)] {
+            assert_eq!(record_batch(&mut signal, second * 1000, &vec![380; slow_count]), 300);
+            let delay = signal.compute_confirmed_delay(Duration::from_secs(second), Duration::from_secs(60));
+            assert_eq!(delay.as_millis(), expected_ms);
+        }
     }
 
     #[test]

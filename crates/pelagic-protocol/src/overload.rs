@@ -9,18 +9,8 @@ use crate::timer::Timer;
 /// The highest multiple of its configured value that a delay reaches.
 const MAX_FACTOR: f64 = 16.0;
 
-pub(crate) fn is_overloaded(context: &Context) -> bool {
-    context.find_overload_delay().is_some()
-}
-
-/// Returns by how much the delays grow and the pipeline shrinks. A message waits in more queues than a sample does,
-/// so the queueing delay counts twice.
-pub(crate) fn compute_overload_factor(context: &Context) -> f64 {
-    let delay = context.find_overload_delay().unwrap_or_default();
-    (1.0 + 2.0 * delay.div_duration_f64(context.config.max_round_trip)).min(MAX_FACTOR)
-}
-
-/// Returns whether `delay`, times the overload factor, has passed since `start`, and otherwise sets `timer`.
+/// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
+/// delay were part of `max_round_trip`.
 pub(crate) fn poll_scaled_delay(
     context: &mut Context,
     timer: Timer,
@@ -30,33 +20,40 @@ pub(crate) fn poll_scaled_delay(
     if !context.poll_deadline(timer, start + delay) {
         return false;
     }
+    // A view change may need every correct member, so within P6's limit no faked queue may delay one.
+    let queueing_delay =
+        if context.is_lagging() { context.get_queueing_delay() } else { context.compute_confirmed_delay() };
+    let max_round_trip = context.config.max_round_trip;
+    let factor = (1.0 + queueing_delay.div_duration_f64(max_round_trip)).min(MAX_FACTOR);
     // The queue may drain before the scaled deadline.
-    let deadline = (start + delay.mul_f64(compute_overload_factor(context)))
-        .min(context.now + context.config.max_round_trip / 5);
-    context.poll_deadline(timer, deadline)
+    context.poll_deadline(timer, (start + delay.mul_f64(factor)).min(context.now + max_round_trip / 5))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
+    use crate::types::identifiers::PeerId;
 
     #[test]
-    fn standing_queue_extends_a_delay_up_to_a_limit() {
-        let fixture = Fixture::new(4);
-        for (queueing_ms, expected_ms) in [(50, 400), (500, 2000), (9000, 6400)] {
+    fn queue_extends_a_delay_up_to_a_limit_if_most_peers_confirm_it_or_finality_lags() {
+        let (fixture, peers) = (Fixture::new(4), Vec::from_iter((0..60).map(|byte| PeerId([byte; 32]))));
+        let list_samples = |count: usize, round_trip_ms| {
+            Vec::from_iter(peers[..count].iter().map(|peer| (*peer, Duration::from_millis(round_trip_ms))))
+        };
+        for (queueing_ms, slow_count, is_lagging, expected_ms) in
+            [(500, 20, false, 400), (500, 20, true, 1200), (500, 40, false, 1200), (9000, 40, true, 6400)]
+        {
             let (mut context, start) = (fixture.create_context(0), Duration::from_secs(1));
+            context.set_lagging(is_lagging);
+            context.set_admitted_peers(peers.clone().into());
+            context.record_round_trips(&list_samples(peers.len(), 0));
             let expiry_ms = (0..).step_by(50).find(|elapsed_ms| {
-                fixture.advance_with_queue(
-                    &mut context,
-                    start + Duration::from_millis(*elapsed_ms),
-                    queueing_ms,
-                );
+                context.now = start + Duration::from_millis(*elapsed_ms);
+                context.record_round_trips(&list_samples(slow_count, queueing_ms));
                 poll_scaled_delay(&mut context, Timer::Agreement, start, Duration::from_millis(400))
             });
             assert_eq!(expiry_ms, Some(expected_ms));
-            context.set_lagging(false);
-            assert!(!is_overloaded(&context));
         }
     }
 }

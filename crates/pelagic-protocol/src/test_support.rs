@@ -166,16 +166,6 @@ pub fn run_jobs(context: &mut Context, store: &dyn SecretStore) -> Vec<JobResult
 }
 
 impl Fixture {
-    /// Advances the lagging `context` to `end`. Every round trip but the first takes `queueing_ms` longer, in samples 10 ms apart.
-    pub fn advance_with_queue(&self, context: &mut Context, end: Duration, queueing_ms: u64) {
-        context.set_lagging(true);
-        while context.now < end {
-            let round_trip = Duration::from_millis(if context.now.is_zero() { 0 } else { queueing_ms });
-            context.now += Duration::from_millis(10);
-            context.record_round_trips(&[(self.get_peer(1), round_trip)]);
-        }
-    }
-
     pub fn new(committee_size: usize) -> Self {
         let rng = &mut create_rng();
         let keys: Vec<_> = (0..committee_size).map(|_| Arc::new(IdentityKeys::generate(rng))).collect();

@@ -73,10 +73,8 @@ impl Context {
         self.is_lagging = is_lagging;
     }
 
-    /// Returns the queueing delay if this validator is overloaded: it has a queue, and finality lags.
-    /// `f` peers can sometimes fake the queue, so that alone must not delay a view change.
-    pub fn find_overload_delay(&self) -> Option<Duration> {
-        (self.is_lagging && self.is_congested()).then(|| self.get_queueing_delay())
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
     }
 
     /// Makes `timer` expire at `deadline`, unless it already expires earlier. A control pass looks at every peer, and
