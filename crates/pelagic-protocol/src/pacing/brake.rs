@@ -1,87 +1,56 @@
-//! Reduces background traffic while the queueing delay exceeds its target (B3). It never exceeds the planned rate,
+//! Limits background traffic while the queueing delay exceeds its target (B3). It never raises the planned rate,
 //! because probing for the link's capacity is itself what delays votes.
 
 use std::time::Duration;
 
+use super::MAX_RATE;
+
 /// About the time in which the median queueing delay reflects a change.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
-const MIN_FACTOR: f64 = 1.0 / 1024.0;
 /// The bounds on one multiplicative decrease.
 const DECREASE_RANGE: (f64, f64) = (0.25, 0.9);
-/// One increase multiplies by the first number, and adds the second.
-const INCREASE: (f64, f64) = (1.25, 0.002);
-/// Above this fraction of the last rate that caused a queue, an increase only multiplies by [`SLOW_INCREASE`].
-const SLOW_INCREASE_THRESHOLD: f64 = 0.7;
-const SLOW_INCREASE: f64 = 1.05;
-/// For how long after a decrease that rate is remembered.
-const CONGESTION_LIFETIME: Duration = Duration::from_secs(10);
+const INCREASE: f64 = 1.25;
 
-/// The last run of decreases.
-struct Congestion {
-    /// The factor before the first of them.
-    factor: f64,
-    decreased_at: Duration,
-}
-
+/// Its rates are in bytes per second.
 pub(super) struct Brake {
-    factor: f64,
+    /// It does not depend on the plan, since a nearer deadline adds no capacity.
+    rate_limit: f64,
+    min_rate: f64,
     update_at: Duration,
     throttled_at: Option<Duration>,
-    congestion: Option<Congestion>,
-}
-
-impl Default for Brake {
-    fn default() -> Self {
-        Self { factor: 1.0, update_at: Duration::ZERO, throttled_at: None, congestion: None }
-    }
 }
 
 impl Brake {
-    /// Returns the fraction of the planned rate that may be used.
-    pub fn get_factor(&self) -> f64 {
-        self.factor
+    pub fn new(min_rate: f64) -> Self {
+        Self { rate_limit: MAX_RATE, min_rate, update_at: Duration::ZERO, throttled_at: None }
+    }
+
+    pub fn limit_rate(&self, planned_rate: f64) -> f64 {
+        planned_rate.max(self.min_rate).min(self.rate_limit)
     }
 
     pub fn get_throttled_time(&self) -> Option<Duration> {
         self.throttled_at
     }
 
-    /// Keeps the rate of a recently congested link unchanged when the planned rate is multiplied by `ratio`, since a
-    /// nearer deadline adds no capacity.
-    pub fn compensate_plan(&mut self, ratio: f64) {
-        if let Some(congestion) = &mut self.congestion {
-            self.factor = (self.factor / ratio).clamp(MIN_FACTOR, 1.0);
-            congestion.factor /= ratio;
-        }
-    }
-
-    pub fn record_delay(&mut self, now: Duration, queueing_delay: Duration, target_delay: Duration) {
+    /// `delay_ratio` is the queueing delay divided by its target.
+    pub fn record_delay(&mut self, now: Duration, planned_rate: f64, delay_ratio: f64) {
         if now < self.update_at {
             return;
         }
-        self.congestion.take_if(|congestion| now >= congestion.decreased_at + CONGESTION_LIFETIME);
-        let factor = if queueing_delay > target_delay {
-            let ongoing =
-                self.congestion.take_if(|congestion| now < congestion.decreased_at + 2 * UPDATE_INTERVAL);
-            let factor = ongoing.map_or(self.factor, |congestion| congestion.factor);
-            self.congestion = Some(Congestion { factor, decreased_at: now });
-            let ratio = target_delay.div_duration_f64(queueing_delay);
-            (self.factor * ratio.sqrt().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1)).max(MIN_FACTOR)
-        } else if self
-            .congestion
-            .as_ref()
-            .is_some_and(|congestion| self.factor >= congestion.factor * SLOW_INCREASE_THRESHOLD)
-        {
-            (self.factor * SLOW_INCREASE).min(1.0)
+        let rate_limit = if delay_ratio > 1.0 {
+            self.limit_rate(planned_rate)
+                * delay_ratio.sqrt().recip().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1)
         } else {
-            (self.factor * INCREASE.0 + INCREASE.1).min(1.0)
+            self.rate_limit * INCREASE
         };
-        if factor != self.factor {
-            (self.factor, self.update_at) = (factor, now + UPDATE_INTERVAL);
+        let rate_limit = rate_limit.clamp(self.min_rate, MAX_RATE);
+        if rate_limit != self.rate_limit {
+            (self.rate_limit, self.update_at) = (rate_limit, now + UPDATE_INTERVAL);
         }
-        if factor <= 0.5 {
+        if rate_limit <= planned_rate / 2.0 {
             self.throttled_at.get_or_insert(now);
-        } else if factor == 1.0 {
+        } else if rate_limit >= planned_rate {
             self.throttled_at = None;
         }
     }
@@ -93,25 +62,23 @@ mod tests {
 
     #[test]
     fn decreases_once_per_interval_and_recovers_to_the_planned_rate() {
-        let (mut brake, target_delay) = (Brake::default(), Duration::from_millis(25));
-        let mut record_delay = |now_ms, delay_ms| {
-            brake.record_delay(Duration::from_millis(now_ms), Duration::from_millis(delay_ms), target_delay);
-            brake.get_factor()
+        let mut brake = Brake::new(50.0);
+        let mut record_delay = |(now_ms, delay_ratio)| {
+            brake.record_delay(Duration::from_millis(now_ms), 1000.0, delay_ratio);
+            brake.limit_rate(1000.0)
         };
-        let samples = [(0, 25), (100, 100), (500, 100), (600, 9000)];
-        assert_eq!(samples.map(|(now_ms, delay_ms)| record_delay(now_ms, delay_ms)), [1.0, 0.5, 0.5, 0.125]);
-        let factors: Vec<f64> = (3..20).map(|step| record_delay(step * 500, 0)).collect();
-        assert!(factors.is_sorted() && factors[0] < 0.2 && factors[16] == 1.0, "{factors:?}");
-        assert!(factors.windows(2).all(|pair| pair[0] < 0.7 || pair[1] <= pair[0] * 1.05), "{factors:?}");
+        let samples = [(0, 1.0), (100, 4.0), (500, 4.0), (600, 400.0), (1100, 400.0)];
+        assert_eq!(samples.map(&mut record_delay), [1000.0, 500.0, 500.0, 125.0, 50.0]);
+        let rates: Vec<f64> = (4..20).map(|step| record_delay((step * 500, 0.0))).collect();
+        assert!(rates.is_sorted() && rates[0] == 62.5 && rates[15] == 1000.0, "{rates:?}");
     }
 
     #[test]
     fn higher_planned_rate_applies_at_once_only_without_recent_congestion() {
-        let mut brake = Brake::default();
-        brake.compensate_plan(4.0);
-        assert_eq!(brake.get_factor(), 1.0);
-        brake.record_delay(Duration::ZERO, Duration::from_millis(100), Duration::from_millis(25));
-        brake.compensate_plan(4.0);
-        assert_eq!(brake.get_factor(), 0.125);
+        let mut brake = Brake::new(50.0);
+        brake.record_delay(Duration::ZERO, 1000.0, 0.0);
+        assert_eq!(brake.limit_rate(4000.0), 4000.0);
+        brake.record_delay(Duration::ZERO, 1000.0, 4.0);
+        assert_eq!(brake.limit_rate(4000.0), 500.0);
     }
 }
