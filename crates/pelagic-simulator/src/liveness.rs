@@ -43,8 +43,9 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     simulation.advance_time(simulation.parameters.fault_duration.saturating_sub(simulation.now));
     trace!(simulation, "the liveness phase starts");
     if check_progress(&mut simulation) {
+        // An overload itself delays heights, so `Step::RequireLatency` checks those after it.
         if simulation.parameters.hardware.is_none() {
-            check_latency_percentile(&mut simulation);
+            check_latency_percentile(&mut simulation, (0, 0));
         }
         check_convergence(&mut simulation);
     } else {
@@ -82,11 +83,20 @@ fn check_progress(simulation: &mut Simulation) -> bool {
     true
 }
 
+/// Requires P6's 99th percentile of the heights from now into the next epoch.
+pub(crate) fn check_further_latency(simulation: &mut Simulation) {
+    let excluded_counts = (simulation.get_counter("late_heights"), count_heights(simulation));
+    if check_progress(simulation) {
+        check_latency_percentile(simulation, excluded_counts);
+    }
+}
+
 /// Requires P6's 99th percentile. An election that dishonest proposers win delays a few heights, so a run with late
-/// heights continues until they are at most 1% of all.
-fn check_latency_percentile(simulation: &mut Simulation) {
+/// heights continues until they are at most 1% of all. `excluded_counts` has the late heights and all heights to leave out.
+fn check_latency_percentile(simulation: &mut Simulation, excluded_counts: (u64, u64)) {
     loop {
-        let (late_count, height_count) = (simulation.get_counter("late_heights"), count_heights(simulation));
+        let late_count = simulation.get_counter("late_heights") - excluded_counts.0;
+        let height_count = count_heights(simulation) - excluded_counts.1;
         if late_count * 100 <= height_count {
             return;
         }

@@ -94,6 +94,8 @@ pub enum Step {
     WithholdBlocks(u32),
     /// Requires every running correct member to keep up with the chain again.
     RequireDrain,
+    /// Adds the rate that a ceremony needs to each link, and requires P6 from now into the next epoch.
+    RequireLatency,
 }
 
 impl Plan {

@@ -2,7 +2,8 @@
 
 use crate::adversary::choose_correct_members;
 use crate::cluster::trace;
-use crate::overload::{check_backlog_drains, limit_capacity, scale_capacity};
+use crate::liveness::check_further_latency;
+use crate::overload::{add_ceremony_rate, check_backlog_drains, limit_capacity, scale_capacity};
 use crate::parameters::draw_duration;
 use crate::plan::{Role, Step};
 use crate::simulation::Simulation;
@@ -78,6 +79,10 @@ fn execute_step(simulation: &mut Simulation, step: Step) {
         }
         Step::WithholdBlocks(round_count) => simulation.withhold_blocks(round_count),
         Step::RequireDrain => check_backlog_drains(simulation),
+        Step::RequireLatency => {
+            add_ceremony_rate(simulation.parameters.get_hardware());
+            check_further_latency(simulation);
+        }
         Step::GoSilent => {
             simulation.adversary.is_silent = true;
             dishonest.into_iter().for_each(|index| simulation.crash_node(index));
