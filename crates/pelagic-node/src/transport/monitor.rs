@@ -90,16 +90,13 @@ impl PeerMonitor {
         task.await.unwrap_or_default()
     }
 
-    /// Returns the admitted peers with a connection on either lane.
-    pub(crate) async fn list_connected_peers(&self) -> foldhash::HashSet<PeerId> {
-        let (router, mut ids) = (self.router.clone(), self.background.context.connected_peers.list_peers());
-        let task = self
-            .router
-            .context
-            .handshake_runtime
-            .spawn(async move { router.context.connected_peers.list_peers() });
-        ids.extend(task.await.unwrap_or_default());
-        ids
+    /// Returns how many admitted peers have a connection on either lane, and how many of `members` do.
+    pub(crate) fn count_connected_peers(&self, members: &[PeerId]) -> (usize, usize) {
+        let [certification, background] =
+            [&self.router.context.connected_peers, &self.background.context.connected_peers]
+                .map(|peers| peers.list_peers());
+        let is_connected = |peer: &&PeerId| certification.contains(peer) || background.contains(peer);
+        (certification.union(&background).count(), members.iter().filter(is_connected).count())
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.

@@ -1,13 +1,15 @@
 //! A set of peers that other threads read, with a gauge of its size.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use pelagic_protocol::PeerId;
 use prometheus_client::metrics::gauge::Gauge;
 
-/// It has its own lock, so that a reader on another thread does not wait for the lane's peer table.
+/// It has its own lock, which a reader on another thread holds only to copy a pointer.
 pub(crate) struct PeerSet {
-    ids: Mutex<HashSet<PeerId>>,
+    ids: Mutex<Arc<HashSet<PeerId>>>,
     gauge: Gauge,
 }
 
@@ -18,6 +20,7 @@ impl PeerSet {
 
     pub(super) fn set_member(&self, id: PeerId, is_member: bool) {
         let mut ids = self.ids.lock();
+        let ids = Arc::make_mut(&mut ids);
         if is_member {
             ids.insert(id);
         } else {
@@ -30,7 +33,7 @@ impl PeerSet {
         self.ids.lock().len()
     }
 
-    pub(super) fn list_peers(&self) -> HashSet<PeerId> {
+    pub(super) fn list_peers(&self) -> Arc<HashSet<PeerId>> {
         self.ids.lock().clone()
     }
 }
