@@ -28,6 +28,8 @@ pub enum Scenario {
     Equivocation,
     /// The same, by the collectors of consecutive heights.
     CollectorEquivocation,
+    /// No member is faulty, and half of the rounds fork.
+    Forks,
     /// Random members stop, and half of the rounds fork.
     CrashesAndForks,
 }
@@ -56,7 +58,8 @@ impl Scenario {
         let delay_ms = parameters.config.hedging_delay.as_millis() as u64 + 75;
         let plan = matches!(self, Self::Equivocation | Self::CollectorEquivocation)
             .then(|| Plan::new(placement, Behavior::LateEquivocatingCollector { delay_ms }, fault_bound));
-        let crash_count = if plan.is_some() || self == Self::NoFaults { 0 } else { fault_bound };
+        let crash_count =
+            if plan.is_some() || matches!(self, Self::NoFaults | Self::Forks) { 0 } else { fault_bound };
         let mut simulation = Simulation::new(Parameters {
             first_height: 1,
             epoch_length: 1 << 20,
@@ -79,7 +82,7 @@ impl Scenario {
         indices[..crash_count].iter().for_each(|index| simulation.crash_node(*index));
         match self {
             Self::CrashesAndLoss => simulation.parameters.regional_loss_probability = Some(0.002),
-            Self::CrashesAndForks => simulation.parameters.fork_probability = 0.5,
+            Self::Forks | Self::CrashesAndForks => simulation.parameters.fork_probability = 0.5,
             _ => {}
         }
         simulation.take_latencies();
