@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
@@ -20,6 +21,10 @@ use crate::types::store::{Store, read_intact_blob};
 
 /// More downloads would take the whole rate from the backfill of the history.
 const MAX_DOWNLOAD_COUNT: usize = 2;
+/// After this interval, the first download moves to the end of the queue, since no correct member may have its bundle.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(15);
+/// How long a sweep waits for the end of recovery, which may itself need the share of an absent receiver.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A bundle of the sharing `root` that has no intact copy here.
 struct MissingBundle {
@@ -42,7 +47,7 @@ struct SweepScope {
     live_roots: Vec<Hash>,
     /// The live sharings with a share here that this validator may have endorsed before it lost its disk's contents.
     recovered_roots: Vec<Hash>,
-    /// Whether a height is final under the newest sharing and no ceremony runs, so that other bundles are obsolete.
+    /// Whether other bundles are obsolete: after recovery, a height is final under the newest sharing, and no ceremony runs.
     is_deletion_allowed: bool,
 }
 
@@ -50,11 +55,13 @@ struct SweepScope {
 pub(super) struct Bundles {
     /// The head of the log after recovery. Every ceremony in which an earlier process endorsed has opened below it.
     recovered_head: Option<LogPosition>,
+    recovery_deadline: Option<Duration>,
     swept_scope: Option<SweepScope>,
     is_sweeping: bool,
     /// Those that the last sweep found, and that are not known to be obsolete.
     files: Vec<EndorsementFile>,
     missing: Vec<MissingBundle>,
+    rotate_at: Duration,
 }
 
 impl Bundles {
@@ -65,7 +72,7 @@ impl Bundles {
         }
     }
 
-    /// Recovery must have ended, and `live` must have all live sharings of `log`.
+    /// `live` must have all live sharings of `log`.
     pub fn advance_bundles(
         &mut self,
         context: &mut Context,
@@ -73,6 +80,11 @@ impl Bundles {
         log: &ControlLog,
         live: &[SharingWithOpen],
     ) {
+        if signer.can_sign() {
+            self.recovered_head.get_or_insert(log.get_head());
+        } else if context.now < *self.recovery_deadline.get_or_insert(context.now + RECOVERY_TIMEOUT) {
+            return;
+        }
         let retention = Retention::new(log.get_epochs(), live);
         let is_obsolete = |file: &mut EndorsementFile| {
             retention.is_ceremony_obsolete(file.ceremony)
@@ -82,15 +94,16 @@ impl Bundles {
             context.spawn_job(JobQueue::Arithmetic, move |store| store.delete_blob(&file.to_string()));
         }
 
-        let recovered_head = *self.recovered_head.get_or_insert(log.get_head());
         let recovered = live.iter().filter(|sharing| {
-            sharing.get_ceremony() < recovered_head && signer.get_keys().has_share(&sharing.get_root())
+            self.recovered_head.is_none_or(|head| sharing.get_ceremony() < head)
+                && signer.get_keys().has_share(&sharing.get_root())
         });
         let scope = SweepScope {
             head: log.get_head(),
             live_roots: live.iter().map(SharingWithOpen::get_root).collect(),
             recovered_roots: recovered.map(SharingWithOpen::get_root).collect(),
-            is_deletion_allowed: log.get_running().is_none()
+            is_deletion_allowed: signer.can_sign()
+                && log.get_running().is_none()
                 && log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing()),
         };
         if self.is_sweeping || self.swept_scope.as_ref() == Some(&scope) {
@@ -121,7 +134,7 @@ impl Bundles {
         objects: &mut Objects,
         peers: &Peers,
     ) -> bool {
-        let mut download_count = 0;
+        let mut downloads = Vec::new();
         self.missing.retain(|&MissingBundle { root, receiver, id }| {
             let mut epochs = log.iterate_epochs().map(|(_, epoch)| epoch);
             let Some(epoch) = epochs.find(|epoch| epoch.get_live_sharings().contains(&root)) else {
@@ -129,11 +142,11 @@ impl Bundles {
             };
             let has_share = epoch.own_index == Some(receiver)
                 || peers.claims_share(&epoch.committee.get_peer(receiver), &root) == Some(true);
-            if has_share || download_count == MAX_DOWNLOAD_COUNT {
+            if has_share || downloads.len() == MAX_DOWNLOAD_COUNT {
                 return true;
             }
             if objects.request_in_background(context, id).is_none() {
-                download_count += 1;
+                downloads.push(id);
                 return true;
             }
             let copy_count = count_copies(&epoch.committee);
@@ -142,7 +155,12 @@ impl Bundles {
             });
             false
         });
-        download_count > 0
+        let first_index = self.missing.iter().position(|bundle| downloads.contains(&bundle.id));
+        if first_index.is_none() || context.now >= self.rotate_at {
+            self.missing.rotate_left(first_index.map_or(0, |index| index + 1));
+            self.rotate_at = context.now + ROTATION_INTERVAL;
+        }
+        first_index.is_some()
     }
 }
 

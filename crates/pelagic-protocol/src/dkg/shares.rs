@@ -70,7 +70,7 @@ impl Shares {
             }
             sharings.push(sharing);
         }
-        if signer.can_sign() && sharings.len() == live.len() {
+        if sharings.len() == live.len() {
             self.bundles.advance_bundles(context, signer, log, &sharings);
         }
         if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {

@@ -58,7 +58,8 @@ fn assert_progress_with_joiner(simulation: &mut Simulation, joiner: usize) {
 }
 
 /// Corrupts each of `copy_indices` on [`ENDORSER`], with a restart and a minute after each. [`FAULTY`] serves no bundle.
-fn corrupt_copies_in_turn(copy_indices: &[usize]) {
+/// If it `is_stopped`, too few members hold a share for a recovery to end.
+fn corrupt_copies_in_turn(copy_indices: &[usize], is_stopped: bool) {
     let (mut simulation, joiner) = prepare_handoff();
     retire_leaver(&mut simulation);
     let names = list_copies(&simulation, ENDORSER);
@@ -67,6 +68,9 @@ fn corrupt_copies_in_turn(copy_indices: &[usize]) {
         Message::Request(Request::Object(ObjectId::Bundle { .. })) => envelope.recipient != FAULTY,
         _ => true,
     });
+    if is_stopped {
+        simulation.crash_node(FAULTY);
+    }
     for &copy_index in copy_indices {
         simulation.crash_node(ENDORSER);
         simulation.corrupt_blob(ENDORSER, &names[copy_index]);
@@ -78,13 +82,19 @@ fn corrupt_copies_in_turn(copy_indices: &[usize]) {
 
 #[test]
 fn endorser_replaces_a_corrupt_copy_before_the_other_is_corrupt() {
-    corrupt_copies_in_turn(&[0, 1]);
-    corrupt_copies_in_turn(&[1, 0]);
+    corrupt_copies_in_turn(&[0, 1], false);
+    corrupt_copies_in_turn(&[1, 0], false);
+}
+
+#[test]
+fn endorser_replaces_a_corrupt_copy_while_its_recovery_cannot_end() {
+    corrupt_copies_in_turn(&[0, 1], true);
 }
 
 #[test]
 fn control_endorser_serves_a_bundle_with_one_corrupt_copy() {
-    corrupt_copies_in_turn(&[0]);
+    corrupt_copies_in_turn(&[0], false);
+    corrupt_copies_in_turn(&[0], true);
 }
 
 /// Completes the handoff, and stops [`ENDORSER`]. If `rolls_back`, its disk is that of just before the endorsement.
