@@ -12,8 +12,9 @@ use super::object::{ObjectKind, Origin};
 use super::statement::QuorumCertificate;
 use super::store::{Store, read_intact_blob, tolerate_error};
 
-/// The name of the blob, which is a version byte and then the encoded seal.
-pub const GENESIS_SEAL_NAME: &str = "genesis-seal";
+/// The names of two equal blobs: a version byte, and then the encoded seal. One validator may be the only correct
+/// holder of the decision, so one corrupt file must not lose it.
+pub const GENESIS_SEAL_NAMES: [&str; 2] = ["genesis-seal", "genesis-seal-copy"];
 const VERSION: u8 = 1;
 
 /// The entry that sealed the genesis log, with its commit quorum.
@@ -24,9 +25,13 @@ pub(crate) struct GenesisSeal {
 }
 
 impl GenesisSeal {
-    /// Returns `None` if the blob is missing or corrupt.
+    /// Returns `None` if both blobs are missing or corrupt.
     pub fn read_from(store: &dyn Store) -> io::Result<Option<Self>> {
-        let blob = read_intact_blob(store, GENESIS_SEAL_NAME)?;
+        GENESIS_SEAL_NAMES.iter().find_map(|name| Self::read_copy(store, name).transpose()).transpose()
+    }
+
+    fn read_copy(store: &dyn Store, name: &str) -> io::Result<Option<Self>> {
+        let blob = read_intact_blob(store, name)?;
         Ok(blob.and_then(|blob| borsh::from_slice(blob.strip_prefix(&[VERSION])?).ok()))
     }
 
@@ -40,8 +45,14 @@ impl GenesisSeal {
         Ok(seal.filter(|seal| seal.find_group_key().is_some()))
     }
 
+    /// Writes each blob that is missing or corrupt.
     pub fn write_to(&self, store: &dyn Store) -> io::Result<()> {
-        store.write_blob(GENESIS_SEAL_NAME, &encode_value(&(VERSION, self)))
+        for name in GENESIS_SEAL_NAMES {
+            if Self::read_copy(store, name)?.is_none() {
+                store.write_blob(name, &encode_value(&(VERSION, self)))?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the group key if `decision` names `entry` in the genesis log. It does not verify the signature.

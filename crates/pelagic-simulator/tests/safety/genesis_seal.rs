@@ -1,15 +1,22 @@
-//! A member misses the genesis, and returns without an anchor when no other genesis member remains.
+//! Members that learn the group key from the genesis seal instead of the genesis log.
+
+use std::time::Duration;
 
 use pelagic_protocol::State;
-use pelagic_protocol::types::genesis_seal::GENESIS_SEAL_NAME;
+use pelagic_protocol::types::genesis_seal::GENESIS_SEAL_NAMES;
+use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId, LogPosition};
+use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Request, Subject};
+use pelagic_protocol::types::statement::Statement;
 use pelagic_simulator::Simulation;
 
 use crate::support::{
-    TIMEOUT, create_parameters, replace_member, start_joiner, stop_chain_at, wait_for_progress,
+    DISHONEST, TIMEOUT, create_parameters, mark_dishonest, replace_member, start_joiner, stop_chain_at,
+    wait_for_progress,
 };
 
 const EPOCH_LENGTH: u64 = 24;
 const ABSENT: usize = 3;
+const SEAL_POSITION: LogPosition = LogPosition { log: ControlLogId::GENESIS, index: 1 };
 
 /// Replaces the other genesis members while [`ABSENT`] is isolated, and returns the joiners.
 fn replace_genesis_members() -> (Simulation, [usize; 3]) {
@@ -42,13 +49,83 @@ fn restarted_member_learns_the_group_key_from_joiners_that_replaced_corrupt_seal
     let (mut simulation, joiners) = replace_genesis_members();
     for joiner in joiners {
         simulation.crash_node(joiner);
-        simulation.corrupt_blob(joiner, GENESIS_SEAL_NAME);
+        GENESIS_SEAL_NAMES.iter().for_each(|name| simulation.corrupt_blob(joiner, name));
         simulation.start_node(joiner);
         assert!(simulation.run_until(TIMEOUT, |simulation| {
-            matches!(simulation.nodes[joiner].get_store().read_blob(GENESIS_SEAL_NAME), Ok(Some(_)))
+            let store = simulation.nodes[joiner].get_store();
+            GENESIS_SEAL_NAMES.iter().all(|name| matches!(store.read_blob(name), Ok(Some(_))))
         }));
     }
     [joiners[0], ABSENT].into_iter().for_each(|index| simulation.crash_node(index));
     simulation.start_node(ABSENT);
     assert!(wait_for_progress(&mut simulation));
+}
+
+/// Returns whether `message` has a commit or the decision of [`SEAL_POSITION`], other than in a genesis seal.
+fn has_seal_commit(message: &Message) -> bool {
+    let is_commit = |statement: &Statement| matches!(statement, Statement::Commit(vote) if vote.instance == InstanceId::Entry(SEAL_POSITION));
+    match message {
+        Message::Agreement(message) => match &**message {
+            AgreementMessage::Signature { subject: Subject::Statement(statement), .. } => {
+                is_commit(statement)
+            }
+            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } => {
+                is_commit(&quorum.statement)
+            }
+            _ => false,
+        },
+        Message::Response { request, .. } => *request == Request::Decision(SEAL_POSITION),
+        _ => false,
+    }
+}
+
+/// Only [`DISHONEST`] receives the last commits of the genesis. It serves the seal to `recipients`, and stops.
+fn withhold_decision(recipients: &'static [usize]) -> Simulation {
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload).unwrap() {
+        Message::Response { request: Request::GenesisSeal, .. } => recipients.contains(&envelope.recipient),
+        message => envelope.recipient == DISHONEST || !has_seal_commit(&message),
+    });
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        recipients.iter().chain(&[DISHONEST]).all(|index| simulation.nodes[*index].anchor.is_some())
+    }));
+    mark_dishonest(&mut simulation);
+    simulation.crash_node(DISHONEST);
+    assert!(simulation.nodes[1..].iter().all(|node| node.get_status().unwrap().sealed_epoch.is_none()));
+    simulation
+}
+
+#[track_caller]
+fn assert_progress(mut simulation: Simulation) {
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+}
+
+#[test]
+fn genesis_ends_if_correct_members_have_its_last_decision_only_in_the_seal() {
+    for recipients in [&[3][..], &[1, 2, 3]] {
+        assert_progress(withhold_decision(recipients));
+        let mut simulation = withhold_decision(recipients);
+        for index in 1..4 {
+            simulation.crash_node(index);
+            simulation.start_node(index);
+        }
+        assert_progress(simulation);
+    }
+}
+
+#[test]
+fn genesis_ends_if_the_only_correct_holder_of_the_seal_has_each_copy_corrupted_in_turn() {
+    let mut simulation = withhold_decision(&[3]);
+    for name in GENESIS_SEAL_NAMES {
+        simulation.crash_node(3);
+        simulation.corrupt_blob(3, name);
+        simulation.start_node(3);
+        simulation.advance_time(Duration::from_secs(10));
+    }
+    assert_progress(simulation);
+}
+
+#[test]
+fn control_genesis_ends_if_no_correct_member_has_its_last_decision() {
+    assert_progress(withhold_decision(&[]));
 }
