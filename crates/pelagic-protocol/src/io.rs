@@ -137,6 +137,8 @@ pub enum Event {
     InvalidMessage { peer: Option<PeerId>, reason: Misbehavior },
     /// A control log entry was decided; `kind` is `open`, `close`, `qualify`, `activate`, `seal` or `carry_over`.
     EntryDecided { log: u64, index: u32, kind: &'static str },
+    /// This validator finished a step of a ceremony.
+    CeremonyStep(CeremonyStep),
     /// A ceremony was activated, `duration` after this process saw it open, if it did.
     CeremonyCompleted { duration: Option<Duration> },
     /// The handoff was unfinished, so `epoch` keeps the previous members and shares. Raise an alert.
@@ -151,6 +153,20 @@ pub enum Event {
     ShareStored { transcript_root: Hash },
     /// A share or decryption key was erased.
     SecretErased { name: String },
+}
+
+/// One validator's steps in a ceremony.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' documentation names the fields")]
+pub enum CeremonyStep {
+    /// It has announced its dealing.
+    Dealt,
+    /// It has announced its completion, which encrypts to `absent_count` receivers.
+    Completed { absent_count: usize },
+    /// It can build a draft of the next entry.
+    Ready,
+    /// It has checked and stored a draft.
+    Endorsed,
 }
 
 /// Why a roster was refused.

@@ -12,11 +12,11 @@ use crate::batch::{
     sum_subgroup_products,
 };
 use crate::bls::{
-    HashedMessage, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature, UncheckedSignature,
+    HashedMessage, MULTISIGNATURE_TAG, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature, UncheckedSignature,
 };
 use crate::g1::{G1Affine, G1Projective};
 use crate::g2::{G2Affine, G2Projective};
-use crate::hash_to_curve::hash_to_field;
+use crate::hash_to_curve::{hash_to_field, hash_to_g1};
 use crate::pairing::{PreparedG2, is_pairing_product_one};
 use crate::random::RandomGenerator;
 use crate::scalar::Scalar;
@@ -28,10 +28,24 @@ const MAX_BATCH_SIZE: usize = 4096;
 
 /// Tests whether every `(message, compressed signature)` pair is valid under `key`. An empty batch is valid.
 pub fn verify_batch(key: &PreparedPublicKey, items: &[(&[u8], [u8; 48])], rng: &mut RandomGenerator) -> bool {
+    verify_tagged_batch(SIGNATURE_TAG, items, rng, &|message, signature| key.verify_signature(message, signature))
+}
+
+/// Like [`verify_batch`], for multisignatures of the same signers, whose aggregate key is `key`.
+pub fn verify_multisignatures(key: &PublicKey, items: &[(&[u8], [u8; 48])], rng: &mut RandomGenerator) -> bool {
+    verify_tagged_batch(MULTISIGNATURE_TAG, items, rng, &|message, signature| key.verify_signature(message, signature))
+}
+
+fn verify_tagged_batch(
+    tag: &[u8],
+    items: &[(&[u8], [u8; 48])],
+    rng: &mut RandomGenerator,
+    verify_signature: &dyn Fn(&HashedMessage, &Signature) -> bool,
+) -> bool {
     items.chunks(MAX_BATCH_SIZE).all(|items| {
         if let [(message, encoding)] = items {
             return Signature::from_bytes(encoding)
-                .is_ok_and(|signature| key.verify_signature(&HashedMessage::hash(message), &signature));
+                .is_ok_and(|signature| verify_signature(&HashedMessage(hash_to_g1(message, tag)), &signature));
         }
         let encodings: Vec<[u8; 48]> = items.iter().map(|item| item.1).collect();
         let Ok(signatures) = decompress_points_unchecked(&encodings) else { return false };
@@ -40,11 +54,11 @@ pub fn verify_batch(key: &PreparedPublicKey, items: &[(&[u8], [u8; 48])], rng: &
         }
         let weights: Vec<u128> = items.iter().map(|_| u128::from_le_bytes(rng.generate_array())).collect();
         let Some(signature) = sum_subgroup_products(&signatures, &weights) else { return false };
-        let elements: Vec<_> = items.iter().map(|item| hash_to_field(item.0, SIGNATURE_TAG)).collect();
+        let elements: Vec<_> = items.iter().map(|item| hash_to_field(item.0, tag)).collect();
         let weights: Vec<Scalar> = weights.into_iter().map(Scalar::from_u128).collect();
         // Cofactor clearing is a homomorphism, so it applies once, to the sum.
         let message = sum_products(&map_elements_to_curve(&elements), &weights).clear_cofactor();
-        key.verify_signature(&HashedMessage(message), &Signature(signature.to_affine()))
+        verify_signature(&HashedMessage(message), &Signature(signature.to_affine()))
     })
 }
 

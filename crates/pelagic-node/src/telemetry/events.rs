@@ -52,6 +52,7 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics) {
         Event::EntryDecided { log, index, kind } => {
             info!(log, index, kind, "a control log entry was decided")
         }
+        Event::CeremonyStep(step) => info!(?step, "finished a step of the ceremony"),
         Event::CeremonyCompleted { duration } => {
             metrics.ceremonies.inc();
             metrics.ceremony_duration.set(duration.unwrap_or_default().as_secs_f64());

@@ -8,6 +8,7 @@ use pelagic_dkg::Dealing;
 use super::item_store::{Announcement, ItemStore};
 use super::window::Window;
 use crate::context::Context;
+use crate::io::{CeremonyStep, Event};
 use crate::job::SessionResult;
 use crate::safety::{CheckedCompletion, DealerKey, SecretName, Signer};
 use crate::types::bytes::Bytes;
@@ -104,6 +105,7 @@ impl Dealer {
     pub fn handle_dealt(&mut self, context: &mut Context, items: &mut ItemStore, dealing: Arc<Dealing>) {
         items.set_dealing(Bytes(dealing.get_hash()), Some(dealing.clone()));
         self.phase = Phase::Gathering(dealing);
+        context.report_event(Event::CeremonyStep(CeremonyStep::Dealt));
         self.announce_progress(context, items);
     }
 
@@ -116,6 +118,8 @@ impl Dealer {
         let Phase::Completing(dealing) = &self.phase else { return };
         match result {
             Ok(completion) => {
+                let absent_count = self.parameters.list_unacknowledged(&completion.get_completion().bitmap).len();
+                context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
                 self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
                 items.set_completion(completion.get_name().completion_hash, Some(completion));
                 self.announce_progress(context, items);

@@ -7,6 +7,7 @@ use super::draft_source::DraftSource;
 use super::endorsement::Endorser;
 use super::log::ControlLog;
 use crate::context::Context;
+use crate::io::{CeremonyStep, Event};
 use crate::job::JobQueue;
 use crate::safety::{CheckedEntry, Signer};
 use crate::sync::Downloader;
@@ -142,7 +143,7 @@ impl Candidates {
 
     pub fn handle_verdict(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         position: LogPosition,
         draft: Hash,
         checked: Option<CheckedEntry>,
@@ -150,7 +151,10 @@ impl Candidates {
         if position == self.position
             && let Some(roles) = &mut self.roles
         {
-            self.stored.extend(checked.iter().map(CheckedEntry::get_hash));
+            if let Some(checked) = &checked {
+                self.stored.push(checked.get_hash());
+                context.report_event(Event::CeremonyStep(CeremonyStep::Endorsed));
+            }
             roles.endorser.handle_verdict(context.now, draft, checked);
         }
     }
@@ -191,7 +195,8 @@ impl Candidates {
                 announcement.is_delivered = true;
             }
         }
-        if source.poll_readiness(context, downloader) {
+        if source.poll_readiness(context, downloader) && endorser.get_ready_time().is_none() {
+            context.report_event(Event::CeremonyStep(CeremonyStep::Ready));
             endorser.record_readiness(context.now);
         }
         endorser.advance_drafts(context, downloader, source);

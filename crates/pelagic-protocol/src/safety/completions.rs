@@ -41,8 +41,11 @@ impl CheckedCompletion {
         items: impl IntoIterator<Item = (Arc<Dealing>, HashedCompletion, Option<&'a Exemption>)>,
         rng: &mut RandomGenerator,
     ) -> Vec<Option<Self>> {
-        let covered = items.into_iter().map(|(dealing, completion, exemption)| {
-            if !parameters.verify_coverage(&completion, &dealing) {
+        let items = Vec::from_iter(items);
+        let pairs = Vec::from_iter(items.iter().map(|(dealing, completion, _)| (&**dealing, &**completion)));
+        let coverage = parameters.verify_coverage(&pairs, rng);
+        let covered = items.into_iter().zip(coverage).map(|((dealing, completion, exemption), is_covered)| {
+            if !is_covered {
                 return None;
             }
             let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));

@@ -197,7 +197,7 @@ impl DealerKey {
             Completion { dealing_hash, bitmap, acknowledgements, encryption, signature: Bytes([0; 80]) };
         let signature = self.identity.authentication_key.sign_message(&unsigned.compute_signed_digest().0);
         let completion = HashedCompletion::new(Completion { signature: Bytes(signature), ..unsigned });
-        let is_valid = parameters.verify_coverage(&completion, &dealing);
+        let is_valid = parameters.verify_coverage(&[(&dealing, &completion)], rng) == [true];
         is_valid.then_some(CheckedCompletion {
             open_hash: parameters.open_hash,
             dealing,

@@ -1,11 +1,14 @@
 //! The proof that every receiver can obtain its sub-share of a dealing.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::schnorr::verify_signatures;
+use pelagic_crypto::threshold::verify_multisignatures;
 use pelagic_dkg::{Ceremony, CeremonyError, Dealing, Format, PublicSharing, compute_encryption_size};
 
 use super::bytes::{Bytes, Hash, encode_value};
@@ -165,21 +168,49 @@ impl CeremonyParameters {
         dealing: &Dealing,
         rng: &mut RandomGenerator,
     ) -> bool {
-        self.verify_coverage(completion, dealing) && {
+        self.verify_coverage(&[(dealing, completion)], rng) == [true] && {
             let receivers = self.list_unacknowledged(&completion.bitmap);
             self.ceremony.verify_encryption(dealing, &receivers, &completion.encryption, rng).is_ok()
         }
     }
 
-    /// Like [`Self::verify_completion`], but checks only the size of the encryption.
-    pub(crate) fn verify_coverage(&self, completion: &Completion, dealing: &Dealing) -> bool {
-        let Completion { dealing_hash, bitmap, acknowledgements, encryption, signature } = completion;
-        let dealer_key = &self.dealers.get_authentication_keys()[usize::from(dealing.get_dealer())];
-        let claim = Claim::Acknowledgement { dealing_hash: *dealing_hash }.hash_to_curve(&self.genesis_hash);
-        dealing.get_hash() == dealing_hash.0
-            && dealer_key.verify_signature(&completion.compute_signed_digest().0, &signature.0)
-            && self.receivers.verify_quorum_signature(&claim, bitmap, acknowledgements, None)
-            && encryption.len()
-                == compute_encryption_size(self.ceremony.get_format(), self.list_unacknowledged(bitmap).len())
+    /// Like [`Self::verify_completion`] for each of `items`, but checks only the size of the encryption.
+    pub(crate) fn verify_coverage(&self, items: &[(&Dealing, &Completion)], rng: &mut RandomGenerator) -> Vec<bool> {
+        let signed = items.iter().map(|(dealing, completion)| {
+            let dealer_key = &self.dealers.get_authentication_keys()[usize::from(dealing.get_dealer())];
+            (dealer_key, completion.compute_signed_digest().0, &completion.signature.0)
+        });
+        let mut verdicts = verify_signatures(&Vec::from_iter(signed), rng);
+        let mut indices_by_bitmap = BTreeMap::<&[u8], Vec<usize>>::new();
+        for (index, (dealing, completion)) in items.iter().enumerate() {
+            let receiver_count = self.list_unacknowledged(&completion.bitmap).len();
+            verdicts[index] &= dealing.get_hash() == completion.dealing_hash.0
+                && completion.encryption.len() == compute_encryption_size(self.ceremony.get_format(), receiver_count);
+            if verdicts[index] {
+                indices_by_bitmap.entry(&completion.bitmap).or_default().push(index);
+            }
+        }
+        for (bitmap, indices) in indices_by_bitmap {
+            let completions = Vec::from_iter(indices.iter().map(|index| items[*index].1));
+            if !self.verify_acknowledgements(bitmap, &completions, rng) {
+                for (index, completion) in indices.into_iter().zip(completions) {
+                    verdicts[index] = self.verify_acknowledgements(bitmap, &[completion], rng);
+                }
+            }
+        }
+        verdicts
+    }
+
+    /// Returns whether `bitmap` is a quorum that has acknowledged the dealings of all `completions`. It takes one
+    /// pairing check.
+    fn verify_acknowledgements(&self, bitmap: &[u8], completions: &[&Completion], rng: &mut RandomGenerator) -> bool {
+        let digests = Vec::from_iter(completions.iter().map(|completion| {
+            Claim::Acknowledgement { dealing_hash: completion.dealing_hash }.compute_digest(&self.genesis_hash)
+        }));
+        let signed = digests.iter().zip(completions);
+        let signed = Vec::from_iter(signed.map(|(digest, completion)| (&digest.0[..], completion.acknowledgements.0)));
+        bitmap.iter().map(|byte| byte.count_ones() as usize).sum::<usize>() >= self.receivers.get_quorum()
+            && (self.receivers.get_vote_keys().aggregate_keys(bitmap))
+                .is_some_and(|key| verify_multisignatures(&key, &signed, rng))
     }
 }
