@@ -12,7 +12,8 @@ use crate::batch::{
     sum_subgroup_products,
 };
 use crate::bls::{
-    HashedMessage, MULTISIGNATURE_TAG, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG, Signature, UncheckedSignature,
+    HashedMessage, MULTISIGNATURE_TAG, POSSESSION_TAG, PreparedPublicKey, PublicKey, SIGNATURE_TAG,
+    Signature, UncheckedSignature,
 };
 use crate::g1::{G1Affine, G1Projective};
 use crate::g2::{G2Affine, G2Projective};
@@ -28,12 +29,20 @@ const MAX_BATCH_SIZE: usize = 4096;
 
 /// Tests whether every `(message, compressed signature)` pair is valid under `key`. An empty batch is valid.
 pub fn verify_batch(key: &PreparedPublicKey, items: &[(&[u8], [u8; 48])], rng: &mut RandomGenerator) -> bool {
-    verify_tagged_batch(SIGNATURE_TAG, items, rng, &|message, signature| key.verify_signature(message, signature))
+    verify_tagged_batch(SIGNATURE_TAG, items, rng, &|message, signature| {
+        key.verify_signature(message, signature)
+    })
 }
 
 /// Like [`verify_batch`], for multisignatures of the same signers, whose aggregate key is `key`.
-pub fn verify_multisignatures(key: &PublicKey, items: &[(&[u8], [u8; 48])], rng: &mut RandomGenerator) -> bool {
-    verify_tagged_batch(MULTISIGNATURE_TAG, items, rng, &|message, signature| key.verify_signature(message, signature))
+pub fn verify_multisignatures(
+    key: &PublicKey,
+    items: &[(&[u8], [u8; 48])],
+    rng: &mut RandomGenerator,
+) -> bool {
+    verify_tagged_batch(MULTISIGNATURE_TAG, items, rng, &|message, signature| {
+        key.verify_signature(message, signature)
+    })
 }
 
 fn verify_tagged_batch(
@@ -44,8 +53,9 @@ fn verify_tagged_batch(
 ) -> bool {
     items.chunks(MAX_BATCH_SIZE).all(|items| {
         if let [(message, encoding)] = items {
-            return Signature::from_bytes(encoding)
-                .is_ok_and(|signature| verify_signature(&HashedMessage(hash_to_g1(message, tag)), &signature));
+            return Signature::from_bytes(encoding).is_ok_and(|signature| {
+                verify_signature(&HashedMessage(hash_to_g1(message, tag)), &signature)
+            });
         }
         let encodings: Vec<[u8; 48]> = items.iter().map(|item| item.1).collect();
         let Ok(signatures) = decompress_points_unchecked(&encodings) else { return false };

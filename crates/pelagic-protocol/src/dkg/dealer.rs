@@ -118,7 +118,8 @@ impl Dealer {
         let Phase::Completing(dealing) = &self.phase else { return };
         match result {
             Ok(completion) => {
-                let absent_count = self.parameters.list_unacknowledged(&completion.get_completion().bitmap).len();
+                let absent_count =
+                    self.parameters.list_unacknowledged(&completion.get_completion().bitmap).len();
                 context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
                 self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
                 items.set_completion(completion.get_name().completion_hash, Some(completion));

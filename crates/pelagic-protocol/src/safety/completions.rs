@@ -44,20 +44,21 @@ impl CheckedCompletion {
         let items = Vec::from_iter(items);
         let pairs = Vec::from_iter(items.iter().map(|(dealing, completion, _)| (&**dealing, &**completion)));
         let coverage = parameters.verify_coverage(&pairs, rng);
-        let covered = items.into_iter().zip(coverage).map(|((dealing, completion, exemption), is_covered)| {
-            if !is_covered {
-                return None;
-            }
-            let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));
-            let is_exempt = endorser.is_some_and(|index| {
-                is_endorser_exempt(parameters, index, &completion, &completion.get_hash())
+        let covered =
+            items.into_iter().zip(coverage).map(|((dealing, completion, exemption), is_covered)| {
+                if !is_covered {
+                    return None;
+                }
+                let endorser = exemption.and_then(|exemption| parameters.dealers.find_member(&exemption.0));
+                let is_exempt = endorser.is_some_and(|index| {
+                    is_endorser_exempt(parameters, index, &completion, &completion.get_hash())
+                });
+                let proof = if is_exempt { Proof::Skipped } else { Proof::Verified };
+                Some((
+                    parameters.list_unacknowledged(&completion.bitmap),
+                    Self { open_hash: parameters.open_hash, dealing, completion, proof },
+                ))
             });
-            let proof = if is_exempt { Proof::Skipped } else { Proof::Verified };
-            Some((
-                parameters.list_unacknowledged(&completion.bitmap),
-                Self { open_hash: parameters.open_hash, dealing, completion, proof },
-            ))
-        });
         let covered: Vec<_> = covered.collect();
         let assigned = covered.iter().flatten().filter(|(_, item)| item.is_proof_verified());
         let encryptions = assigned

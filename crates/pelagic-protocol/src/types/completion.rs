@@ -175,7 +175,11 @@ impl CeremonyParameters {
     }
 
     /// Like [`Self::verify_completion`] for each of `items`, but checks only the size of the encryption.
-    pub(crate) fn verify_coverage(&self, items: &[(&Dealing, &Completion)], rng: &mut RandomGenerator) -> Vec<bool> {
+    pub(crate) fn verify_coverage(
+        &self,
+        items: &[(&Dealing, &Completion)],
+        rng: &mut RandomGenerator,
+    ) -> Vec<bool> {
         let signed = items.iter().map(|(dealing, completion)| {
             let dealer_key = &self.dealers.get_authentication_keys()[usize::from(dealing.get_dealer())];
             (dealer_key, completion.compute_signed_digest().0, &completion.signature.0)
@@ -185,7 +189,8 @@ impl CeremonyParameters {
         for (index, (dealing, completion)) in items.iter().enumerate() {
             let receiver_count = self.list_unacknowledged(&completion.bitmap).len();
             verdicts[index] &= dealing.get_hash() == completion.dealing_hash.0
-                && completion.encryption.len() == compute_encryption_size(self.ceremony.get_format(), receiver_count);
+                && completion.encryption.len()
+                    == compute_encryption_size(self.ceremony.get_format(), receiver_count);
             if verdicts[index] {
                 indices_by_bitmap.entry(&completion.bitmap).or_default().push(index);
             }
@@ -203,12 +208,19 @@ impl CeremonyParameters {
 
     /// Returns whether `bitmap` is a quorum that has acknowledged the dealings of all `completions`. It takes one
     /// pairing check.
-    fn verify_acknowledgements(&self, bitmap: &[u8], completions: &[&Completion], rng: &mut RandomGenerator) -> bool {
+    fn verify_acknowledgements(
+        &self,
+        bitmap: &[u8],
+        completions: &[&Completion],
+        rng: &mut RandomGenerator,
+    ) -> bool {
         let digests = Vec::from_iter(completions.iter().map(|completion| {
-            Claim::Acknowledgement { dealing_hash: completion.dealing_hash }.compute_digest(&self.genesis_hash)
+            Claim::Acknowledgement { dealing_hash: completion.dealing_hash }
+                .compute_digest(&self.genesis_hash)
         }));
         let signed = digests.iter().zip(completions);
-        let signed = Vec::from_iter(signed.map(|(digest, completion)| (&digest.0[..], completion.acknowledgements.0)));
+        let signed =
+            Vec::from_iter(signed.map(|(digest, completion)| (&digest.0[..], completion.acknowledgements.0)));
         bitmap.iter().map(|byte| byte.count_ones() as usize).sum::<usize>() >= self.receivers.get_quorum()
             && (self.receivers.get_vote_keys().aggregate_keys(bitmap))
                 .is_some_and(|key| verify_multisignatures(&key, &signed, rng))
