@@ -138,12 +138,22 @@ impl Context {
 
     /// Sends `message` to a few `recipients` at a time, in random order. They may include this validator.
     pub fn send_paced(&mut self, recipients: impl IntoIterator<Item = PeerId>, message: impl Into<Message>) {
+        self.send_spaced(recipients, message, Duration::ZERO);
+    }
+
+    /// Like [`Self::send_paced`], but takes at least `spacing` per recipient.
+    pub fn send_spaced(
+        &mut self,
+        recipients: impl IntoIterator<Item = PeerId>,
+        message: impl Into<Message>,
+        spacing: Duration,
+    ) {
         let message: Message = message.into();
         let (own, others): (Vec<PeerId>, Vec<PeerId>) =
             recipients.into_iter().partition(|peer| *peer == self.own_peer);
         let others = sample_items(&mut self.rng, others, usize::MAX);
         let lane = message.get_lane().unwrap_or(Lane::Background);
-        self.broadcasts.push_message(self.now, others, lane, message.encode().into());
+        self.broadcasts.push_message(self.now, others, lane, message.encode().into(), spacing);
         if !own.is_empty() {
             self.outbox.push_local_message(message);
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_dkg::Dealing;
 
@@ -18,6 +19,13 @@ use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
 use crate::types::report::CeremonyKind;
 use crate::types::statement::Claim;
+
+/// The time per peer over which a dealing is announced.
+const DEALING_SPACING: Duration = Duration::from_millis(18);
+/// That takes at most this many phase windows.
+const MAX_DEALING_WINDOW_COUNT: u32 = 3;
+/// It applies while at most one in this many receivers is absent.
+const MEMBERS_PER_ABSENT_RECEIVER: usize = 16;
 
 enum Phase {
     /// The share or seed to deal is not durable yet.
@@ -102,17 +110,25 @@ impl Dealer {
         }
     }
 
-    pub fn handle_dealt(&mut self, context: &mut Context, items: &mut ItemStore, dealing: Arc<Dealing>) {
+    pub fn handle_dealt(
+        &mut self,
+        context: &mut Context,
+        items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
+        dealing: Arc<Dealing>,
+    ) {
         items.set_dealing(Bytes(dealing.get_hash()), Some(dealing.clone()));
         self.phase = Phase::Gathering(dealing);
         context.report_event(Event::CeremonyStep(CeremonyStep::Dealt));
-        self.announce_progress(context, items);
+        let spacing = self.compute_dealing_spacing(context, absent.len());
+        self.announce_progress(context, items, absent, spacing);
     }
 
     pub fn handle_completed(
         &mut self,
         context: &mut Context,
         items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
         result: Result<CheckedCompletion, Vec<u16>>,
     ) {
         let Phase::Completing(dealing) = &self.phase else { return };
@@ -123,7 +139,7 @@ impl Dealer {
                 context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
                 self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
                 items.set_completion(completion.get_name().completion_hash, Some(completion));
-                self.announce_progress(context, items);
+                self.announce_progress(context, items, absent, Duration::ZERO);
             }
             Err(invalid_senders) => {
                 self.phase = Phase::Gathering(dealing.clone());
@@ -182,10 +198,31 @@ impl Dealer {
         }
     }
 
-    fn announce_progress(&self, context: &mut Context, items: &mut ItemStore) {
+    /// K2: all dealings at once would delay heights. The lead has time to spread them, unless it needs that time for
+    /// the encryptions to `absent_count` receivers.
+    fn compute_dealing_spacing(&self, context: &Context, absent_count: usize) -> Duration {
+        let member_count = context.get_committee_size();
+        if self.parameters.open.header.kind == CeremonyKind::Genesis
+            || absent_count * MEMBERS_PER_ABSENT_RECEIVER > member_count.into()
+        {
+            return Duration::ZERO;
+        }
+        DEALING_SPACING.min(context.get_phase_window() * MAX_DEALING_WINDOW_COUNT / member_count.into())
+    }
+
+    /// The `absent` receivers get the announcement once they send anything (K9).
+    fn announce_progress(
+        &self,
+        context: &mut Context,
+        items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
+        spacing: Duration,
+    ) {
         let announcement = self.build_announcement();
         let Contribution { dealing, completion, completion_size, .. } = announcement;
         items.handle_announcement(self.index, Announcement { dealing, completion, completion_size });
-        context.send_paced(context.admitted_peers.to_vec(), announcement);
+        let recipients =
+            Vec::from_iter(context.admitted_peers.iter().copied().filter(|peer| !absent.contains(peer)));
+        context.send_spaced(recipients, announcement, spacing);
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Session {
     receiver: Option<Receiver>,
     /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
     absent: BTreeSet<PeerId>,
+    /// Those that have left `absent` since the last pass, and so lack the own announcements.
+    returned: Vec<PeerId>,
     overdue: OverdueMessages,
     own_complaints: Vec<Complaint>,
     offenses: Vec<Offense>,
@@ -68,6 +70,7 @@ impl Session {
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
+            returned: Vec::new(),
             overdue: OverdueMessages::default(),
             own_complaints: Vec::new(),
             offenses: Vec::new(),
@@ -121,7 +124,7 @@ impl Session {
             complaints,
             ..
         } = contribution;
-        self.record_presence(&sender);
+        self.returned.extend(self.absent.take(&sender));
         if let Some(dealer) = self.parameters.dealers.find_index(&sender) {
             let items = &mut self.board.items;
             items.handle_announcement(dealer, Announcement { dealing, completion, completion_size });
@@ -168,10 +171,10 @@ impl Session {
     pub fn handle_job_result(&mut self, context: &mut Context, signer: &mut Signer, result: SessionResult) {
         match (result, &mut self.dealer, &mut self.receiver) {
             (SessionResult::Dealt(dealing), Some(dealer), _) => {
-                dealer.handle_dealt(context, &mut self.board.items, dealing)
+                dealer.handle_dealt(context, &mut self.board.items, &self.absent, dealing)
             }
             (SessionResult::Completed(result), Some(dealer), _) => {
-                dealer.handle_completed(context, &mut self.board.items, result);
+                dealer.handle_completed(context, &mut self.board.items, &self.absent, result);
             }
             (SessionResult::SubSharesChecked(acknowledgements, complaints), _, Some(receiver)) => {
                 receiver.handle_checked(signer, acknowledgements);
@@ -203,6 +206,9 @@ impl Session {
         downloader: &mut Downloader,
         next_height: Height,
     ) {
+        for peer in std::mem::take(&mut self.returned) {
+            self.repeat_contribution(context, signer, peer);
+        }
         if let Some(dealer) = &mut self.dealer {
             dealer.advance_phase(context, signer, next_height, &self.absent);
         }

@@ -13,6 +13,8 @@ struct Broadcast {
     lane: Lane,
     payload: Arc<[u8]>,
     due_at: Duration,
+    /// The least time per recipient.
+    spacing: Duration,
 }
 
 #[derive(Default)]
@@ -21,8 +23,15 @@ pub(crate) struct Broadcasts {
 }
 
 impl Broadcasts {
-    pub fn push_message(&mut self, now: Duration, recipients: Vec<PeerId>, lane: Lane, payload: Arc<[u8]>) {
-        self.pending.push(Broadcast { recipients, lane, payload, due_at: now });
+    pub fn push_message(
+        &mut self,
+        now: Duration,
+        recipients: Vec<PeerId>,
+        lane: Lane,
+        payload: Arc<[u8]>,
+        spacing: Duration,
+    ) {
+        self.pending.push(Broadcast { recipients, lane, payload, due_at: now, spacing });
     }
 
     /// Returns a batch that is due. Each recipient gets its messages in order, since one may supersede another.
@@ -32,9 +41,9 @@ impl Broadcasts {
         let batch: Vec<PeerId> =
             self.pending[due_index].recipients.iter().copied().take(pace.broadcast_batch_size).collect();
         self.pending.iter_mut().enumerate().find_map(
-            |(index, Broadcast { recipients, lane, payload, due_at })| {
+            |(index, Broadcast { recipients, lane, payload, due_at, spacing })| {
                 if index == due_index {
-                    *due_at = now + pace.get_broadcast_interval();
+                    *due_at = now + pace.get_broadcast_interval().max(*spacing * batch.len() as u32);
                 }
                 let recipients: Vec<PeerId> =
                     recipients.extract_if(.., |peer| batch.contains(peer)).collect();
@@ -61,8 +70,20 @@ mod tests {
             (Broadcasts::default(), Pace::new(400, Duration::from_secs(8), &Config::default()));
         pace.set_plan(crate::pacing::Plan { rate: 819_200.0, delay_multiple: 1 });
         let peers = (0..160).map(|byte| PeerId([byte; 32]));
-        broadcasts.push_message(Duration::ZERO, peers.clone().collect(), Lane::Background, [1].into());
-        broadcasts.push_message(Duration::ZERO, peers.rev().collect(), Lane::Background, [2].into());
+        broadcasts.push_message(
+            Duration::ZERO,
+            peers.clone().collect(),
+            Lane::Background,
+            [1].into(),
+            Duration::ZERO,
+        );
+        broadcasts.push_message(
+            Duration::ZERO,
+            peers.rev().collect(),
+            Lane::Background,
+            [2].into(),
+            Duration::ZERO,
+        );
         let (mut received, mut sent_at) = (BTreeMap::<PeerId, Vec<u8>>::new(), Duration::ZERO);
         while let Some(now) = broadcasts.get_deadline() {
             while let Some((recipients, _, payload)) = broadcasts.poll_batch(now, &pace) {

@@ -10,7 +10,7 @@ mod rank;
 mod refreshes;
 mod succession;
 
-pub(crate) use agenda::{OpenPlan, list_entry_candidates, poll_open_plan};
+pub(crate) use agenda::{OpenPlan, find_upcoming_handoff, list_entry_candidates, poll_open_plan};
 pub(crate) use candidates::{Candidates, EntryKind};
 pub(crate) use draft_source::{DraftSource, Preparation};
 pub(crate) use log::{AppliedChange, ControlLog, RunningCeremony};

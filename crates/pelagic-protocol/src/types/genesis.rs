@@ -213,7 +213,7 @@ impl Schedule {
         self.compute_duration(deadlines.carry_over.0 - deadlines.supplied_roster.0)
     }
 
-    fn compute_duration(&self, round_count: u64) -> Duration {
+    pub(crate) fn compute_duration(&self, round_count: u64) -> Duration {
         Duration::from_millis(round_count.saturating_mul(self.round_interval.as_millis() as u64))
     }
 
