@@ -34,15 +34,25 @@ enum Stage {
 }
 
 impl Recovery {
-    /// Each [`Stage`] on the Certification lane lasts `delay`. Zero skips them.
-    pub fn new(context: &mut Context, delay: Duration) -> Self {
+    pub fn new(context: &mut Context) -> Self {
+        let duration = context.config.connection_delay_per_member * context.get_committee_size().into();
         Self {
             poll: RecoveryPoll::new(context.get_rng()),
             polled: BTreeSet::new(),
             poll_at: context.now,
             poll_count: 0,
-            stage: if delay.is_zero() { Stage::Background } else { Stage::Successors { duration: delay } },
+            stage: Stage::Successors { duration },
         }
+    }
+
+    /// Starts a poll with a new nonce. It goes at once to the peers to which connections are already open: those of
+    /// the `previous` poll, or all if that has ended.
+    pub fn restart(context: &mut Context, previous: Option<Self>) -> Self {
+        let peers = previous
+            .map_or_else(|| context.admitted_peers.to_vec(), |previous| Vec::from_iter(previous.polled));
+        let mut recovery = Self::new(context);
+        recovery.poll_peers(context, peers, Lane::Certification);
+        recovery
     }
 
     /// Polls those of `peers` that have not answered.

@@ -43,11 +43,10 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn new(context: &mut Context) -> Self {
-        let delay = context.config.connection_delay_per_member * context.get_committee_size().into();
         Self {
             history: HistorySync::default(),
             genesis_seal: GenesisSealSync::default(),
-            recovery: Some(Recovery::new(context, delay)),
+            recovery: Some(Recovery::new(context)),
             claim: None,
             outdated_at: None,
             publication: Publication::Recovering,
@@ -67,7 +66,7 @@ impl CatchUp {
     /// Polls anew, because earlier replies came from another committee, or could not be verified.
     pub fn restart_recovery(&mut self, context: &mut Context, replica: &mut Replica) {
         replica.get_signer_mut().suspend_signing();
-        self.recovery = Some(Recovery::new(context, Duration::ZERO));
+        self.recovery = Some(Recovery::restart(context, self.recovery.take()));
         if matches!(self.publication, Publication::Awaiting(_)) {
             self.publication = Publication::Recovering;
         }
@@ -81,7 +80,8 @@ impl CatchUp {
         }
     }
 
-    pub fn handle_connection(&mut self, context: &mut Context, peer: PeerId, lane: Lane) {
+    /// Repeats the poll of a recovery, because `peer` has connected or has reported a new share.
+    pub fn poll_peer(&mut self, context: &mut Context, peer: PeerId, lane: Lane) {
         if let Some(recovery) = &mut self.recovery {
             recovery.poll_peers(context, [peer], lane);
         }
