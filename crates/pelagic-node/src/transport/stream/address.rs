@@ -1,9 +1,12 @@
 //! Resolves a `host:port` address and connects to it, as RFC 8305 describes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
@@ -19,9 +22,19 @@ const MAX_DOUBLING_COUNT: u32 = 4;
 /// The Connection Attempt Delay of RFC 8305.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
-/// An address and the socket addresses that it last resolved to.
+/// The host names in use. Both lanes, and all validators on one host, share each lookup.
+static HOST_NAMES: Mutex<BTreeMap<String, Weak<HostName>>> = Mutex::new(BTreeMap::new());
+
 pub(crate) struct Address {
     pub(crate) text: String,
+    host_name: Arc<HostName>,
+    /// Replaces the port of each resolved socket address.
+    port: Option<u16>,
+}
+
+/// A host name and the socket addresses that it last resolved to.
+struct HostName {
+    text: String,
     lookup: watch::Sender<Lookup>,
     resolve_name: fn(&str) -> io::Result<Vec<SocketAddr>>,
 }
@@ -37,8 +50,8 @@ struct Lookup {
 
 impl Address {
     pub(crate) fn new(text: &str) -> Self {
-        let resolve_name = |name: &str| Ok(name.to_socket_addrs()?.collect());
-        Self { text: text.into(), lookup: watch::Sender::default(), resolve_name }
+        let (host, port) = text.rsplit_once(':').unwrap_or_default();
+        Self { text: text.into(), host_name: HostName::intern_name(host), port: port.parse().ok() }
     }
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
@@ -85,11 +98,33 @@ impl Address {
         }
     }
 
-    /// Waits for a lookup only if none has succeeded yet.
     async fn resolve(&self) -> Vec<SocketAddr> {
         if let Ok(socket_address) = self.text.parse() {
             return vec![socket_address];
         }
+        let mut socket_addresses = self.host_name.resolve().await;
+        if let Some(port) = self.port {
+            socket_addresses.iter_mut().for_each(|socket_address| socket_address.set_port(port));
+        }
+        socket_addresses
+    }
+}
+
+impl HostName {
+    fn intern_name(text: &str) -> Arc<Self> {
+        let mut host_names = HOST_NAMES.lock();
+        host_names.get(text).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let resolve_name = |name: &str| Ok((name, 0).to_socket_addrs()?.collect());
+            let host_name =
+                Arc::new(Self { text: text.into(), lookup: watch::Sender::default(), resolve_name });
+            host_names.retain(|_, other| other.strong_count() > 0);
+            host_names.insert(text.into(), Arc::downgrade(&host_name));
+            host_name
+        })
+    }
+
+    /// Waits for a lookup only if none has succeeded yet.
+    async fn resolve(&self) -> Vec<SocketAddr> {
         self.lookup.send_modify(|lookup| {
             let interval = LOOKUP_INTERVAL * (1 << lookup.doubling_count);
             if !lookup.is_running && lookup.finished_at.is_none_or(|time| time.elapsed() >= interval) {
@@ -147,10 +182,24 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(20);
 
+    fn create_with_resolver(text: String, resolve_name: fn(&str) -> io::Result<Vec<SocketAddr>>) -> Address {
+        let host_name =
+            Arc::new(HostName { text: text.clone(), lookup: watch::Sender::default(), resolve_name });
+        Address { text, host_name, port: None }
+    }
+
     /// Returns an address that resolves to `socket_addresses`.
     fn create_address(socket_addresses: &[SocketAddr]) -> Address {
         let resolve_name = |name: &str| Ok(serde_json::from_str(name)?);
-        Address { resolve_name, ..Address::new(&serde_json::to_string(socket_addresses).unwrap()) }
+        create_with_resolver(serde_json::to_string(socket_addresses).unwrap(), resolve_name)
+    }
+
+    #[tokio::test]
+    async fn addresses_of_one_host_share_a_lookup_and_keep_their_ports() {
+        let [first, second] = ["localhost:1", "localhost:2"].map(Address::new);
+        assert_eq!(first.resolve().await[0].port(), 1);
+        assert!(second.host_name.lookup.borrow().finished_at.is_some());
+        assert_eq!(second.resolve().await[0].port(), 2);
     }
 
     #[tokio::test]
@@ -159,7 +208,7 @@ mod tests {
             let resolve_name = |_: &str| loop {
                 std::thread::park();
             };
-            let address = Address { resolve_name, ..Address::new("slow:1") };
+            let address = create_with_resolver("slow".into(), resolve_name);
             assert!(timeout(Duration::ZERO, address.resolve()).await.is_err());
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
