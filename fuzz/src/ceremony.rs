@@ -92,6 +92,7 @@ impl Fixture {
                 signers.map(|(keys, _)| *sign_message(&keys.vote_key, &claim).get_point()).sum();
             let completion = Completion {
                 dealing_hash,
+                late_receivers: Vec::new(),
                 bitmap: vec![(1 << FAULTY_MEMBER) - 1],
                 acknowledgements: Bytes(sum.to_affine().to_compressed()),
                 encryption: ceremony.encrypt_verifiably(

@@ -166,6 +166,7 @@ impl Forgery {
         };
         let mut completion = Completion {
             dealing_hash: *dealing_hash,
+            late_receivers: Vec::new(),
             bitmap,
             acknowledgements,
             encryption,

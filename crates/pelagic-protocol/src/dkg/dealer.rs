@@ -14,7 +14,7 @@ use crate::job::SessionResult;
 use crate::safety::{CheckedCompletion, DealerKey, SecretName, Signer};
 use crate::types::bytes::Bytes;
 use crate::types::combiner::{Combiner, Keys};
-use crate::types::completion::{CeremonyParameters, HashedCompletion};
+use crate::types::completion::{CeremonyParameters, Completion, HashedCompletion};
 use crate::types::identifiers::{Height, PeerId};
 use crate::types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
 use crate::types::report::CeremonyKind;
@@ -43,6 +43,8 @@ pub(super) struct Dealer {
     phase: Phase,
     /// By receiver: its unverified acknowledgement, or `None` if that has turned out to be invalid.
     acknowledgements: BTreeMap<u16, Option<Bytes<96>>>,
+    /// The keys of `acknowledgements`, in the order of their arrival.
+    arrival_order: Vec<u16>,
     window: Window,
 }
 
@@ -53,12 +55,16 @@ impl Dealer {
             index,
             phase: Phase::AwaitingSecret,
             acknowledgements: BTreeMap::new(),
+            arrival_order: Vec::new(),
             window: Window::default(),
         }
     }
 
     pub fn handle_acknowledgement(&mut self, receiver: u16, signature: Bytes<96>) {
-        self.acknowledgements.entry(receiver).or_insert(Some(signature));
+        self.acknowledgements.entry(receiver).or_insert_with(|| {
+            self.arrival_order.push(receiver);
+            Some(signature)
+        });
     }
 
     pub fn has_acknowledgement(&self) -> bool {
@@ -175,6 +181,7 @@ impl Dealer {
             Some((*receiver, MemberSignature { point: (*point)?, share_key: None }))
         });
         let signatures: Vec<_> = signatures.collect();
+        let late_receivers = self.list_late_receivers();
         self.phase = Phase::Completing(dealing.clone());
         context.spawn_session_job(&self.parameters, move |parameters, rng| {
             let claim = Claim::Acknowledgement { dealing_hash: Bytes(dealing.get_hash()) };
@@ -182,10 +189,19 @@ impl Dealer {
                 (Keys::Votes(&parameters.receivers), claim.hash_to_curve(&parameters.genesis_hash));
             let (combination, invalid_senders) =
                 Combiner { keys, message, creates_hint: false, rng }.combine_signatures(&signatures);
-            let completion = combination
-                .and_then(|sum| key.complete_dealing(parameters, dealing, sum.bitmap, sum.signature, rng));
+            let completion = combination.and_then(|sum| {
+                key.complete_dealing(parameters, dealing, late_receivers, sum.bitmap, sum.signature, rng)
+            });
             SessionResult::Completed(completion.ok_or(invalid_senders))
         });
+    }
+
+    /// R3: returns the endorsers that acknowledged last. They are probably the slowest, so they should skip the proof.
+    fn list_late_receivers(&self) -> Vec<u16> {
+        let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
+        let is_endorser = |receiver: &u16| dealers.find_index(&receivers.get_peer(*receiver)).is_some();
+        let endorsers = self.arrival_order.iter().rev().copied().filter(is_endorser);
+        endorsers.take(Completion::count_max_late_receivers(receivers)).collect()
     }
 
     fn describe_completion(&self, completion: &HashedCompletion) -> Contribution {

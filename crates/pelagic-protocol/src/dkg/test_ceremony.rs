@@ -66,6 +66,7 @@ impl TestCeremony {
         });
         let mut completion = Completion {
             dealing_hash,
+            late_receivers: Vec::new(),
             bitmap: build_bitmap(absent + 1, 0..absent),
             acknowledgements: Bytes(
                 aggregate_signatures(&signatures.collect::<Vec<_>>()).unwrap().to_bytes(),

@@ -1,5 +1,6 @@
 //! Checks completions, and selects the endorsers that may skip a proof of encryption (R3).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
@@ -103,19 +104,33 @@ pub fn is_endorser_exempt(
     hash: &Hash,
 ) -> bool {
     let CeremonyParameters { dealers, receivers, .. } = parameters;
-    let unacknowledged = parameters.list_unacknowledged(&completion.bitmap).into_iter();
-    let absent: Vec<u16> =
-        unacknowledged.filter_map(|index| dealers.find_index(&receivers.get_peer(index))).collect();
-    !completion.encryption.is_empty() && is_selected(dealers, &absent, endorser, hash)
+    let find_endorsers = |indices: &[u16]| -> BTreeSet<u16> {
+        let members = indices.iter().filter_map(|index| receivers.get_members().get(usize::from(*index)));
+        members.filter_map(|member| dealers.find_index(&member.transport_key)).collect()
+    };
+    let absent = find_endorsers(&parameters.list_unacknowledged(&completion.bitmap));
+    !completion.encryption.is_empty()
+        && is_selected(dealers, &absent, &find_endorsers(&completion.late_receivers), endorser, hash)
 }
 
-/// Selects `q - f - 1` members that are not `absent`. Every quorum has `f + 1` others, and so a correct one.
-fn is_selected(committee: &Committee, absent: &[u16], index: u16, hash: &Hash) -> bool {
-    let rank = usize::from(index) - absent.iter().filter(|other| **other < index).count();
-    let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]]));
-    !absent.contains(&index)
-        && (rank + offset) % (committee.get_members().len() - absent.len())
-            < committee.get_quorum() - committee.get_weak_quorum()
+/// Selects `q - f - 1` members: the `late` ones, and then others that are not `absent`. Every quorum has `f + 1`
+/// unselected members, and so a correct one.
+fn is_selected(
+    committee: &Committee,
+    absent: &BTreeSet<u16>,
+    late: &BTreeSet<u16>,
+    index: u16,
+    hash: &Hash,
+) -> bool {
+    let mut others = Vec::from_iter(
+        (0..committee.get_size()).filter(|other| !absent.contains(other) && !late.contains(other)),
+    );
+    let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]])) % others.len().max(1);
+    others.rotate_left(offset);
+    late.iter()
+        .chain(&others)
+        .take(committee.get_quorum() - committee.get_weak_quorum())
+        .any(|other| *other == index)
 }
 
 #[cfg(test)]
@@ -130,10 +145,16 @@ mod tests {
             [(4, &[][..], 1), (4, &[2], 1), (6, &[0], 3), (7, &[5, 1], 2), (10, &[0, 1, 9], 3)]
         {
             let committee = Fixture::new(size.into()).genesis.committee.clone();
-            for seed in 0..=255 {
-                let selected = (0..size)
-                    .filter(|index: &u16| is_selected(&committee, absent, *index, &Bytes([seed; 32])));
-                assert_eq!(selected.count(), expected);
+            let absent = BTreeSet::from_iter(absent.iter().copied());
+            for late in [0..0, 3..4, 0..size].map(BTreeSet::from_iter) {
+                for seed in 0..=255 {
+                    let selected =
+                        BTreeSet::from_iter((0..size).filter(|index| {
+                            is_selected(&committee, &absent, &late, *index, &Bytes([seed; 32]))
+                        }));
+                    assert_eq!(selected.len(), expected);
+                    assert_eq!(selected.intersection(&late).count(), late.len().min(expected));
+                }
             }
         }
     }

@@ -186,15 +186,23 @@ impl DealerKey {
         &self,
         parameters: &CeremonyParameters,
         dealing: Arc<Dealing>,
+        late_receivers: Vec<u16>,
         bitmap: Vec<u8>,
         acknowledgements: Bytes<48>,
         rng: &mut RandomGenerator,
     ) -> Option<CheckedCompletion> {
         let receivers = parameters.list_unacknowledged(&bitmap);
         let encryption = parameters.ceremony.encrypt_verifiably(&dealing, &self.secret, &receivers, rng);
+        let late_receivers = if receivers.is_empty() { Vec::new() } else { late_receivers };
         let dealing_hash = Bytes(dealing.get_hash());
-        let unsigned =
-            Completion { dealing_hash, bitmap, acknowledgements, encryption, signature: Bytes([0; 80]) };
+        let unsigned = Completion {
+            dealing_hash,
+            late_receivers,
+            bitmap,
+            acknowledgements,
+            encryption,
+            signature: Bytes([0; 80]),
+        };
         let signature = self.identity.authentication_key.sign_message(&unsigned.compute_signed_digest().0);
         let completion = HashedCompletion::new(Completion { signature: Bytes(signature), ..unsigned });
         let is_valid = parameters.verify_coverage(&[(&dealing, &completion)], rng) == [true];

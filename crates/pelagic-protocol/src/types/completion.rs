@@ -17,11 +17,16 @@ use super::entry::{Entry, Open, compute_ceremony_hash};
 use super::identifiers::CeremonyId;
 use super::statement::{Claim, contains_index};
 
+/// Precedes a non-empty [`Completion::late_receivers`], where an encoding without them has the size of the bitmap.
+const LATE_RECEIVERS_TAG: u32 = u32::MAX;
+
 /// Covers each receiver that has a key, by its acknowledgement or by a verifiable encryption.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Completion {
     /// The hash of the dealing.
     pub dealing_hash: Hash,
+    /// The receivers that acknowledged it last, the latest first. They skip the proof in `encryption` (R3).
+    pub late_receivers: Vec<u16>,
     /// The receivers that acknowledged it: at least `q`.
     pub bitmap: Vec<u8>,
     /// The sum of their signatures on [`Claim::Acknowledgement`].
@@ -59,16 +64,64 @@ pub struct CeremonyParameters {
     pub ceremony: Ceremony,
 }
 
+impl BorshSerialize for Completion {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (SignedFields(self), &self.signature).serialize(writer)
+    }
+}
+
+/// Encodes all of a completion but its signature.
+struct SignedFields<'a>(&'a Completion);
+
+impl BorshSerialize for SignedFields<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Completion { dealing_hash, late_receivers, bitmap, acknowledgements, encryption, signature: _ } =
+            self.0;
+        dealing_hash.serialize(writer)?;
+        if !late_receivers.is_empty() {
+            (LATE_RECEIVERS_TAG, late_receivers).serialize(writer)?;
+        }
+        (bitmap, acknowledgements, encryption).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Completion {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (dealing_hash, tag): (Hash, u32) = BorshDeserialize::deserialize_reader(reader)?;
+        let (late_receivers, bitmap) = match tag {
+            LATE_RECEIVERS_TAG => BorshDeserialize::deserialize_reader(reader)?,
+            size => (
+                Vec::new(),
+                Vec::deserialize_reader(&mut io::Read::chain(&size.to_le_bytes()[..], &mut *reader))?,
+            ),
+        };
+        if tag == LATE_RECEIVERS_TAG && late_receivers.is_empty() {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "late_receivers has its tag, but is empty",
+            ));
+        }
+        let (acknowledgements, encryption, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { dealing_hash, late_receivers, bitmap, acknowledgements, encryption, signature })
+    }
+}
+
 impl Completion {
     /// Returns the hash by which an `encoded` completion is announced, fetched and named in a transcript.
     pub fn compute_hash(encoded: &[u8]) -> Hash {
         Hash::compute_tagged("PELAGIC-COMPLETION-HASH-V1", &encoded)
     }
 
+    /// Returns the limit on [`Self::late_receivers`]: a third of the members that skip a proof.
+    pub(crate) fn count_max_late_receivers(committee: &Committee) -> usize {
+        (committee.get_quorum() - committee.get_weak_quorum()) / 3
+    }
+
     fn compute_max_size(format: Format, receivers: &Committee) -> usize {
         let member_count = receivers.get_members().len();
         let without_encryption = Self {
             dealing_hash: Bytes([0; 32]),
+            late_receivers: vec![0; Self::count_max_late_receivers(receivers)],
             bitmap: vec![0; member_count.div_ceil(8)],
             acknowledgements: Bytes([0; 48]),
             encryption: Vec::new(),
@@ -80,8 +133,7 @@ impl Completion {
 
     /// Returns the digest that the dealer signs.
     pub fn compute_signed_digest(&self) -> Hash {
-        let fields = (&self.dealing_hash, &self.bitmap, &self.acknowledgements, &self.encryption);
-        Hash::compute_tagged("PELAGIC-COMPLETION-V1", &fields)
+        Hash::compute_tagged("PELAGIC-COMPLETION-V1", &SignedFields(self))
     }
 }
 
@@ -189,6 +241,7 @@ impl CeremonyParameters {
         for (index, (dealing, completion)) in items.iter().enumerate() {
             let receiver_count = self.list_unacknowledged(&completion.bitmap).len();
             verdicts[index] &= dealing.get_hash() == completion.dealing_hash.0
+                && completion.late_receivers.len() <= Completion::count_max_late_receivers(&self.receivers)
                 && completion.encryption.len()
                     == compute_encryption_size(self.ceremony.get_format(), receiver_count);
             if verdicts[index] {

@@ -61,6 +61,7 @@ impl Forger {
         let sum = G1Projective::sum_affine_vartime(&self.acknowledgements.values().collect::<Vec<_>>());
         let mut completion = Completion {
             dealing_hash: self.dealing_hash.unwrap(),
+            late_receivers: Vec::new(),
             bitmap: build_bitmap(committee_size as u16, self.acknowledgements.keys().copied()),
             acknowledgements: Bytes(sum.to_affine().to_compressed()),
             encryption: vec![0; compute_encryption_size(Format::V2, script.dishonest.len())],
