@@ -24,7 +24,7 @@ use crate::types::statement::{Claim, build_bitmap};
 pub(super) struct TestCeremony {
     pub context: Context,
     pub board: Board,
-    fixture: Fixture,
+    pub fixture: Fixture,
     secret: SecretScalar,
 }
 

@@ -130,7 +130,7 @@ mod tests {
     use crate::dkg::test_ceremony::TestCeremony;
     use crate::reconfiguration::Preparation;
     use crate::safety::CheckedCompletion;
-    use crate::types::completion::HashedCompletion;
+    use crate::types::completion::{Completion, HashedCompletion};
 
     #[test]
     fn verifies_a_skipped_proof_only_for_a_proposer() {
@@ -177,5 +177,29 @@ mod tests {
         ceremony.run_passes(|_, _, _| ());
         assert!(ceremony.board.items.find_dealing(&items.name.dealing_hash).is_some());
         assert!(ceremony.board.items.find_unverified_completion(&items.name.completion_hash).is_some());
+    }
+
+    #[test]
+    fn rejects_exactly_the_completions_of_a_batch_that_do_not_cover_their_dealings() {
+        let mut ceremony = TestCeremony::new(7);
+        let all = Vec::from_iter((0..7).map(|dealer| ceremony.create_items(dealer, true)));
+        all.iter().for_each(|items| ceremony.deliver_items(items));
+        ceremony.run_passes(|_, _, _| ());
+        let mut completions: Vec<Completion> =
+            all.iter().map(|items| borsh::from_slice(&items.responses[1].1).unwrap()).collect();
+        // Without weights, the errors of two swapped signatures would cancel.
+        (completions[1].acknowledgements, completions[2].acknowledgements) =
+            (completions[2].acknowledgements, completions[1].acknowledgements);
+        completions[4].late_receivers = vec![0];
+        for (completion, keys) in completions.iter_mut().zip(&ceremony.fixture.keys) {
+            completion.signature.0 =
+                keys.authentication_key.sign_message(&completion.compute_signed_digest().0);
+        }
+        completions[5].signature = completions[6].signature;
+        let store = &ceremony.board.items;
+        let dealings = all.iter().map(|items| &**store.find_dealing(&items.name.dealing_hash).unwrap());
+        let items = Vec::from_iter(dealings.zip(&completions));
+        let verdicts = store.get_parameters().verify_coverage(&items, ceremony.context.get_rng());
+        assert_eq!(verdicts, [true, false, false, true, false, false, true]);
     }
 }

@@ -118,7 +118,7 @@ mod tests {
         for index in 0..7 {
             let mut context = fixture.create_context(index);
             let own_peer = context.own_peer;
-            let mut recovery = Recovery::new(&mut context, delay);
+            let mut recovery = Recovery::new(&mut context);
             for stage_polls in &mut polls {
                 recovery.repeat_polls(&mut context, std::iter::empty());
                 while let Some(Effect::Send { recipients, lane, .. }) = context.poll_effect() {
@@ -133,6 +133,21 @@ mod tests {
             assert!(stage_polls.iter().all(|(lane, _)| *lane == expected_lane));
             let pair_count = BTreeSet::from_iter(stage_polls.iter().map(|(_, pair)| pair)).len();
             assert_eq!((stage_polls.len(), pair_count), (expected_count, 21));
+        }
+    }
+
+    #[test]
+    fn restart_polls_the_connected_peers_on_the_certification_lane() {
+        let mut context = Fixture::new(7).create_context(0);
+        let (mut previous, peers) = (Recovery::new(&mut context), context.admitted_peers.to_vec());
+        previous.poll_peers(&mut context, [peers[0]], Lane::Background);
+        context.poll_effect();
+        for (previous, expected) in [(Some(previous), &peers[..1]), (None, &peers[..])] {
+            Recovery::restart(&mut context, previous);
+            let Some(Effect::Send { recipients, lane, .. }) = context.poll_effect() else {
+                panic!("no poll was sent")
+            };
+            assert_eq!((&recipients[..], lane), (expected, Lane::Certification));
         }
     }
 }

@@ -279,3 +279,27 @@ impl CeremonyParameters {
                 .is_some_and(|key| verify_multisignatures(&key, &signed, rng))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encoding_is_canonical_and_that_of_version_0_2_without_late_receivers() {
+        let (dealing_hash, signature) = (Bytes([1; 32]), Bytes([5; 80]));
+        let fields = (vec![2u8], Bytes([3; 48]), vec![4u8]);
+        let plain = encode_value(&(dealing_hash, &fields, signature));
+        let [tagged, empty] = [vec![7u16], Vec::new()].map(|late_receivers| {
+            encode_value(&(dealing_hash, LATE_RECEIVERS_TAG, late_receivers, &fields, signature))
+        });
+        let decoded = [&plain, &tagged].map(|encoded| HashedCompletion::decode(encoded).unwrap());
+        assert_eq!(decoded.each_ref().map(HashedCompletion::encode), [plain, tagged]);
+        assert_eq!(decoded[1].late_receivers, [7]);
+        let plain_digest = Hash::compute_tagged("PELAGIC-COMPLETION-V1", &(dealing_hash, fields));
+        assert_eq!(
+            decoded.map(|completion| completion.compute_signed_digest() == plain_digest),
+            [true, false]
+        );
+        assert!(HashedCompletion::decode(&empty).is_err());
+    }
+}
