@@ -1,6 +1,8 @@
 //! Replayed ceremony messages, equivocating and restarted dealers, and silent sources.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_dishonest::{Behavior, MessageClass};
@@ -157,4 +159,27 @@ fn false_accuser_causes_no_encryption() {
     let root = node.get_status().unwrap().ceremony.unwrap().transcript_root.unwrap();
     let sharing = Sharing::read_from(node.get_store(), root, Origin::OwnStore).unwrap();
     assert_eq!(sharing.get_transcript().unwrap().bundle_digests, []);
+}
+
+/// K1, K4: the lead starts at height 31, and the phase window lasts ten heights.
+#[test]
+fn wait_for_an_absent_receiver_precedes_the_lead_and_it_gets_no_announcement() {
+    let parameters = Parameters { epoch_length: 60, phase_window_ms: 5000, ..Parameters::new_fault_free(1) };
+    let mut simulation = Simulation::new(parameters);
+    wait_for_height(&mut simulation, 1);
+    for index in 0..4 {
+        simulation.submit_roster(index, 1, simulation.genesis.committee.clone()).unwrap();
+    }
+    let recipients = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded = recipients.clone();
+    simulation.set_message_filter(move |envelope| {
+        let message = Message::decode(&envelope.payload);
+        if matches!(message, Ok(Message::Ceremony(CeremonyMessage::Contribution(_)))) {
+            recorded.borrow_mut().insert(envelope.recipient);
+        }
+        envelope.sender != 3
+    });
+    wait_until(&mut simulation, |simulation| simulation.get_committee(1).is_some());
+    assert!(simulation.get_final_height() < Some(40), "final_height {:?}", simulation.get_final_height());
+    assert_eq!(*recipients.borrow(), [0, 1, 2].into());
 }
