@@ -1,11 +1,10 @@
 //! Converts the journal records and secrets of versions 0.1 and 0.2 at a start, so that no other component knows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::types::identifiers::{Height, Position, View};
+use crate::types::identifiers::{InstanceId, View};
 use crate::types::record::{InstanceRecord, Record};
-use crate::types::statement::Value;
 use crate::types::store::SecretStore;
 
 /// Version 0.1 made each decryption key one ceremony ahead, so it is never registered or inherited.
@@ -16,22 +15,23 @@ pub(crate) fn convert_records(records: &mut Vec<Record>) {
     convert_reservations(records);
 }
 
-/// A snapshot of version 0.1 or 0.2, whose records precede the first checkpoint, has only the newest vote of an
-/// instance. Before a vote above view 0, the validator may have voted for any block of that height (S14).
+/// Adds an unknown vote (S14) for each block instance whose vote in view 0 may be missing from the records of version
+/// 0.1 or 0.2, which precede the first checkpoint. Their snapshots have only the newest vote, and no orphaned block.
 fn infer_early_votes(records: &mut Vec<Record>) {
-    let legacy_records = records.iter().take_while(|record| !matches!(record, Record::Checkpoint(_)));
-    let mut early_votes = Vec::new();
-    for record in legacy_records.clone() {
-        let Record::Instance(state) = record else { continue };
-        let InstanceRecord { instance, vote: Some((View(1..), _)), .. } = **state else { continue };
-        early_votes.extend(legacy_records.clone().filter_map(|record| match record {
-            Record::Block(block) if Position::Height(Height(block.height)) == instance.get_position() => {
-                Some(Record::EarlyVote { instance, value: Value::from_block(block) })
+    let (mut suspected, mut recorded) = (BTreeSet::new(), BTreeSet::new());
+    for record in records.iter().take_while(|record| !matches!(record, Record::Checkpoint(_))) {
+        match record {
+            Record::Instance(state) if matches!(state.vote, Some((View(0), _))) => {
+                recorded.insert(state.instance)
             }
-            _ => None,
-        }));
+            Record::Instance(state) if state.view > View(0) => suspected.insert(state.instance),
+            Record::LegacyReservation(instance) => suspected.insert(*instance),
+            _ => continue,
+        };
     }
-    records.extend(early_votes);
+    let instances =
+        suspected.difference(&recorded).filter(|instance| matches!(instance, InstanceId::Block { .. }));
+    records.extend(instances.map(|&instance| Record::EarlyVote { instance, value: None }));
 }
 
 /// Replaces each reservation by its effect. Version 0.1 may have sent a vote in view 0 without recording it, so S1
@@ -71,26 +71,34 @@ pub(crate) fn erase_legacy_keys(store: &dyn SecretStore) -> io::Result<()> {
 mod tests {
     use super::*;
     use crate::test_support::Fixture;
+    use crate::types::statement::Vote;
 
     #[test]
-    fn blocks_of_a_legacy_snapshot_count_as_early_votes() {
+    fn missing_legacy_vote_forbids_the_early_votes_of_its_height() {
         let fixture = Fixture::new(4);
-        let block = fixture.create_block(2, 0, 1);
-        let newest = fixture.create_vote(&fixture.create_block(2, 5, 1), 2);
+        let Vote { instance, value, .. } = fixture.create_vote(&fixture.create_block(2, 5, 1), 0);
         let moved = fixture.create_vote(&fixture.create_block(2, 0, 0), 0);
-        let state = InstanceRecord {
-            instance: newest.instance,
-            view: newest.view,
-            vote: Some((newest.view, newest.value)),
-            lock: None,
-            highest_quorum: None,
-            view_proof: None,
+        let build_record = |view, vote_view: Option<u32>| {
+            Record::Instance(Box::new(InstanceRecord {
+                instance,
+                view: View(view),
+                vote: vote_view.map(|vote_view| (View(vote_view), value)),
+                lock: None,
+                highest_quorum: None,
+                view_proof: None,
+            }))
         };
-        for (checkpoint_index, expected) in [(2, false), (0, true)] {
-            let mut records = vec![Record::Instance(Box::new(state.clone())), Record::Block(block)];
-            records.insert(checkpoint_index, Record::Checkpoint(Box::default()));
+        for (mut records, expected) in [
+            (vec![build_record(2, Some(2)), Record::Checkpoint(Box::default())], false),
+            (vec![build_record(1, None)], false),
+            (vec![Record::LegacyReservation(instance)], false),
+            (vec![Record::LegacyReservation(instance), build_record(0, Some(0))], true),
+            (vec![build_record(0, Some(0)), build_record(2, Some(2))], true),
+            (vec![Record::Checkpoint(Box::default()), build_record(2, Some(2))], true),
+        ] {
             convert_records(&mut records);
-            assert_eq!(fixture.create_signer(0, &records).cast_vote(moved.instance, moved.value), expected);
+            let is_allowed = fixture.create_signer(0, &records).cast_vote(moved.instance, moved.value);
+            assert_eq!(is_allowed, expected, "{records:?}");
         }
     }
 

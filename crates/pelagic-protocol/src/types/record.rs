@@ -40,7 +40,8 @@ pub enum Record {
     /// A submitted block that the limit of its height has removed.
     Eviction(Block),
     /// This validator may have voted for `value` in view 0 or 1 (S14). A snapshot has it instead of that vote's record.
-    EarlyVote { instance: InstanceId, value: Value },
+    /// `None` stands for a vote of which version 0.1 or 0.2 kept no record.
+    EarlyVote { instance: InstanceId, value: Option<Value> },
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).
