@@ -1,6 +1,6 @@
 # Fourth pass over safety, before 0.3
 
-A model that wrote none of the code searched for violations of P1 and P4 at 2129f43, mainly in the changes since the
+A model that wrote none of the code searched for violations of P1 and P4 at 484c825, mainly in the changes since the
 [third pass](safety-review-third-pass.md). It read the agreement rules of `safety/`, `finality/`, `replica/`, `consensus/`,
 `certification/`, the migration, and the node's storage and upgrade code, and compared them with the sources of 0.1 and 0.2.
 This is no security audit, and nobody else has reviewed its fix.
@@ -55,6 +55,7 @@ votes in B's journal, the same test fails after the fix too. Release 0.2 assumes
 | J4 | Both orders of two torn replacements, a torn erasure, and a killed process before a power loss. Both files are synced before the first commit. |
 | upgrades | A switch signs and deletes nothing. The format version is written before the journal is opened, so 0.2 cannot resume a converted journal. |
 | V6 | Its votes pass through the signer, and name only a candidate or the value of a quorum. |
+| a restarted recovery | It has a new nonce, and keeps no earlier reply. |
 
 ## By reading only
 
