@@ -22,6 +22,9 @@ pub struct Status<Ceremony = CeremonyReport> {
     pub member_index: Option<u16>,
     pub has_share: bool,
     pub collector_index: u16,
+    /// Empty for version 0.1.
+    #[serde(default)]
+    pub collector_indices: Vec<u16>,
     pub sealed_epoch: Option<u64>,
     pub missing_height_count: u64,
     pub ceremony: Option<Ceremony>,

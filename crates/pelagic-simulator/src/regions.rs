@@ -22,7 +22,7 @@ pub enum Scenario {
     Crashes,
     /// The same, with 0.2% packet loss between regions.
     CrashesAndLoss,
-    /// The leader and the collectors of the next heights stop.
+    /// The leader, its deputies and the collectors of the next heights stop.
     CollectorCrashes,
     /// Random members withhold their signatures, and equivocate just before the hedging delay ends.
     Equivocation,
@@ -76,8 +76,8 @@ impl Scenario {
 
         let mut indices = simulation.rank_placement(placement);
         if self == Self::CollectorCrashes {
-            let leader = simulation.nodes[0].get_status().expect("every node is running").collector_index;
-            indices.sort_by_key(|index| *index != usize::from(leader));
+            let targets = simulation.nodes[0].get_status().expect("every node is running").collector_indices;
+            indices.sort_by_key(|index| !targets.contains(&(*index as u16)));
         }
         indices[..crash_count].iter().for_each(|index| simulation.crash_node(*index));
         match self {

@@ -45,11 +45,6 @@ fn rank_members(deployment: &Deployment, handoff_count: u32, height: u64) -> Res
     Ok(ranks.into_iter().map(usize::from).collect())
 }
 
-/// Returns `leader`, and then the members of `ranks` in the order in which they take over from it.
-fn list_next_collectors(leader: usize, ranks: Vec<usize>, count: usize) -> Vec<usize> {
-    [leader].into_iter().chain(ranks.into_iter().filter(|index| *index != leader)).take(count).collect()
-}
-
 /// Sets the `indices` of every group that has a `collectors_from_height`.
 pub fn resolve_groups(scenario: &mut Scenario, deployment: &Deployment) -> Result<()> {
     for (name, mut group) in scenario.groups.clone() {
@@ -163,11 +158,13 @@ impl TargetResolver {
         let count = context.scenario.get_target_count(fault);
         match selector {
             Selector::Collectors => {
-                let leader = context.status.borrow().as_ref().map(|status| status.collector_index);
-                let leader = leader.context("no member has reported its collector_index")?;
+                let targets = context.status.borrow().as_ref().map(|status| status.collector_indices.clone());
+                let targets = targets.context("no member has reported its collector_indices")?;
                 let (height, start_ms) = self.find_next_release()?;
                 let ranks = rank_members(&self.deployment, context.get_progress().handoff_count, height)?;
-                Ok(Selection { indices: list_next_collectors(leader.into(), ranks, count), start_ms })
+                let indices =
+                    targets.into_iter().map(usize::from).chain(ranks).unique().take(count).collect();
+                Ok(Selection { indices, start_ms })
             }
             Selector::Busiest => {
                 let indices = self.list_busiest_members(count).await;
