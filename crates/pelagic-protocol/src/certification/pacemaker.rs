@@ -34,8 +34,12 @@ impl Pacemaker {
             0 => context.config.retry_delay * (7 + 3 * u32::from(step_count)) / 10,
             count => context.config.min_retry_interval * (1 << (count - 1).min(MAX_DOUBLING_COUNT)),
         };
+        // The votes do not wait for the parent, unless both wait in one queue.
+        let has_waited_for_parent = step_count > 0 || context.is_congested();
+        let parent_delay =
+            if has_waited_for_parent { context.config.min_retry_interval } else { Duration::ZERO };
         if !poll_scaled_delay(context, Timer::Agreement, started_at, delay)
-            || !poll_scaled_delay(context, Timer::Agreement, finalized_at, context.config.min_retry_interval)
+            || !poll_scaled_delay(context, Timer::Agreement, finalized_at, parent_delay)
         {
             return false;
         }
@@ -74,6 +78,7 @@ mod tests {
             (0, 1, [800, 1300, 2300, 4300, 6300]),
             (400, 1, [900, 1400, 2400, 4400, 6400]),
             (0, 0, [560, 1060, 2060, 4060, 6060]),
+            (400, 0, [560, 1060, 2060, 4060, 6060]),
         ] {
             let (mut context, mut pacemaker) = (Fixture::new(4).create_context(0), Pacemaker::default());
             pacemaker.start_timer(Duration::ZERO);
