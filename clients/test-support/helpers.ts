@@ -1,11 +1,21 @@
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { after } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 /** Runs cleanup functions at its end. A test's context is one. */
 export interface Scope {
   after(cleanUp: () => unknown): unknown;
+}
+
+/** Returns a scope that ends with the test file, and cleans up in reverse order. */
+export function createFileScope(): Scope {
+  const cleanups: (() => unknown)[] = [];
+  after(async () => {
+    for (const cleanUp of cleanups) await cleanUp();
+  });
+  return { after: (cleanUp) => cleanups.unshift(cleanUp) };
 }
 
 /** Polls `getValue` until it returns a truthy value, and returns that value. */

@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { findFreePorts, PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import {
+  createFileScope,
   createTemporaryDirectory,
-  type Scope,
   waitUntil,
 } from "../../clients/test-support/helpers.ts";
 import { FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
@@ -27,11 +27,7 @@ interface Sample {
   readonly value: [time: number, value: string];
 }
 
-const cleanups: (() => unknown)[] = [];
-const scope: Scope = { after: (cleanUp) => cleanups.unshift(cleanUp) };
-after(async () => {
-  for (const cleanUp of cleanups) await cleanUp();
-});
+const scope = createFileScope();
 const directory = createTemporaryDirectory(scope);
 const basePort = await findFreePorts();
 const getAddress = (portOffset: number): string => `127.0.0.1:${basePort + portOffset}`;

@@ -2,11 +2,10 @@
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after } from "node:test";
 import { ExampleStaking } from "pelagic-contracts";
 import type { Address } from "viem";
 import { findFreePorts } from "../../clients/test-support/devnet.ts";
-import { createTemporaryDirectory, type Scope } from "../../clients/test-support/helpers.ts";
+import { createFileScope, createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { startAnvil } from "./anvil.ts";
 import { Operator, runPelagic } from "./operator.ts";
@@ -19,12 +18,7 @@ export const HANDOFF_OFFSET = 22;
 
 /** Everything ends with the test file. */
 export async function createNetwork(operatorCount: number) {
-  const cleanups: (() => unknown)[] = [];
-  const scope: Scope = { after: (cleanUp) => cleanups.unshift(cleanUp) };
-  after(async () => {
-    for (const cleanUp of cleanups) await cleanUp();
-  });
-
+  const scope = createFileScope();
   const directory = createTemporaryDirectory(scope);
   const basePort = await findFreePorts();
   const operators = listIntegers(0, operatorCount).map(

@@ -10,7 +10,6 @@ mod network;
 mod points;
 mod properties;
 mod protocol;
-mod store;
 
 pub use ceremony::{check_bundle, check_complaint, check_completion, check_dealing, check_encryption};
 pub use documents::{check_anchor, check_certificate, check_genesis, check_roster};

@@ -13,7 +13,7 @@ use pelagic_protocol::{
     SecretName, SecretStore, Startup, StateMachine, Validator, Validity, sign_identity,
 };
 
-use crate::store::MemoryStore;
+use pelagic_protocol::types::memory_store::MemoryStore;
 
 pub const MEMBER_COUNT: u16 = 4;
 /// The member that is disconnected during [`ABSENCE_TICKS`], and whose messages a fuzz target edits.

@@ -16,7 +16,7 @@ use pelagic_protocol::{Hash, Store, read_journal_certificates};
 use crate::Seed;
 use crate::network::{TRACE, run_network};
 use crate::properties::{decode_bounded, decode_canonical};
-use crate::store::MemoryStore;
+use pelagic_protocol::types::memory_store::MemoryStore;
 
 const FORGERIES_PER_MESSAGE: usize = 32;
 

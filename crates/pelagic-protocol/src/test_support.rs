@@ -1,8 +1,6 @@
 //! A committee with known keys, and an in-memory store, for unit tests.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
@@ -12,7 +10,6 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::threshold::aggregate_signatures;
 use pelagic_dkg::{PublicSharing, Registration};
-use zeroize::Zeroizing;
 
 use crate::context::{Context, Environment};
 use crate::finality::{Epochs, Ledger};
@@ -24,6 +21,7 @@ use crate::types::entry::{Activation, Entry, KeyRegistration, Open, OpenHeader, 
 use crate::types::hasher::Hasher;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, View};
 use crate::types::log_file::LogFile;
+pub use crate::types::memory_store::MemoryStore;
 use crate::types::message::{MemberSignature, Message, Request};
 use crate::types::object::{Object, ObjectId};
 use crate::types::record::Record;
@@ -44,12 +42,6 @@ pub struct Fixture {
     pub genesis: Arc<Genesis>,
     pub keys: Vec<Arc<IdentityKeys>>,
     group_secret: SecretScalar,
-}
-
-#[derive(Default)]
-pub struct MemoryStore {
-    blobs: Mutex<BTreeMap<String, Vec<u8>>>,
-    secrets: Mutex<BTreeMap<String, Zeroizing<Vec<u8>>>>,
 }
 
 /// The refreshes of epoch 0, each with one receiver.
@@ -331,45 +323,5 @@ impl Fixture {
             &Hasher::new(self.genesis.clone()).hash_receipt(&certificate.body),
         );
         Verified::from_fixture(Certificate { receipt: Some(receipt.to_bytes()), ..certificate })
-    }
-}
-
-impl Store for MemoryStore {
-    fn read_blob(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.blobs.lock().unwrap().get(name).cloned())
-    }
-
-    fn write_blob(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        self.blobs.lock().unwrap().insert(name.into(), contents.into());
-        Ok(())
-    }
-
-    fn delete_blob(&self, name: &str) -> io::Result<()> {
-        self.blobs.lock().unwrap().remove(name);
-        Ok(())
-    }
-
-    fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
-        Ok(self.blobs.lock().unwrap().keys().filter(|name| name.starts_with(prefix)).cloned().collect())
-    }
-
-    fn read_history(&self, _: u64, _: usize) -> io::Result<Vec<Vec<u8>>> {
-        Ok(Vec::new())
-    }
-}
-
-impl SecretStore for MemoryStore {
-    fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
-        Ok(self.secrets.lock().unwrap().clone().into_iter().collect())
-    }
-
-    fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()> {
-        self.secrets.lock().unwrap().insert(name.into(), Zeroizing::new(contents.into()));
-        Ok(())
-    }
-
-    fn erase_secret(&self, name: &str) -> io::Result<()> {
-        self.secrets.lock().unwrap().remove(name);
-        Ok(())
     }
 }

@@ -18,7 +18,9 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
         let document = endpoint.fetch_json("/v1/status", STATUS_TIMEOUT).await.ok();
         progress.record_status(index, document.as_ref().map(UpstreamStatus::new), request_time);
         let is_live = progress.get_snapshot().is_live(index, Instant::now());
-        if std::mem::replace(&mut was_live, is_live) && !is_live {
+        let has_stopped = was_live && !is_live;
+        was_live = is_live;
+        if has_stopped {
             let is_retired = document.is_some_and(|document| document["state"] == "retired");
             tracing::warn!(upstream = %endpoint, is_retired, "upstream no longer follows the chain");
         }

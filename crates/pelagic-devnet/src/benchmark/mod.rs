@@ -155,7 +155,7 @@ impl Benchmark {
         Ok(manifest.into_iter().flat_map(|manifest| manifest.nodes).map(|node| node.client_url).collect())
     }
 
-    /// Returns `endpoints`, or else the manifest's nodes, starting with the newest sitting member.
+    /// Returns `endpoints`, or else the manifest's nodes, starting with the newest current member.
     async fn select_endpoints(&self) -> Result<Vec<Endpoint>> {
         if !self.endpoints.is_empty() {
             return Ok(self.endpoints.clone());

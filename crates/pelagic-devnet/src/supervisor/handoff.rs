@@ -73,7 +73,8 @@ impl Supervisor {
         let (plan, next_epoch) = (self.deployment.get_plan().clone(), body.epoch + 1);
         let (committee, next_committee) =
             (plan.get_committee(handoff_count), plan.get_committee(handoff_count + 1));
-        if std::mem::replace(&mut self.state.handoff_count, handoff_count) != handoff_count {
+        if self.state.handoff_count != handoff_count {
+            self.state.handoff_count = handoff_count;
             self.publish_endpoints()?;
         }
         let is_missing =

@@ -126,7 +126,8 @@ impl RivalVote {
     pub fn excludes_vote(&self, index: u16, vote: &Vote) -> bool {
         let rival = match self {
             Self::Single((rival, _)) => Some(*rival),
-            Self::Quorum(quorum) => quorum.get_vote().filter(|_| contains_index(&quorum.bitmap, index)),
+            Self::Quorum(quorum) if contains_index(&quorum.bitmap, index) => quorum.get_vote(),
+            Self::Quorum(_) => None,
         };
         rival.is_some_and(|rival| {
             rival.value != vote.value && (rival.instance, rival.view) == (vote.instance, vote.view)

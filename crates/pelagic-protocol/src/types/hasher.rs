@@ -72,7 +72,7 @@ impl Hasher {
         body.validate(anchor)?;
         let height = Height(body.height);
         let is_known = known.is_some_and(|known| known.body == *body && known.signature == *signature);
-        let signature_hint = hint.filter(|_| receipt.is_none());
+        let signature_hint = if receipt.is_none() { hint } else { None };
         if (is_known || key.verify_encoded(&self.hash_certificate(body), signature, signature_hint))
             && receipt.is_none_or(|receipt| key.verify_encoded(&self.hash_receipt(body), &receipt, hint))
         {

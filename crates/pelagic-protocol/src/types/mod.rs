@@ -19,6 +19,7 @@ pub mod identifiers;
 pub mod identity;
 pub mod identity_table;
 pub mod log_file;
+pub mod memory_store;
 pub mod message;
 pub mod misbehavior;
 pub mod object;

@@ -16,7 +16,7 @@ pub enum State {
     Recovering,
     /// Running the genesis ceremony.
     Genesis,
-    /// A member of the sitting committee.
+    /// A member of the current committee.
     Active,
     /// Following the chain, and not yet a member.
     Joining,
@@ -80,7 +80,7 @@ pub enum CeremonyKind {
     Genesis,
     /// Moves the shares to the next epoch's committee.
     Handoff,
-    /// Gives the sitting committee new shares.
+    /// Gives the current committee new shares.
     Refresh,
 }
 

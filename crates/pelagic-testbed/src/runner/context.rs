@@ -73,7 +73,7 @@ impl Context {
         Some(self.chain_start_ms.get()? + self.schedule.get_slot(height)?.release_ms)
     }
 
-    /// Returns the validators of the sitting committee and of the next roster.
+    /// Returns the validators of the current committee and of the next roster.
     pub fn get_active_validators(&self) -> Range<u32> {
         let handoff_count = self.get_progress().handoff_count;
         self.layout.plan.get_committee(handoff_count).start

@@ -22,7 +22,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 const SHARE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Keeps [`Context::progress`] current. A `local` observer prefers this host's validators. The other kind
-/// tries validators of every committee, so a part that starts late finds the sitting one.
+/// tries validators of every committee, so a part that starts late finds the current one.
 pub async fn follow_certificates(context: Arc<Context>, local: bool) {
     let mut generate_random = context.create_random_source(&format!("observer-{local}"));
     loop {

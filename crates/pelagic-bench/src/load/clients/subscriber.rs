@@ -48,7 +48,9 @@ pub async fn read_stream(
             Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
             result => &buffer[..result?],
         };
-        if !std::mem::replace(&mut has_status, true) && chunk.get(9..12) != Some(b"200") {
+        let is_first_chunk = !has_status;
+        has_status = true;
+        if is_first_chunk && chunk.get(9..12) != Some(b"200") {
             let status_line = &chunk[..memchr::memchr(b'\r', chunk).unwrap_or(0)];
             return Err(Failure::Error(format!("stream refused: {}", status_line.escape_ascii())));
         }

@@ -1,25 +1,32 @@
-//! A validator's storage, in memory.
+//! A validator's storage, in memory, for unit tests and fuzzing.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
 
-use pelagic_protocol::{SecretStore, Store};
 use zeroize::Zeroizing;
 
+use super::store::{SecretStore, Store};
+
+/// What a [`MemoryStore`] holds.
 #[derive(Default)]
 pub struct Contents {
+    /// By name.
     pub blobs: BTreeMap<String, Vec<u8>>,
+    /// By name.
     pub secrets: BTreeMap<String, Zeroizing<Vec<u8>>>,
+    /// The encoded final certificates, by height.
     pub history: BTreeMap<u64, Vec<u8>>,
 }
 
+/// A [`SecretStore`] without a disk.
 #[derive(Default)]
 pub struct MemoryStore(Mutex<Contents>);
 
 impl MemoryStore {
+    /// Returns the contents, for inspection or change.
     pub fn lock_contents(&self) -> MutexGuard<'_, Contents> {
-        self.0.lock().unwrap()
+        self.0.lock().expect("no thread panics while it holds the contents")
     }
 }
 
