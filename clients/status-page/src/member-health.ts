@@ -13,7 +13,7 @@ export interface MemberHealth {
   readonly index: number;
   readonly member: Member;
   readonly lastVoteHeight: number | undefined;
-  /** The fraction of recent certificates that list the member. */
+  /** The server's figure or, from a server that measures none, its fraction of recent bitmaps. */
   readonly participation: number | undefined;
   /** Why the member is not signing, if it is not. */
   readonly fault: string | undefined;
@@ -59,12 +59,14 @@ export function assessMembers(
   return members.map((member, index) => {
     const signed = bitmaps.filter(({ signers }) => signers.has(index));
     const lastVoteHeight = Math.max(member.last_vote_height ?? -1, signed[0]?.height ?? -1);
+    const usesBitmaps = member.participation === undefined && bitmaps.length === WINDOW_SIZE;
     return {
       index,
       member,
       lastVoteHeight: lastVoteHeight < 0 ? undefined : lastVoteHeight,
-      participation:
-        member.participation ?? (bitmaps.length > 0 ? signed.length / bitmaps.length : undefined),
+      participation: usesBitmaps
+        ? signed.length / WINDOW_SIZE
+        : (member.participation ?? undefined),
       fault: findFault(member, lastVoteHeight),
     };
   });

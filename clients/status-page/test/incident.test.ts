@@ -233,7 +233,7 @@ test("names the members that are not signing", async (context) => {
     1: { reachable: false },
     7: { has_share: false },
     8: { reachable: false, address: MARKUP },
-    9: { last_vote_height: 97 },
+    9: { last_vote_height: 97, participation: null },
   };
   const server = new PageServer({
     chain: smallChain,
@@ -248,6 +248,10 @@ test("names the members that are not signing", async (context) => {
   await page.fill("#member-filter", "HOST-3");
   assert.deepEqual(await readRows(page, "#members tr"), [
     ["3", "host-3:7400", "Signing", "98", "100%", "–", "–", "–"],
+  ]);
+  await page.fill("#member-filter", "9");
+  assert.deepEqual(await readRows(page, "#members tr"), [
+    ["9", "host-9:7400", "Signing", "97", "–", "–", "–", "–"],
   ]);
 
   const voters = Object.fromEntries(

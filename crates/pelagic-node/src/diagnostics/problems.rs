@@ -127,14 +127,15 @@ impl Observations {
             State::Genesis => "the genesis ceremony is unfinished",
             _ => return None,
         };
-        Some(format!("{activity}; {}", self.describe_reachability()))
+        // A node in these states sends no probes.
+        Some(format!("{activity}; {}", self.describe_reachability("connected")))
     }
 
-    fn describe_reachability(&self) -> String {
+    fn describe_reachability(&self, criterion: &str) -> String {
         let Self { quorum, other_version_count, status: StatusReport { committee_size, .. }, .. } = self;
         let reachable_count = self.reachable_count.min((*committee_size).into());
         let counts = format!(
-            "{reachable_count} of {committee_size} members are reachable, and the quorum is {quorum}"
+            "{reachable_count} of {committee_size} members are {criterion}, and the quorum is {quorum}"
         );
         match other_version_count {
             0 => counts,
@@ -145,7 +146,7 @@ impl Observations {
     fn check_quorum(&self) -> Option<String> {
         let (quorum, margin) = (self.quorum, self.status.share_holder_margin);
         if self.is_certifying() && self.reachable_count < quorum {
-            return Some(self.describe_reachability());
+            return Some(self.describe_reachability("reachable"));
         }
         (self.is_stalled() && margin < 0).then(|| {
             let holder_count = quorum as i32 + margin;
