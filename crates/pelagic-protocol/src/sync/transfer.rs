@@ -55,6 +55,10 @@ impl Transfer {
         self.size * self.peers.len()
     }
 
+    pub fn get_pending_peers(&self) -> &[PeerId] {
+        &self.peers
+    }
+
     pub fn is_finished(&self) -> bool {
         self.peers.is_empty()
     }
