@@ -47,8 +47,8 @@ pub(crate) struct LaneLimits {
     pub(super) max_dial_delay: Duration,
     /// How long an unanswered attempt to connect delays the next one.
     pub(super) attempt_interval: Duration,
-    /// The timeout for each stage of an accepted connection's handshake.
-    pub(super) handshake_timeout: Duration,
+    /// How long a replaced connection is still read.
+    pub(super) linger_timeout: Duration,
     /// How long sent data may stay unacknowledged. Closing the connection then bounds TCP's
     /// retransmission backoff, which would otherwise outlast a healed partition by minutes. On a thin stream, it also
     /// limits how long a peer may leave its receive window closed.
@@ -57,6 +57,10 @@ pub(crate) struct LaneLimits {
     /// gateways drop a connection.
     pub(super) keepalive_time: Duration,
 }
+
+/// The timeout of a dialer's handshake, and of each stage of an accepted one. A handshake with a paused or overloaded
+/// process completes as soon as that runs, whereas a new attempt would add to its load.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The largest [`LaneLimits::read_size`].
 pub(super) const MAX_READ_SIZE: usize = 64 << 10;
@@ -76,7 +80,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         min_dial_delay: Duration::from_millis(50),
         max_dial_delay: Duration::from_secs(5),
         attempt_interval: Duration::from_millis(400),
-        handshake_timeout: Duration::from_secs(5),
+        linger_timeout: Duration::from_secs(5),
         acknowledgement_timeout: Duration::from_secs(2),
         keepalive_time: Duration::from_secs(60),
     };
@@ -93,7 +97,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         min_dial_delay: Duration::from_millis(250),
         max_dial_delay: Duration::from_secs(2),
         attempt_interval: Duration::from_secs(2),
-        handshake_timeout: Duration::from_secs(15),
+        linger_timeout: Duration::from_secs(15),
         acknowledgement_timeout: Duration::from_secs(10),
         keepalive_time: Duration::from_secs(110),
     };

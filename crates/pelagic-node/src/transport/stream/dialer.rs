@@ -15,15 +15,13 @@ use super::lane::LaneContext;
 use super::router::Router;
 use super::socket::{SegmentSize, configure_socket};
 use crate::transport::error::TransportError;
+use crate::transport::limits::HANDSHAKE_TIMEOUT;
 use crate::transport::peers::{DialPlan, Direction};
 use crate::transport::session::handshake::{Purpose, Session};
 
 /// Ends an attempt before the kernel's delay between two SYN segments exceeds 2 s.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
-/// How long a dialer waits for a process whose kernel has accepted the connection. Dialing a paused or overloaded
-/// process again would only fill its backlog, while the pending handshake completes as soon as it runs.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
 /// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
 /// validators start together, so that their recovery precedes it, and almost none after one failure. Both sides of a
 /// pair do so, and the later one stops.
@@ -90,15 +88,16 @@ impl Dialer {
         plan.filter(|plan| Arc::ptr_eq(&plan.address, address))
     }
 
-    /// With demand, starts one more attempt after each `attempt_interval` without an answer. A healed partition
+    /// With demand after a network failure, starts one more attempt per `attempt_interval`. A healed partition
     /// is thus noticed before the kernel's next SYN, and a path with a longer round trip still connects.
     async fn connect_socket(&self, address: &Arc<Address>) -> Option<io::Result<TcpStream>> {
         let mut attempts = JoinSet::new();
         let mut next_attempt = Instant::now();
         let context = &self.router.context;
         loop {
-            let DialPlan { has_demand, segment_size, address, .. } = self.poll_plan(address)?;
-            let attempt_limit = if has_demand { MAX_CONCURRENT_ATTEMPTS } else { 1 };
+            let DialPlan { has_demand, segment_size, address, backoff } = self.poll_plan(address)?;
+            let attempt_limit =
+                if has_demand && backoff.has_network_failure() { MAX_CONCURRENT_ATTEMPTS } else { 1 };
             if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
                 next_attempt = Instant::now() + context.limits.attempt_interval;
                 let spare_sockets = context.spare_sockets.clone();
@@ -146,5 +145,5 @@ async fn run_handshake(
 ) -> Result<Session, TransportError> {
     configure_socket(&stream, context.limits)?;
     let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
-    timeout(RESPONSE_TIMEOUT, handshake).await.map_err(|_| TransportError::create_timeout())?
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| TransportError::create_timeout())?
 }

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::router::Router;
 use super::socket::configure_socket;
 use crate::transport::error::TransportError;
+use crate::transport::limits::HANDSHAKE_TIMEOUT;
 use crate::transport::peers::Direction;
 use crate::transport::session::handshake::{Purpose, read_preamble};
 
@@ -30,7 +31,7 @@ struct PendingHandshakes {
 }
 
 impl PendingHandshakes {
-    /// Runs `stage` on `runtime`, with the timeout of `router`, which also counts a failure.
+    /// Runs `stage` on `runtime`. `router` counts a failure.
     fn spawn_stage(
         &self,
         runtime: &Handle,
@@ -50,7 +51,7 @@ impl PendingHandshakes {
             router.context.metrics.refused_connections.inc();
         }
         let task = runtime.spawn(async move {
-            let result = timeout(router.context.limits.handshake_timeout, Box::pin(stage)).await;
+            let result = timeout(HANDSHAKE_TIMEOUT, Box::pin(stage)).await;
             if let Err(error) = result.unwrap_or_else(|_| Err(TransportError::create_timeout())) {
                 router.context.metrics.refused_connections.inc();
                 router.context.log_failure(&address.to_string(), &error);

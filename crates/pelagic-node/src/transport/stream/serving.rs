@@ -99,7 +99,7 @@ async fn resume_writes(router: &Arc<Router>, peer: PeerId, connection: &Arc<Conn
         match error.map_or_else(|| flush_connection(router, peer, connection), Err) {
             Ok(()) if closure.is_some() => {
                 connection.shut_down_writes()?;
-                sleep(router.context.limits.handshake_timeout).await;
+                sleep(router.context.limits.linger_timeout).await;
                 return Ok(());
             }
             Ok(()) => connection.wait_for_change().await,
