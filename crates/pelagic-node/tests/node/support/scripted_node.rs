@@ -151,14 +151,26 @@ pub struct ScriptedNode {
 
 impl ScriptedNode {
     pub fn start(config: &NodeConfig) -> Self {
-        Self::try_start(config, |_| Ok(())).unwrap()
+        Self::launch_when_released(config, Script::default)
     }
 
     /// Starts a node that admits `peers`, and lists them as members, before it accepts connections.
     pub fn start_with_peers(config: &NodeConfig, peers: Vec<(PeerId, String)>) -> Self {
-        let script =
-            Script { members: peers.clone(), effects: [Effect::SetPeers(peers)].into(), ..Script::default() };
-        Self::launch(config, script, |_| Ok(())).unwrap()
+        Self::launch_when_released(config, || Script {
+            members: peers.clone(),
+            effects: [Effect::SetPeers(peers.clone())].into(),
+            ..Script::default()
+        })
+    }
+
+    /// Between its `fork` and `exec`, another test's child process holds the sockets and the lock of a stopped node.
+    fn launch_when_released(config: &NodeConfig, create_script: impl Fn() -> Script) -> Self {
+        let mut result = None;
+        wait_until(|| {
+            let launched = result.insert(Self::launch(config, create_script(), |_| Ok(())));
+            !matches!(launched, Err(NodeError::Listen { .. } | NodeError::Locked { .. }))
+        });
+        result.unwrap().unwrap()
     }
 
     pub fn try_start(
