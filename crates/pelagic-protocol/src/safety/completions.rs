@@ -126,7 +126,8 @@ fn is_selected(
         (0..committee.get_size()).filter(|other| !absent.contains(other) && !late.contains(other)),
     );
     let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]])) % others.len().max(1);
-    others.rotate_left(offset);
+    // Without `late`, version 0.2 selects the same members. A quorum may have endorsements of both versions.
+    others.rotate_right(offset);
     late.iter()
         .chain(&others)
         .take(committee.get_quorum() - committee.get_weak_quorum())
@@ -155,6 +156,33 @@ mod tests {
                     assert_eq!(selected.len(), expected);
                     assert_eq!(selected.intersection(&late).count(), late.len().min(expected));
                 }
+            }
+        }
+    }
+
+    /// The selection of version 0.2, whose endorsements stay valid after an upgrade.
+    fn is_selected_by_version_0_2(committee: &Committee, absent: &[u16], index: u16, hash: &Hash) -> bool {
+        let rank = usize::from(index) - absent.iter().filter(|other| **other < index).count();
+        let offset = usize::from(u16::from_be_bytes([hash.0[0], hash.0[1]]));
+        !absent.contains(&index)
+            && (rank + offset) % (committee.get_members().len() - absent.len())
+                < committee.get_quorum() - committee.get_weak_quorum()
+    }
+
+    #[test]
+    fn quorum_with_endorsements_of_version_0_2_contains_a_correct_verifier() {
+        for (size, absent) in [(4, &[2][..]), (7, &[5, 1]), (10, &[0, 1, 9])] {
+            let committee = Fixture::new(size.into()).genesis.committee.clone();
+            let absent_set = BTreeSet::from_iter(absent.iter().copied());
+            for hash in (0..=255).map(|seed| Bytes([seed; 32])) {
+                let skipping = Vec::from_iter((0..size).filter(|index| {
+                    is_selected_by_version_0_2(&committee, absent, *index, &hash)
+                        || is_selected(&committee, &absent_set, &BTreeSet::new(), *index, &hash)
+                }));
+                assert!(
+                    skipping.len() + committee.get_weak_quorum() <= committee.get_quorum(),
+                    "P7: members {skipping:?} of {size} skip the proof, and form a quorum with f dishonest ones"
+                );
             }
         }
     }
