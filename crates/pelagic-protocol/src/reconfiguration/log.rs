@@ -17,6 +17,7 @@ use crate::sync::Objects;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
 use crate::types::entry::{Entry, LegacyEntry, Open, OpenHeader};
+use crate::types::genesis_seal::GenesisSeal;
 use crate::types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, PeerId};
 use crate::types::identity_table::IdentityTable;
 use crate::types::log_file::LogFile;
@@ -445,8 +446,14 @@ impl ControlLog {
     }
 
     fn write_change(&mut self, context: &mut Context, files: Vec<(ControlLogId, LogFile)>, change: Change) {
+        let genesis_seal = match &change {
+            Change::Decision { decision, entry, .. } => GenesisSeal::from_decision(decision, entry),
+            Change::Jump { .. } => None,
+        };
         self.head = Head::Writing(change);
         context.spawn_job(JobQueue::Storage, move |store| {
+            // The log yields the anchor, after which S13 forbids deciding that position again.
+            genesis_seal.iter().try_for_each(|seal| seal.write_to(store))?;
             files
                 .iter()
                 .try_for_each(|(log, file)| file.write_to(store, *log))

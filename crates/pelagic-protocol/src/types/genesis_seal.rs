@@ -25,6 +25,12 @@ pub(crate) struct GenesisSeal {
 }
 
 impl GenesisSeal {
+    /// Returns `None` unless `decision` seals the genesis log with `entry`.
+    pub fn from_decision(decision: &QuorumCertificate, entry: &Entry) -> Option<Self> {
+        let seal = Self { decision: decision.clone(), entry: entry.clone() };
+        seal.find_group_key().map(|_| seal)
+    }
+
     /// Returns `None` if both blobs are missing or corrupt.
     pub fn read_from(store: &dyn Store) -> io::Result<Option<Self>> {
         GENESIS_SEAL_NAMES.iter().find_map(|name| Self::read_copy(store, name).transpose()).transpose()
@@ -41,8 +47,7 @@ impl GenesisSeal {
         let Some(decision) = file.and_then(|mut file| file.decisions.pop()) else { return Ok(None) };
         let Some((_, hash)) = decision.get_decision() else { return Ok(None) };
         let entry = tolerate_error(Entry::read_from(store, hash, Origin::OwnStore), io::ErrorKind::NotFound)?;
-        let seal = entry.map(|entry| Self { decision, entry: (*entry).clone() });
-        Ok(seal.filter(|seal| seal.find_group_key().is_some()))
+        Ok(entry.and_then(|entry| Self::from_decision(&decision, &entry)))
     }
 
     /// Writes each blob that is missing or corrupt.

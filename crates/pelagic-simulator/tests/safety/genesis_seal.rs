@@ -7,7 +7,7 @@ use pelagic_protocol::types::genesis_seal::GENESIS_SEAL_NAMES;
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId, LogPosition};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Request, Subject};
 use pelagic_protocol::types::statement::Statement;
-use pelagic_simulator::Simulation;
+use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, mark_dishonest, replace_member, start_joiner, stop_chain_at,
@@ -128,4 +128,31 @@ fn genesis_ends_if_the_only_correct_holder_of_the_seal_has_each_copy_corrupted_i
 #[test]
 fn control_genesis_ends_if_no_correct_member_has_its_last_decision() {
     assert_progress(withhold_decision(&[]));
+}
+
+/// Member 3 is the only correct one that applies the decision. It loses power just after it has saved the anchor.
+/// `seed` determines which of the pending writes complete.
+fn restart_after_saving_the_anchor(seed: u64, corrupts_log: bool) {
+    let mut simulation = Simulation::new(Parameters { seed, ..create_parameters(EPOCH_LENGTH) });
+    simulation.set_message_filter(|envelope| {
+        envelope.recipient == 3 || !has_seal_commit(&Message::decode(&envelope.payload).unwrap())
+    });
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[3].anchor.is_some()));
+    mark_dishonest(&mut simulation);
+    [DISHONEST, 3].into_iter().for_each(|index| simulation.crash_node(index));
+    if corrupts_log {
+        simulation.corrupt_blob(3, &format!("log-{}", ControlLogId::GENESIS));
+    }
+    simulation.start_node(3);
+    assert_progress(simulation);
+}
+
+#[test]
+fn genesis_ends_if_the_only_correct_holder_of_its_last_decision_has_a_corrupt_log() {
+    (0..16).for_each(|seed| restart_after_saving_the_anchor(seed, true));
+}
+
+#[test]
+fn control_genesis_ends_if_the_only_correct_holder_of_its_last_decision_restarts() {
+    (0..16).for_each(|seed| restart_after_saving_the_anchor(seed, false));
 }
