@@ -361,6 +361,8 @@ impl Verifier<'_> {
     }
 }
 
+pub use decode_public_keys as decode_public_keys_unchecked;
+
 pub fn decode_public_keys(encodings: &[[u8; 96]]) -> Result<Vec<PublicKey>, PointError> {
     encodings.iter().map(PublicKey::from_bytes).collect()
 }

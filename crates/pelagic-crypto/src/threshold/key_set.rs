@@ -22,6 +22,11 @@ pub fn decode_public_keys(encodings: &[[u8; 96]]) -> Result<Vec<PublicKey>, Poin
     points.into_iter().map(|point| point.reject_identity().map(PublicKey)).collect()
 }
 
+/// Like [`decode_public_keys`] without the subgroup check. That function must have accepted `encodings` before.
+pub fn decode_public_keys_unchecked(encodings: &[[u8; 96]]) -> Result<Vec<PublicKey>, PointError> {
+    Ok(decompress_g2_points_unchecked(encodings)?.into_iter().map(PublicKey).collect())
+}
+
 /// Public keys by member index. Aggregation is secure only if each key came with a proof of possession.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeySet {

@@ -8,7 +8,7 @@ mod verification;
 
 use alloc::vec::Vec;
 
-pub use key_set::{KeySet, decode_public_keys};
+pub use key_set::{KeySet, decode_public_keys, decode_public_keys_unchecked};
 pub use verification::{find_invalid_signatures, verify_batch, verify_multisignatures, verify_possessions};
 
 use crate::batch::sum_products;

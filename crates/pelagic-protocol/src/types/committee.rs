@@ -8,7 +8,9 @@ use pelagic_certificate::compute_quorum;
 use pelagic_crypto::bls::{HINT_SIZE, HashedMessage, PublicKey, Signature};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::schnorr::AuthenticationKey;
-use pelagic_crypto::threshold::{KeySet, decode_public_keys, verify_possessions};
+use pelagic_crypto::threshold::{
+    KeySet, decode_public_keys, decode_public_keys_unchecked, verify_possessions,
+};
 use pelagic_dkg::Registration;
 
 use super::address::{MAX_ADDRESS_LENGTH, is_printable_address, is_valid_address};
@@ -45,7 +47,7 @@ pub struct Committee {
     members: Vec<PublicIdentity>,
     indices: foldhash::HashMap<PeerId, u16>,
     vote_keys: OnceLock<KeySet>,
-    authentication_keys: Vec<AuthenticationKey>,
+    authentication_keys: OnceLock<Vec<AuthenticationKey>>,
     root: Hash,
 }
 
@@ -105,7 +107,7 @@ impl Committee {
         members: Vec<PublicIdentity>,
         validated: Option<&Self>,
     ) -> Result<Self, CommitteeError> {
-        let committee = Self::restore_unchecked(members)?;
+        let committee = Self::restore_unchecked(members)?.check_authentication_keys()?;
         let mut keys: Vec<_> =
             committee.members.iter().map(|member| validated?.find_vote_key(member)).collect();
         let new_members: Vec<(u16, _)> =
@@ -141,7 +143,7 @@ impl Committee {
         };
         let members = (0..)
             .zip(&self.members)
-            .zip(&self.authentication_keys)
+            .zip(self.get_authentication_keys())
             .map(|((index, member), key)| (index, member, key));
         let invalid = find_invalid_initial_key(members.filter(|(_, member, _)| !is_validated(member)));
         let cause = IdentityError::InvalidSignature;
@@ -158,16 +160,17 @@ impl Committee {
 
     /// Like [`Self::new`] without the proofs of possession. The caller must authenticate the root.
     pub(crate) fn new_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
-        let committee = Self::restore_unchecked(members)?;
-        Ok(Self { vote_keys: committee.decode_key_set()?.into(), ..committee })
+        let committee = Self::restore_unchecked(members)?.check_authentication_keys()?;
+        let vote_keys = KeySet::new(decode_vote_keys((0..).zip(&committee.members))?);
+        Ok(Self { vote_keys: vote_keys.into(), ..committee })
     }
 
-    fn decode_key_set(&self) -> Result<KeySet, CommitteeError> {
-        decode_vote_keys((0..).zip(&self.members)).map(KeySet::new)
+    fn check_authentication_keys(self) -> Result<Self, CommitteeError> {
+        Ok(Self { authentication_keys: decode_authentication_keys(&self.members)?.into(), ..self })
     }
 
-    /// Rebuilds a committee that this validator has validated and stored. Its vote keys are decoded on first
-    /// use, which panics if one is invalid.
+    /// Rebuilds a committee that this validator has validated and stored. Its keys are decoded on first use, which
+    /// may panic if one is invalid.
     pub fn restore_unchecked(members: Vec<PublicIdentity>) -> Result<Self, CommitteeError> {
         if !SIZE_RANGE.contains(&members.len()) {
             return Err(CommitteeError::SizeOutOfRange { member_count: members.len() });
@@ -184,15 +187,8 @@ impl Committee {
                 index,
             });
         }
-        let encodings: Vec<_> = members.iter().map(|member| member.authentication_key.0).collect();
-        let authentication_keys = (0..)
-            .zip(AuthenticationKey::decode_batch(&encodings))
-            .map(|(index, key)| {
-                key.map_err(|_| CommitteeError::InvalidKey { field: "authentication_key", index })
-            })
-            .collect::<Result<_, _>>()?;
         let root = compute_committee_root(&members);
-        Ok(Self { members, indices, vote_keys: OnceLock::new(), authentication_keys, root })
+        Ok(Self { members, indices, vote_keys: OnceLock::new(), authentication_keys: OnceLock::new(), root })
     }
 
     /// Checks that `successor` has this size and replaces at most 10% of the members, rounded up.
@@ -278,12 +274,17 @@ impl Committee {
     }
 
     pub(crate) fn get_vote_keys(&self) -> &KeySet {
-        self.vote_keys.get_or_init(|| self.decode_key_set().expect("a stored committee was validated"))
+        self.vote_keys.get_or_init(|| {
+            let encodings = Vec::from_iter(self.members.iter().map(|member| member.vote_key.0));
+            KeySet::new(decode_public_keys_unchecked(&encodings).expect("a stored committee was validated"))
+        })
     }
 
     /// Returns the authentication keys in index order.
     pub fn get_authentication_keys(&self) -> &[AuthenticationKey] {
-        &self.authentication_keys
+        self.authentication_keys.get_or_init(|| {
+            decode_authentication_keys(&self.members).expect("a stored committee was validated")
+        })
     }
 }
 
@@ -323,6 +324,16 @@ fn find_invalid_initial_key<'a>(
     let rng =
         &mut RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-INITIAL-KEY-WEIGHTS-V1", &claims).0);
     Some(owners[Registration::verify_registrations(&items, rng).iter().position(|is_valid| !is_valid)?].0)
+}
+
+fn decode_authentication_keys(members: &[PublicIdentity]) -> Result<Vec<AuthenticationKey>, CommitteeError> {
+    let encodings: Vec<_> = members.iter().map(|member| member.authentication_key.0).collect();
+    (0..)
+        .zip(AuthenticationKey::decode_batch(&encodings))
+        .map(|(index, key)| {
+            key.map_err(|_| CommitteeError::InvalidKey { field: "authentication_key", index })
+        })
+        .collect()
 }
 
 fn decode_vote_keys<'a>(
