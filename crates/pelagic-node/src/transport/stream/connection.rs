@@ -195,7 +195,7 @@ impl Connection {
     }
 
     /// Makes closing send a reset, which unlike a FIN does not wait behind the unacknowledged data.
-    pub(super) fn reset_on_close(&self) -> io::Result<()> {
+    pub(crate) fn reset_on_close(&self) -> io::Result<()> {
         SockRef::from(self.socket.as_ref()).set_linger(Some(Duration::ZERO))
     }
 
