@@ -1,6 +1,7 @@
 //! Sends the poll that a validator completes before it signs (S8).
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::context::Context;
@@ -11,21 +12,25 @@ use crate::types::message::{Lane, Message, PeerStatus};
 
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
 const MAX_INTERVAL_MULTIPLE: u32 = 4;
+/// A stage continues while one in this many peers has replied within half of its duration.
+const PROGRESS_DIVISOR: usize = 16;
 
 pub(crate) struct Recovery {
     poll: RecoveryPoll,
     /// The admitted peers that have been sent `nonce`.
     polled: BTreeSet<PeerId>,
+    /// The time of each peer's first reply.
+    replied_at: BTreeMap<PeerId, Duration>,
     poll_at: Duration,
     poll_count: u32,
     stage: Stage,
 }
 
 /// Whom the next poll goes to. When all members start at once, handshakes are most of the work, so the first polls open
-/// the one connection per pair that certification needs anyway.
+/// few more connections than a quorum needs, and each from one side only.
 #[derive(Clone, Copy)]
 enum Stage {
-    /// The half of the peers that follows this validator in cyclic order, on the Certification lane.
+    /// The 3/8 of the peers that follow this validator in cyclic order, on the Certification lane. As many connect to it.
     Successors { duration: Duration },
     /// The peers that have not answered, on the Certification lane.
     Remaining { duration: Duration },
@@ -39,6 +44,7 @@ impl Recovery {
         Self {
             poll: RecoveryPoll::new(context.get_rng()),
             polled: BTreeSet::new(),
+            replied_at: BTreeMap::new(),
             poll_at: context.now,
             poll_count: 0,
             stage: Stage::Successors { duration },
@@ -76,7 +82,7 @@ impl Recovery {
             match self.stage {
                 Stage::Successors { duration } => {
                     let own_index = admitted.partition_point(|peer| *peer < context.own_peer);
-                    let successors = peers.cycle().skip(own_index).take(admitted.len().div_ceil(2));
+                    let successors = peers.cycle().skip(own_index).take((admitted.len() * 3).div_ceil(8));
                     self.poll_peers(context, successors, Lane::Certification);
                     self.stage = Stage::Remaining { duration };
                 }
@@ -100,7 +106,17 @@ impl Recovery {
         &self.poll
     }
 
-    pub fn record_reply(&mut self, peer: PeerId, status: PeerStatus) {
+    /// Postpones [`Stage::Remaining`] while replies keep arriving: its handshakes would only join their queue.
+    pub fn record_reply(&mut self, context: &Context, peer: PeerId, status: PeerStatus) {
+        if let (Stage::Remaining { duration }, Entry::Vacant(entry)) =
+            (self.stage, self.replied_at.entry(peer))
+        {
+            entry.insert(context.now);
+            let recent_times = self.replied_at.values().filter(|time| **time + duration / 2 > context.now);
+            if recent_times.count() > context.admitted_peers.len() / PROGRESS_DIVISOR {
+                self.poll_at = self.poll_at.max(context.now + duration / 2);
+            }
+        }
         self.poll.record_reply(peer, status);
     }
 }
@@ -110,6 +126,30 @@ mod tests {
     use super::*;
     use crate::Effect;
     use crate::test_support::Fixture;
+
+    #[test]
+    fn only_first_replies_postpone_the_poll_of_the_remaining_peers() {
+        let fixture = Fixture::new(17);
+        for (senders, expected_counts) in [([1, 2], [0, 14]), ([1, 1], [15, 0])] {
+            let mut context = fixture.create_context(0);
+            let (mut recovery, duration) =
+                (Recovery::new(&mut context), context.config.connection_delay_per_member * 17);
+            let count_polls = |recovery: &mut Recovery, context: &mut Context| {
+                recovery.repeat_polls(context, std::iter::empty());
+                let Some(Effect::Send { recipients, .. }) = context.poll_effect() else { return 0 };
+                recipients.len()
+            };
+            assert_eq!(count_polls(&mut recovery, &mut context), 6);
+            context.now += duration;
+            for sender in senders {
+                let status = PeerStatus::new(recovery.poll.get_nonce(), Default::default());
+                recovery.record_reply(&context, fixture.get_peer(sender), status);
+            }
+            assert_eq!(count_polls(&mut recovery, &mut context), expected_counts[0]);
+            context.now += duration / 2;
+            assert_eq!(count_polls(&mut recovery, &mut context), expected_counts[1]);
+        }
+    }
 
     #[test]
     fn first_polls_open_one_certification_connection_per_pair() {

@@ -92,9 +92,9 @@ impl CatchUp {
     }
 
     /// Records the expected `status` of an admitted `peer`.
-    pub fn record_reply(&mut self, peer: PeerId, status: PeerStatus) {
+    pub fn record_reply(&mut self, context: &Context, peer: PeerId, status: PeerStatus) {
         if let Some(recovery) = &mut self.recovery {
-            recovery.record_reply(peer, status);
+            recovery.record_reply(context, peer, status);
         }
     }
 
@@ -194,7 +194,6 @@ impl CatchUp {
             self.publication = Publication::Awaiting(highest_height);
         }
         context.report_event(Event::Recovered);
-        context.announce_inventory(replica.get_signer());
         context.trigger_timer(Timer::Agreement);
     }
 
