@@ -9,6 +9,9 @@ use super::limits::LaneLimits;
 /// The longest delay without demand after a refusal. The peer dials by itself once it starts or admits this node.
 const MAX_IDLE_DELAY: Duration = Duration::from_secs(30);
 
+/// A rejection costs both sides a handshake, so it counts as this many failures.
+const REJECTION_WEIGHT: u32 = 4;
+
 /// The recent failures of one peer's connections.
 #[derive(Clone, Copy)]
 pub(super) struct Backoff {
@@ -31,6 +34,11 @@ impl Backoff {
     pub(super) fn record_failure(&mut self, now: Instant, is_network_failure: bool, was_stable: bool) {
         let failure_count = if was_stable { 0 } else { self.failure_count.saturating_add(1) };
         *self = Self { failure_count, failed_at: now, has_network_failure: is_network_failure };
+    }
+
+    /// Records that the peer has closed a new connection, as it does until it admits this node.
+    pub(super) fn record_rejection(&mut self, now: Instant) {
+        (0..REJECTION_WEIGHT).for_each(|_| self.record_failure(now, false, false));
     }
 
     /// Returns the time of the next attempt. Only an attempt without demand waits for `stagger`.
@@ -73,5 +81,7 @@ mod tests {
         assert_eq!(compute_delays_ms(&backoff), [400, 407]);
         backoff.record_failure(now, true, true);
         assert_eq!(compute_delays_ms(&backoff), [0, 7]);
+        backoff.record_rejection(now);
+        assert_eq!(compute_delays_ms(&backoff), [400, 407]);
     }
 }

@@ -242,11 +242,12 @@ impl<C> PeerTable<C> {
         peer.has_aborted_connection = matches!(error, Some(TransportError::Io(_)));
         if peer.connections.is_empty() {
             let was_stable = now >= ended.established_at + STABLE_CONNECTION_AGE;
-            peer.backoff.record_failure(
-                now,
-                error.is_some_and(TransportError::is_network_failure),
-                was_stable,
-            );
+            let is_network_failure = error.is_some_and(TransportError::is_network_failure);
+            // In a full mesh, the peer dials by itself once it admits this node.
+            match self.limits.is_full_mesh && !is_network_failure && !was_stable {
+                true => peer.backoff.record_rejection(now),
+                false => peer.backoff.record_failure(now, is_network_failure, was_stable),
+            }
             self.update_peer(id);
         } else {
             self.actions.push_back((id, Action::Flush));

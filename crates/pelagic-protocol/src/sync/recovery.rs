@@ -14,6 +14,10 @@ use crate::types::message::{Lane, Message, PeerStatus};
 const MAX_INTERVAL_MULTIPLE: u32 = 4;
 /// A stage continues while one in this many peers has replied within half of its duration.
 const PROGRESS_DIVISOR: usize = 16;
+/// How often [`Stage::Remaining`] is repeated at most.
+const MAX_REPETITION_COUNT: u32 = 5;
+/// It is repeated if more than one in this many peers has answered, and so admits this validator.
+const ADMISSION_DIVISOR: usize = 16;
 
 pub(crate) struct Recovery {
     poll: RecoveryPoll,
@@ -23,6 +27,7 @@ pub(crate) struct Recovery {
     replied_at: BTreeMap<PeerId, Duration>,
     poll_at: Duration,
     poll_count: u32,
+    repetition_count: u32,
     stage: Stage,
 }
 
@@ -47,6 +52,7 @@ impl Recovery {
             replied_at: BTreeMap::new(),
             poll_at: context.now,
             poll_count: 0,
+            repetition_count: 0,
             stage: Stage::Successors { duration },
         }
     }
@@ -88,7 +94,13 @@ impl Recovery {
                 }
                 Stage::Remaining { .. } => {
                     self.poll_peers(context, peers, Lane::Certification);
-                    self.stage = Stage::Background;
+                    let answer_count = admitted.iter().filter(|peer| !self.poll.awaits_peer(peer)).count();
+                    match answer_count > admitted.len() / ADMISSION_DIVISOR
+                        && self.repetition_count < MAX_REPETITION_COUNT
+                    {
+                        true => self.repetition_count += 1,
+                        false => self.stage = Stage::Background,
+                    }
                 }
                 Stage::Background => {
                     self.poll_peers(context, peers.chain(contacts), Lane::Background);
@@ -189,5 +201,19 @@ mod tests {
             };
             assert_eq!((&recipients[..], lane), (expected, Lane::Certification));
         }
+    }
+
+    #[test]
+    fn admitted_validator_postpones_the_background_lane() {
+        let mut context = Fixture::new(4).create_context(0);
+        let mut recovery = Recovery::new(&mut context);
+        let status = PeerStatus::new(recovery.poll.get_nonce(), Default::default());
+        recovery.poll.record_reply(context.admitted_peers[0], status);
+        let background_index = (0..20).position(|_| {
+            context.now += Duration::from_secs(10);
+            recovery.repeat_polls(&mut context, std::iter::empty());
+            matches!(context.poll_effect(), Some(Effect::Send { lane: Lane::Background, .. }))
+        });
+        assert_eq!(background_index, Some(7));
     }
 }
