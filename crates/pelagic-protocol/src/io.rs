@@ -103,6 +103,8 @@ pub enum Effect {
     PublishHeight(u64),
     /// Replaces the set of admitted peers and their addresses.
     SetPeers(Vec<(PeerId, String)>),
+    /// Names the address of this validator in the newest committee or roster that lists it.
+    SetOwnAddress(String),
     /// Stores the trust anchor durably beside the identity keys. Emitted when `Startup::anchor` was `None`.
     SaveAnchor(TrustAnchor),
     /// Stops the node: it would not start again either.
@@ -147,8 +149,6 @@ pub enum Event {
     DealerDisqualified { dealer: u16, complainer: u16 },
     /// Signed proof of a member's misbehavior became durable.
     EvidenceStored { id: EvidenceId },
-    /// The newest committee or roster that lists this validator gives it this `address`.
-    Listed { address: String },
     /// A share became durable.
     ShareStored { transcript_root: Hash },
     /// A share or decryption key was erased.

@@ -69,7 +69,6 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics) {
             metrics.offenses.inc();
             warn!(%id, "stored proof of a member's misbehavior; see /v1/evidence");
         }
-        Event::Listed { .. } => {}
         Event::ShareStored { transcript_root } => info!(%transcript_root, "stored a share"),
         Event::SecretErased { name } => {
             metrics.erased_secrets.inc();

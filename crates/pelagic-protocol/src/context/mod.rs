@@ -235,6 +235,9 @@ impl Context {
     /// Reports `peer`, which also bans it for a while.
     pub fn report_misbehavior(&mut self, peer: PeerId, reason: Misbehavior) {
         debug_assert_ne!(peer, self.own_peer, "this validator rejected its own message: {reason}");
+        if reason.causes_ban() {
+            self.outbox.push_offender(peer);
+        }
         self.report_event(Event::InvalidMessage { peer: Some(peer), reason });
     }
 }

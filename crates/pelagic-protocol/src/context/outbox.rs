@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::io::Effect;
 use crate::timer::{Timer, TimerTable};
+use crate::types::identifiers::PeerId;
 use crate::types::message::Message;
 
 #[derive(Default)]
@@ -12,6 +13,8 @@ pub(crate) struct Outbox {
     effects: VecDeque<Effect>,
     /// Messages that this validator sent to itself. They are checked like any other.
     local_messages: VecDeque<Message>,
+    /// The peers to ban.
+    offenders: VecDeque<PeerId>,
     timers: TimerTable,
 }
 
@@ -30,6 +33,14 @@ impl Outbox {
 
     pub fn push_local_message(&mut self, message: Message) {
         self.local_messages.push_back(message);
+    }
+
+    pub fn push_offender(&mut self, peer: PeerId) {
+        self.offenders.push_back(peer);
+    }
+
+    pub fn poll_offender(&mut self) -> Option<PeerId> {
+        self.offenders.pop_front()
     }
 
     pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {

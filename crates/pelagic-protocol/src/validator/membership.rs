@@ -1,4 +1,4 @@
-//! Finds out whether a validator that has lost its journal was a member of an earlier epoch.
+//! Whether this validator has been a member. After the loss of its journal, the history tells.
 
 use pelagic_certificate::Certificate;
 
@@ -7,10 +7,16 @@ use crate::job::{JobQueue, JobResult};
 use crate::replica::{ControlState, Replica};
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::committee::Committee;
+use crate::types::record::Record;
+
+pub(super) struct Membership {
+    has_been_member: bool,
+    search: MembershipSearch,
+}
 
 /// Goes through the committees that the history names, from the newest epoch to the oldest.
 #[derive(Default)]
-pub(super) enum MembershipSearch {
+enum MembershipSearch {
     #[default]
     Unstarted,
     /// A job reads a certificate, or no epoch is left.
@@ -21,9 +27,43 @@ pub(super) enum MembershipSearch {
     },
 }
 
+impl Membership {
+    pub fn new(has_been_member: bool) -> Self {
+        Self { has_been_member, search: MembershipSearch::default() }
+    }
+
+    pub fn has_been_member(&self) -> bool {
+        self.has_been_member
+    }
+
+    /// Looks for this validator in the newest committee.
+    pub fn observe_log(&mut self, replica: &mut Replica) {
+        if !self.has_been_member && replica.get_log().get_current_epoch().own_index.is_some() {
+            self.record_membership(replica);
+        }
+    }
+
+    /// Looks for this validator in the earlier committees.
+    pub fn search_history(&mut self, context: &mut Context, replica: &mut Replica) {
+        if !self.has_been_member && self.search.poll_membership(context, replica) {
+            self.record_membership(replica);
+        }
+    }
+
+    /// Takes in the `committee_root` that the history names for `epoch`.
+    pub fn handle_committee_root(&mut self, epoch: u64, committee_root: Hash) {
+        self.search = MembershipSearch::Fetching { epoch, committee_root };
+    }
+
+    fn record_membership(&mut self, replica: &mut Replica) {
+        self.has_been_member = true;
+        replica.get_signer_mut().append_record(&Record::Membership);
+    }
+}
+
 impl MembershipSearch {
     /// Returns whether a committee lists this validator.
-    pub fn poll_membership(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
+    fn poll_membership(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
         let schedule = *replica.get_schedule();
         let ControlState { signer, ledger, objects, .. } = replica.borrow_control_state();
         let searched_epoch = match *self {
