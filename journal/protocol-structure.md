@@ -21,3 +21,17 @@ against 0.1's logic only as a patch ([coordinated-adversary.md](coordinated-adve
 - One fetch per hash, shared by all who announce it, let a liar misdirect it ([protocol-review.md](protocol-review.md)).
 - The crate did not shrink. It has about 15,000 lines with its unit tests, against 10,000, and now includes
   completions, endorsements, evidence, monitoring and the reading of 0.1's data.
+
+## Private shared state in 0.3
+
+`Replica` and `Context` had become the new shared state, with 14 public fields.
+
+| option | result |
+| --- | --- |
+| Pass `&Environment` and `&mut Outbox` separately | Not built: about 170 signatures would change, and most would take both. |
+| **`Context` dereferences to a read-only `Environment`; the validator holds a `RootContext`** | No signature changed. A component cannot set the time or the peers, or drain the outbox. |
+| **Accessors on `Replica`** | The ledger and the blocks change only through its methods. The signer, the log and the objects are still lent mutably to the control path. |
+
+The control log was split into its applied state, its replay and its pending change, and the validator lost its routing,
+admission and membership. The traces of 25 seeds were identical before and after each step. Member indices, epochs and
+roots still have no types of their own.

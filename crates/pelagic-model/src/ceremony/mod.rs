@@ -1,6 +1,6 @@
 //! A model of the control log and its replay, key selection, activation and erasure.
 //!
-//! This file has the initial states, and the actions that a state enables. It follows `reconfiguration::agenda` and
+//! This file has the initial states, and the actions that a state enables. It follows `reconfiguration::schedule` and
 //! `dkg::drafts`.
 
 mod log;

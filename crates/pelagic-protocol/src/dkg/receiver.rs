@@ -26,11 +26,12 @@ impl Receiver {
 
     /// K3: starts the job that checks the new dealings of `items`, if this validator has the key that the Open names.
     pub fn check_dealings(&mut self, context: &mut Context, signer: &Signer, items: &ItemStore) {
+        if self.is_checking {
+            return;
+        }
         let (index, named_key) =
             (self.index, self.parameters.open.keys[usize::from(self.index)].get_encryption_key());
-        let key =
-            named_key.filter(|_| !self.is_checking).and_then(|key| signer.get_keys().find_receiver_key(&key));
-        let Some(key) = key else { return };
+        let Some(key) = named_key.and_then(|key| signer.get_keys().find_receiver_key(&key)) else { return };
         let dealers = (0..self.parameters.dealers.get_size())
             .filter(|dealer| !self.acknowledgements.contains_key(dealer));
         let dealings: Vec<Arc<Dealing>> =

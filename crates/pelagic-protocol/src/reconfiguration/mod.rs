@@ -1,6 +1,5 @@
 //! The control log: which committee and sharing serve each epoch, and how an entry gets its endorsements.
 
-mod agenda;
 mod applied_log;
 mod candidate;
 mod candidates;
@@ -10,10 +9,11 @@ mod log;
 mod rank;
 mod refreshes;
 mod replay;
+mod schedule;
 mod succession;
 
-pub(crate) use agenda::{OpenPlan, find_upcoming_handoff, list_entry_candidates, poll_open_plan};
 pub(crate) use applied_log::{AppliedChange, RunningCeremony};
 pub(crate) use candidates::{Candidates, EntryKind};
 pub(crate) use draft_source::{DraftSource, Preparation};
 pub(crate) use log::ControlLog;
+pub(crate) use schedule::{OpenPlan, find_upcoming_handoff, list_entry_candidates, poll_open_plan};

@@ -138,17 +138,17 @@ mod tests {
         let fixture = Fixture::new(4);
         let mut context = fixture.create_context(0);
         let mut log = fixture.create_log(&context, &MemoryStore::default());
-        let mut find_agenda = |log: &ControlLog, height| {
+        let mut find_due_entries = |log: &ControlLog, height| {
             let kind = poll_open_plan(&mut context, log, Height(height), false).map(|plan| plan.header.kind);
             (kind, list_entry_candidates(log, &fixture.genesis.schedule, Height(height)).len())
         };
         let (refresh, handoff) = ((Some(CeremonyKind::Refresh), 0), (Some(CeremonyKind::Handoff), 0));
-        assert_eq!([1, 2].map(|height| find_agenda(&log, height)), [refresh, (None, 0)]);
+        assert_eq!([1, 2].map(|height| find_due_entries(&log, height)), [refresh, (None, 0)]);
         log.record_final(&fixture.create_final(1).body);
-        let agendas = [50, 51, 62, 63, 96, 97].map(|height| find_agenda(&log, height));
-        assert_eq!(agendas, [refresh, (None, 0), (None, 0), handoff, handoff, (None, 1)]);
+        let due_entries = [50, 51, 62, 63, 96, 97].map(|height| find_due_entries(&log, height));
+        assert_eq!(due_entries, [refresh, (None, 0), (None, 0), handoff, handoff, (None, 1)]);
         assert_eq!(log.submit_roster(1, fixture.genesis.committee.clone()), Ok(true));
-        assert_eq!(find_agenda(&log, 51), handoff);
+        assert_eq!(find_due_entries(&log, 51), handoff);
     }
 
     #[test]
