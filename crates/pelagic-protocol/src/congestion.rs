@@ -17,6 +17,9 @@ const MEDIAN_PEER_COUNT: usize = 21;
 /// For how long a sample counts toward the median.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
 
+/// The driver samples another peer at least this often.
+const PROBE_INTERVAL: Duration = Duration::from_millis(125);
+
 /// The minimum over the current and the preceding period.
 struct WindowedMinimum {
     started_at: Duration,
@@ -47,19 +50,13 @@ impl WindowedMinimum {
 struct Path {
     base: WindowedMinimum,
     recent: WindowedMinimum,
+    sampled_at: Duration,
 }
 
 impl Path {
     fn get_queueing_delay(&self) -> Duration {
         self.recent.get_minimum().saturating_sub(self.base.get_minimum())
     }
-}
-
-/// Returns the upper median, or zero without `delays`. With the lower one, a peer on the same host would hide the queue
-/// from a validator that reaches only one other.
-fn compute_median(mut delays: Vec<Duration>) -> Duration {
-    delays.sort_unstable();
-    delays.get(delays.len() / 2).copied().unwrap_or_default()
 }
 
 struct DelaySample {
@@ -80,9 +77,10 @@ impl CongestionSignal {
         let Some(path) = self.paths.get_mut(&peer) else {
             // A first sample has no base to be compared with.
             let [base, recent] = [(); 2].map(|()| WindowedMinimum::new(now, round_trip));
-            self.paths.insert(peer, Path { base, recent });
+            self.paths.insert(peer, Path { base, recent, sampled_at: now });
             return;
         };
+        path.sampled_at = now;
         path.base.record_sample(now, round_trip, BASE_PERIOD);
         path.recent.record_sample(now, round_trip, RECENT_PERIOD);
         let queueing_delay = path.get_queueing_delay();
@@ -96,22 +94,36 @@ impl CongestionSignal {
         self.paths.retain(|peer, _| peers.binary_search(peer).is_ok());
     }
 
-    /// Returns the median of the recent samples.
+    /// Returns the upper median of the recent samples, or zero without any. With the lower one, a peer on the same host
+    /// would hide the queue from a validator that reaches only one other.
     pub fn compute_queueing_delay(&self, now: Duration) -> Duration {
-        let samples = self.samples.iter().take_while(|sample| now < sample.sampled_at + SAMPLE_LIFETIME);
-        compute_median(samples.map(|sample| sample.queueing_delay).collect())
+        let mut delays = Vec::from_iter(self.iterate_recent_samples(now).map(|sample| sample.queueing_delay));
+        delays.sort_unstable();
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
 
-    /// Returns the part of that delay which the median of all peers sampled within `lifetime` confirms. It reacts slowly
-    /// in a large committee, but `f` peers cannot raise it even by chance.
-    pub fn compute_confirmed_delay(&self, now: Duration, lifetime: Duration) -> Duration {
-        let paths = self.paths.values().filter(|path| now < path.recent.started_at + lifetime);
-        compute_median(paths.map(Path::get_queueing_delay).collect()).min(self.compute_queueing_delay(now))
+    /// Returns the highest queueing delay among the `peer_count` peers with the lowest, or the median if fewer answer.
+    /// So it shows one slow host that a quorum needs, and no peer that it does not need can raise it.
+    pub fn compute_quorum_delay(&self, now: Duration, peer_count: usize) -> Duration {
+        let median = self.compute_queueing_delay(now);
+        let recent_since = self.iterate_recent_samples(now).last().map_or(now, |sample| sample.sampled_at);
+        let lifetime = SAMPLE_LIFETIME + PROBE_INTERVAL * self.paths.len() as u32;
+        let paths = self.paths.values().filter(|path| now < path.sampled_at + lifetime);
+        // The queue of an older sample may have drained since.
+        let mut delays = Vec::from_iter(paths.map(|path| match path.sampled_at >= recent_since {
+            true => path.get_queueing_delay(),
+            false => path.get_queueing_delay().min(median),
+        }));
+        if delays.len() < peer_count { median } else { *delays.select_nth_unstable(peer_count - 1).1 }
     }
 
-    /// Returns about when `peer` was last sampled.
+    fn iterate_recent_samples(&self, now: Duration) -> impl Iterator<Item = &DelaySample> {
+        self.samples.iter().take_while(move |sample| now < sample.sampled_at + SAMPLE_LIFETIME)
+    }
+
+    /// Returns when `peer` was last sampled.
     pub fn find_sample_time(&self, peer: &PeerId) -> Option<Duration> {
-        Some(self.paths.get(peer)?.recent.started_at)
+        Some(self.paths.get(peer)?.sampled_at)
     }
 
     /// Returns the round trip to `peer` without queueing, if it was ever sampled.
@@ -150,14 +162,17 @@ mod tests {
     }
 
     #[test]
-    fn majority_of_the_recent_samples_does_not_raise_the_confirmed_delay() {
+    fn quorum_delay_shows_slow_peers_only_if_the_quorum_needs_one() {
         let mut signal = CongestionSignal::default();
         record_batch(&mut signal, 0, &[80; 60]);
-        for (second, slow_count, expected_ms) in [(1, 20, 0), (2, 30, 300)] {
-            assert_eq!(record_batch(&mut signal, second * 1000, &vec![380; slow_count]), 300);
-            let delay = signal.compute_confirmed_delay(Duration::from_secs(second), Duration::from_secs(60));
-            assert_eq!(delay.as_millis(), expected_ms);
-        }
+        let mut measure_delay = |second, round_trips_ms: &[u64]| {
+            record_batch(&mut signal, second * 1000, round_trips_ms);
+            signal.compute_quorum_delay(Duration::from_secs(second), 40).as_millis()
+        };
+        assert_eq!(measure_delay(1, &[380; 20]), 0, "a third of the peers has most recent samples");
+        assert_eq!(measure_delay(2, &[380; 21]), 300);
+        assert_eq!(measure_delay(8, &[]), 0, "the samples are old");
+        assert_eq!(measure_delay(20, &[&[380][..], &[80; 39]].concat()), 300, "a third is absent");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! How agreement reacts to this validator's own queues (C10). Each of its timeouts causes further messages, so they all
+//! How agreement reacts to queues (C10). Each of its timeouts causes further messages, so they all
 //! grow with the queueing delay.
 
 use std::time::Duration;
@@ -8,6 +8,18 @@ use crate::timer::Timer;
 
 /// The highest multiple of its configured value that a delay reaches.
 const MAX_FACTOR: f64 = 16.0;
+
+/// `f` peers can sometimes fake this validator's own queue. A view change may need every correct member, so within
+/// P6's limit only the quorum's delay counts.
+fn compute_queueing_delay(context: &Context) -> Duration {
+    let own_delay = if context.is_lagging() { context.get_queueing_delay() } else { Duration::ZERO };
+    context.compute_quorum_delay().max(own_delay)
+}
+
+/// Returns whether additional messages would lengthen a queue, of this validator or of one that the quorum needs.
+pub(crate) fn is_overloaded(context: &Context) -> bool {
+    context.is_congested() || context.compute_quorum_delay() > context.config.max_round_trip / 2
+}
 
 /// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
 /// delay were part of `max_round_trip`.
@@ -20,11 +32,8 @@ pub(crate) fn poll_scaled_delay(
     if !context.poll_deadline(timer, start + delay) {
         return false;
     }
-    // A view change may need every correct member, so within P6's limit no faked queue may delay one.
-    let queueing_delay =
-        if context.is_lagging() { context.get_queueing_delay() } else { context.compute_confirmed_delay() };
     let max_round_trip = context.config.max_round_trip;
-    let factor = (1.0 + queueing_delay.div_duration_f64(max_round_trip)).min(MAX_FACTOR);
+    let factor = (1.0 + compute_queueing_delay(context).div_duration_f64(max_round_trip)).min(MAX_FACTOR);
     // The queue may drain before the scaled deadline.
     context.poll_deadline(timer, (start + delay.mul_f64(factor)).min(context.now + max_round_trip / 5))
 }
@@ -36,8 +45,8 @@ mod tests {
     use crate::types::identifiers::PeerId;
 
     #[test]
-    fn queue_extends_a_delay_up_to_a_limit_if_most_peers_confirm_it_or_finality_lags() {
-        let (fixture, peers) = (Fixture::new(4), Vec::from_iter((0..60).map(|byte| PeerId([byte; 32]))));
+    fn queue_extends_a_delay_up_to_a_limit_if_it_delays_the_quorum_or_finality_lags() {
+        let (fixture, peers) = (Fixture::new(61), Vec::from_iter((0..60).map(|byte| PeerId([byte; 32]))));
         let list_samples = |count: usize, round_trip_ms| {
             Vec::from_iter(peers[..count].iter().map(|peer| (*peer, Duration::from_millis(round_trip_ms))))
         };

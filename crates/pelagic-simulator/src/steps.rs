@@ -80,7 +80,7 @@ fn execute_step(simulation: &mut Simulation, step: Step) {
         Step::WithholdBlocks(round_count) => simulation.withhold_blocks(round_count),
         Step::RequireDrain => check_backlog_drains(simulation),
         Step::RequireLatency => {
-            add_ceremony_rate(simulation.parameters.get_hardware());
+            add_ceremony_rate(&mut simulation.parameters);
             check_further_latency(simulation);
         }
         Step::GoSilent => {
