@@ -7,6 +7,7 @@ use std::time::Duration;
 use pelagic_dkg::Dealing;
 
 use super::item_store::{Announcement, ItemStore};
+use super::registry::compute_window;
 use super::window::Window;
 use crate::context::Context;
 use crate::io::{CeremonyStep, Event};
@@ -173,7 +174,7 @@ impl Dealer {
             next_height,
             arrived_count,
             missing_count,
-            context.get_phase_window(),
+            compute_window(context, &self.parameters.open.header),
         ) {
             return;
         }

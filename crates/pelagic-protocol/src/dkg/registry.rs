@@ -49,7 +49,7 @@ pub(super) enum KeyDemand {
     Refresh,
 }
 
-fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
+pub(super) fn compute_window(context: &Context, header: &OpenHeader) -> Duration {
     let is_genesis = header.kind == CeremonyKind::Genesis;
     context.get_phase_window() * if is_genesis { context.config.genesis_window_count } else { 1 }
 }

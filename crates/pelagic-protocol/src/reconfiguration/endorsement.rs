@@ -28,6 +28,8 @@ use crate::types::statement::{Claim, Ticket, compute_tier};
 
 /// How many drafts of one proposer are considered.
 const MAX_DRAFT_COUNT: usize = 2;
+/// By how much the slowest endorser of a quorum may exceed this validator's time for a check.
+const CHECK_DURATION_MULTIPLE: u32 = 2;
 
 /// What one proposer has used. Nothing that it sends resets this.
 struct Account {
@@ -66,6 +68,8 @@ pub(super) struct Endorser {
     ready_at: Option<Duration>,
     /// The first announced draft that equaled the one which this validator would build.
     matching_draft: Option<Hash>,
+    /// When the first check of a draft started, and when it ended.
+    first_check: Option<(Duration, Option<Duration>)>,
     first_endorsed_at: Option<Duration>,
     best_endorsed: Option<Hash>,
     is_contested: bool,
@@ -82,6 +86,7 @@ impl Endorser {
             verdicts: BTreeMap::new(),
             ready_at: None,
             matching_draft: None,
+            first_check: None,
             first_endorsed_at: None,
             best_endorsed: None,
             is_contested: false,
@@ -100,6 +105,14 @@ impl Endorser {
     /// Returns whether a draft that is not known to be invalid is being considered.
     pub fn is_contested(&self) -> bool {
         self.is_contested
+    }
+
+    /// R2: returns the multiple of `D` that the drafts being considered may need for a quorum. On busy processors,
+    /// further drafts would only slow them down.
+    pub fn estimate_slowdown(&self, context: &Context) -> f64 {
+        let Some((start, end)) = self.first_check.filter(|_| self.is_contested) else { return 1.0 };
+        let duration = (end.unwrap_or(context.now) - start) * CHECK_DURATION_MULTIPLE;
+        duration.div_duration_f64(compute_endorsement_delay(context)).max(1.0)
     }
 
     /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
@@ -156,6 +169,9 @@ impl Endorser {
 
     pub fn handle_verdict(&mut self, now: Duration, draft: Hash, checked: Option<CheckedEntry>) {
         let Some(verdict) = self.verdicts.get_mut(&draft) else { return };
+        if let Some((_, end)) = &mut self.first_check {
+            end.get_or_insert(now);
+        }
         if checked.is_some() {
             self.first_endorsed_at.get_or_insert(now);
         }
@@ -284,6 +300,7 @@ impl Endorser {
         match source.prepare_check(context, downloader, &self.drafts[&hash], proposer) {
             Preparation::Ready(check) if is_idle => {
                 self.verdicts.insert(hash, Verdict::Pending);
+                self.first_check.get_or_insert((context.now, None));
                 context.spawn_job(JobQueue::Arithmetic, move |store| {
                     Ok(CeremonyResult::DraftChecked { position, draft: hash, checked: check(store)? })
                 });

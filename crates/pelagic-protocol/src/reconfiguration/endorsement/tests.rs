@@ -1,7 +1,8 @@
 use super::*;
 use crate::job::JobResult;
 use crate::reconfiguration::candidate::CandidateProposer;
-use crate::test_support::{Fixture, MemoryStore, run_jobs};
+use crate::test_support::{Fixture, MemoryStore, run_jobs, take_messages};
+use crate::types::bytes::Bytes;
 use crate::types::entry::CompleteDealing;
 
 /// The downloads of the draft with this number never finish.
@@ -178,4 +179,42 @@ fn later_proposer_repeats_the_endorsed_draft() {
         &mut Source { own_number: OWN },
     );
     assert_eq!(endorser.accounts[&endorser.ranking[9]].drafts, [create_draft(1).compute_hash()]);
+}
+
+#[test]
+fn slow_check_postpones_the_turn() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, 1);
+    let (Harness { fixture, mut context, mut endorser }, source) = (harness, &mut Source { own_number: OWN });
+    endorser.advance_drafts(&mut context, &mut Downloader::default(), source);
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    let turn_s = (0..20).find(|now_s| {
+        context.now = Duration::from_secs(*now_s);
+        if *now_s == 4 {
+            let hash = create_draft(1).compute_hash();
+            let checked = CheckedEntry::new_unchecked(hash, &fixture.create_epochs());
+            endorser.handle_verdict(context.now, hash, Some(checked));
+        }
+        proposer.advance_turn(&mut context, &mut endorser, source);
+        endorser.accounts.len() == 2
+    });
+    assert_eq!(turn_s, Some(8));
+}
+
+#[test]
+fn announcement_is_repeated_to_an_endorser_only_for_a_second_draft() {
+    let Harness { fixture, mut context, mut endorser } = Harness::new();
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 0));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let counts = [(0, POISONED), (1, POISONED), (2, 1), (3, 1), (4, 1)].map(|(now_s, own_number)| {
+        context.now = Duration::from_secs(now_s);
+        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+        proposer.collect_endorsements(&mut context, &fixture.genesis.committee);
+        (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
+        take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
+    });
+    assert_eq!(counts, [9, 6, 6, 9, 9]);
 }
