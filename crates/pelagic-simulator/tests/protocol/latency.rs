@@ -8,7 +8,9 @@ use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message};
 use pelagic_simulator::{LATENCY_LIMIT, Parameters, Placement, Plan, Scenario, Simulation, Step};
 
-use crate::support::{get_agreement, record_traffic, wait_for_height};
+use crate::support::{
+    create_block, get_agreement, record_traffic, stop_chain_at, submit_to_all, wait_for_height,
+};
 
 /// Returns ten validators with as many collectors as dishonest members, so that those can hold all of them.
 fn create_parameters(behavior: Behavior) -> Parameters {
@@ -216,4 +218,19 @@ fn deputies_keep_a_collector_in_each_region() {
     wait_for_height(&mut simulation, 64);
     let max_latency = measure_max_latency(&mut simulation, 16);
     assert!(max_latency < Duration::from_millis(440), "{max_latency:?}");
+}
+
+#[test]
+fn lost_vote_of_an_exact_quorum_starts_no_view() {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    stop_chain_at(&mut simulation, 3);
+    simulation.crash_node(3);
+    let (started_at, height) = (simulation.now, simulation.get_final_height().unwrap());
+    simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
+    let parent_hash = simulation.get_certified_hash(height).unwrap();
+    submit_to_all(&mut simulation, create_block(height + 1, 1000, 1, parent_hash));
+    simulation.advance_time(simulation.parameters.config.vote_timeout / 2);
+    simulation.set_message_filter(|_| true);
+    wait_for_height(&mut simulation, height + 1);
+    assert_eq!(simulation.get_counter("view_changes"), 0, "after {:?}", simulation.now - started_at);
 }
