@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::overload::poll_scaled_delay;
+use crate::overload::{is_overloaded, poll_scaled_delay};
 use crate::timer::Timer;
 
 /// From this many expiries, a position counts as stalled.
@@ -35,7 +35,7 @@ impl Pacemaker {
             count => context.config.min_retry_interval * (1 << (count - 1).min(MAX_DOUBLING_COUNT)),
         };
         // The votes do not wait for the parent, unless both wait in one queue.
-        let has_waited_for_parent = step_count > 0 || context.is_congested();
+        let has_waited_for_parent = step_count > 0 || is_overloaded(context);
         let parent_delay =
             if has_waited_for_parent { context.config.min_retry_interval } else { Duration::ZERO };
         if !poll_scaled_delay(context, Timer::Agreement, started_at, delay)

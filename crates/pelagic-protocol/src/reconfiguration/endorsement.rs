@@ -30,6 +30,8 @@ use crate::types::statement::{Claim, Ticket, compute_tier};
 const MAX_DRAFT_COUNT: usize = 2;
 /// By how much the slowest endorser of a quorum may exceed this validator's time for a check.
 const CHECK_DURATION_MULTIPLE: u32 = 2;
+/// A check may also have been slow because the process was paused.
+const MAX_SLOWDOWN: f64 = 8.0;
 
 /// What one proposer has used. Nothing that it sends resets this.
 struct Account {
@@ -112,7 +114,7 @@ impl Endorser {
     pub fn estimate_slowdown(&self, context: &Context) -> f64 {
         let Some((start, end)) = self.first_check.filter(|_| self.is_contested) else { return 1.0 };
         let duration = (end.unwrap_or(context.now) - start) * CHECK_DURATION_MULTIPLE;
-        duration.div_duration_f64(compute_endorsement_delay(context)).max(1.0)
+        duration.div_duration_f64(compute_endorsement_delay(context)).clamp(1.0, MAX_SLOWDOWN)
     }
 
     /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.

@@ -204,17 +204,19 @@ fn slow_check_postpones_the_turn() {
 }
 
 #[test]
-fn announcement_is_repeated_to_an_endorser_only_for_a_second_draft() {
+fn endorsers_get_every_fourth_announcement_of_each_draft() {
     let Harness { fixture, mut context, mut endorser } = Harness::new();
     let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 0));
     let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
     endorser.record_readiness(Duration::ZERO);
-    let counts = [(0, POISONED), (1, POISONED), (2, 1), (3, 1), (4, 1)].map(|(now_s, own_number)| {
-        context.now = Duration::from_secs(now_s);
-        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
-        proposer.collect_endorsements(&mut context, &fixture.genesis.committee);
-        (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
-        take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
-    });
-    assert_eq!(counts, [9, 6, 6, 9, 9]);
+    let counts = [(0, POISONED), (1, POISONED), (2, 1), (3, 1), (4, 1), (5, 1), (6, 1), (7, 1)].map(
+        |(now_s, own_number)| {
+            context.now = Duration::from_secs(now_s);
+            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+            proposer.collect_endorsements(&mut context, &fixture.genesis.committee);
+            (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
+            take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
+        },
+    );
+    assert_eq!(counts, [9, 6, 6, 9, 6, 6, 6, 9]);
 }
