@@ -84,6 +84,11 @@ impl Context {
         self.outbox.set_timer(timer, deadline.max(self.now + min_delay));
     }
 
+    /// Like [`Self::set_timer`], without batching.
+    pub fn set_exact_timer(&mut self, timer: Timer, deadline: Duration) {
+        self.outbox.set_timer(timer, deadline);
+    }
+
     /// Makes `timer` expire at once.
     pub fn trigger_timer(&mut self, timer: Timer) {
         self.outbox.set_timer(timer, self.now);
