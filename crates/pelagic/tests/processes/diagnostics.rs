@@ -197,7 +197,7 @@ fn connected_joiner_is_not_counted_as_a_reachable_member() {
                 status["connected_peers"] == 2 && status["problems"][0]["code"] == code
             });
         let message = status["problems"][0]["message"].as_str().unwrap();
-        assert!(message.contains("2 of 4 members are reachable"), "{message}");
+        assert!(message.contains("2 of 4 members are connected"), "{message}");
         network.kill_nodes([1]);
         network.start_nodes([1]);
     }
