@@ -7,6 +7,7 @@ use pelagic_dishonest::Behavior;
 
 use crate::network::MAX_REGIONAL_JITTER;
 use crate::parameters::Parameters;
+use crate::percentiles::Percentiles;
 use crate::plan::{Placement, Plan};
 use crate::simulation::Simulation;
 
@@ -114,21 +115,10 @@ fn await_publication(simulation: &mut Simulation, height: u64) {
     }
 }
 
-impl Measurement {
-    /// Returns the latency that `percent` of the samples do not exceed.
-    pub fn get_percentile(&self, percent: usize) -> Duration {
-        self.latencies[(self.latencies.len() * percent).div_ceil(100) - 1]
-    }
-}
-
 impl fmt::Display for Measurement {
     /// Writes the cells of a Markdown table row.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [median, tail, maximum] = [50, 99, 100].map(|percent| self.get_percentile(percent).as_millis());
-        write!(
-            formatter,
-            "{median} / {tail} / {maximum} | {} | {}%",
-            self.messages_per_height, self.variant_percent
-        )
+        let percentiles = Percentiles::from_latencies(self.latencies.clone());
+        write!(formatter, "{percentiles} | {} | {}%", self.messages_per_height, self.variant_percent)
     }
 }

@@ -6,7 +6,9 @@ use pelagic_dishonest::{Behavior, DeadlockTarget};
 use pelagic_protocol::Config;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message};
-use pelagic_simulator::{LATENCY_LIMIT, Parameters, Placement, Plan, Scenario, Simulation, Step};
+use pelagic_simulator::{
+    LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Scenario, Simulation, Step,
+};
 
 use crate::support::{
     create_block, get_agreement, record_traffic, stop_chain_at, submit_to_all, wait_for_height,
@@ -47,7 +49,8 @@ fn heights_are_timely_in_three_regions() {
     ] {
         let measurement = scenario.measure_latency(create_parameters(Behavior::Silent), 10);
         assert!(measurement.latencies.len() >= 70, "{scenario:?}");
-        assert!(measurement.get_percentile(50) > Duration::from_millis(120), "{scenario:?}: {measurement}");
+        let median = Percentiles::from_latencies(measurement.latencies.clone()).median;
+        assert!(median > Duration::from_millis(120), "{scenario:?}: {measurement}");
     }
 }
 
