@@ -151,6 +151,8 @@ pub(crate) fn restore_replica(
             replica.ledger.insert_certificate(certificate);
         }
     }
+    // The first vote quorum needs these keys. On a busy host, it would wait seconds for a low-priority job.
+    replica.get_certifying_epoch().committee.get_vote_keys();
     Ok((replica, has_been_member))
 }
 
