@@ -71,3 +71,38 @@ concerned 4 of 1,134 switches.
 
 The seeded search found that a member that has missed the genesis can verify no certificate, and never followed. It now follows
 `f + 1` genesis members.
+
+## The pause of 0.3
+
+The same command with H = 30, alone on 32 cores without AVX-512 IFMA. The processors were saturated throughout, so the pause
+is work, not a wait. The logs give the seconds at which 267 validators had completed each step. Each row is one run, and equal
+configurations differed by up to 0.9 s. The runs without any change timed out before the switch, so the first row is the
+nearest baseline.
+
+| changes | switched | started | recovered | pause |
+| --- | --- | --- | --- | --- |
+| I | 0.6 | 2.1 | 6.0 | 8.0 |
+| P | 0.6 | 2.6 | 6.6 | 8.9* |
+| I, P | 0.6 | 2.2 | 5.6 | 7.6 |
+| I, P, F | 0.7; 0.5 | 2.6; 2.2 | 5.0; 4.3 | 8.0*; 6.3; 7.1 with a profiler |
+| I, P, F, D | 0.7 | 1.5 | 4.9 | 7.7* |
+| I, P, F, D, R | 0.6 | 1.5 | 3.8 | 6.4* |
+| all but F | 0.5 | 1.8 | 4.2 | 5.8 |
+| all but P | 0.5 | 1.8 | 4.0 | 6.1 |
+| all | 0.5; 0.5 | 1.9; 1.7 | 3.9; 3.5 | 6.2; 5.3 with a profiler |
+
+In the runs marked *, other tenants of the host delayed the processors.
+
+- **I:** no inventory to all peers after recovery. Each connection already carries one.
+- **P:** the poll of the remaining peers waits while replies keep arriving. It came after 2 s, and dialed pairs whose first
+  handshake was still queued.
+- **F:** the first poll goes to 36% of the peers instead of half, which left about 60,000 of 79,800 pairs connected when a quorum had
+  recovered. The code uses 3/8. Its gain is within the noise. With over a ninth of the members absent, a restart of all now needs the second poll.
+- **D:** a stored committee's authentication keys are decoded after the start, and its vote keys without the subgroup check.
+- **R:** the 160,000 connections of both lanes close with a reset. The first second had 400,000 segments instead of 630,000.
+- **K:** the vote keys are decoded at the start. Their low-priority job starved, and the first vote quorum waited for it.
+
+The target of 5 s is missed on this processor. What remains: 1 s to end and execute 400 processes; 0.8 s to start them; 2 s of
+handshakes, with the portable X25519 ladder at 18% of the whole profile; and 2 s for the backlog of about 11 heights, which run
+concurrently and become final almost together. Certifying the first of them alone would end the pause sooner, but not the
+backlog; it was not measured. The guess that the successor's `--version` check mattered was not confirmed by the profile.
