@@ -58,7 +58,10 @@ impl Costs {
                 self.accounts.insert(index, Account { last_entry, ..Account::default() });
             }
             Effect::RunJob(job) if job.get_queue() == JobQueue::Arithmetic => {
-                self.charge_account(cluster, index, |account| account.job_count += 1);
+                self.charge_account(cluster, index, |account| {
+                    cluster.increment_counter("arithmetic_jobs");
+                    account.job_count += 1;
+                });
             }
             _ => {}
         }
@@ -115,10 +118,12 @@ impl Costs {
             Message::Response { request, payload } => {
                 for recipient in recipients {
                     self.charge_account(cluster, *recipient, |account| {
+                        if !account.requests.remove(&(sender, *request)) {
+                            return;
+                        }
+                        cluster.add_to_counter("ceremony_bytes", payload.len() as u64);
                         // A network that loses or delays responses causes any number of copies.
-                        if account.requests.remove(&(sender, *request))
-                            && (account.downloaded.insert(*request) || cluster.parameters.is_synchronous)
-                        {
+                        if account.downloaded.insert(*request) || cluster.parameters.is_synchronous {
                             account.downloaded_size += payload.len();
                         }
                     });
