@@ -164,6 +164,7 @@ impl Board {
                 if status == ItemStatus::Missing {
                     downloader.require_item(Download {
                         sponsor,
+                        is_draft_item: true,
                         ..Download::new(context, request, Priority::Ceremony, sponsor)
                     });
                 }

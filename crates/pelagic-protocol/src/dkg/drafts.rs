@@ -1,15 +1,16 @@
-//! Builds and checks the drafts of an Open (K1) and of an Activate (K5).
+//! Builds and checks the drafts of an Open (K1) and of an Activate (K5, K10).
 
 use std::collections::BTreeMap;
 
 use pelagic_dkg::Complaint;
 
 use super::board::{Board, Evidence};
+use super::confirmations::Confirmations;
 use super::registry::Registry;
 use super::selection::DealerSelection;
 use crate::context::Context;
 use crate::reconfiguration::{DraftSource, OpenPlan, Preparation};
-use crate::safety::{CheckedEntry, OpenInputs};
+use crate::safety::{CheckedCompletion, CheckedEntry, OpenInputs};
 use crate::sync::Downloader;
 use crate::types::entry::{CompleteDealing, Draft, Open, ReceiverKey};
 use crate::types::identifiers::Height;
@@ -28,6 +29,7 @@ pub(super) struct OpenDrafts<'a> {
 pub(super) struct ActivateDrafts<'a> {
     pub board: &'a mut Board,
     pub selection: &'a mut DealerSelection,
+    pub confirmations: &'a mut Confirmations,
     /// The valid complaints, by dealer.
     pub complaints: &'a BTreeMap<u16, Complaint>,
 }
@@ -120,6 +122,39 @@ impl DraftSource for ActivateDrafts<'_> {
         self.board.require_all_proofs(dealings)
     }
 
+    fn poll_replacement(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        draft: &Draft,
+    ) -> Option<Draft> {
+        let Draft::Activate { dealings, complaints } = draft else { return None };
+        let (items, quorum) = (&self.board.items, context.get_quorum());
+        let is_confirmed = |named: &CompleteDealing| self.confirmations.is_confirmed(items, named);
+        if !self.confirmations.has_conflict() || (complaints.is_empty() && dealings.iter().all(is_confirmed))
+        {
+            return None;
+        }
+        let qualified =
+            (0..context.get_committee_size()).filter(|dealer| !self.complaints.contains_key(dealer));
+        let names = Vec::from_iter(
+            qualified.filter_map(|dealer| items.find_announced_name(dealer)).filter(is_confirmed),
+        );
+        let is_verified = |named: &CompleteDealing| {
+            items.find_complete(named).is_some_and(CheckedCompletion::is_proof_verified)
+        };
+        let dealings = Vec::from_iter(names.iter().copied().filter(is_verified).take(quorum));
+        if dealings.len() == quorum {
+            return Some(Draft::Activate { dealings, complaints: Vec::new() });
+        }
+        let obtainable =
+            names.into_iter().filter(|named| !self.board.require_announced(context, downloader, *named));
+        if obtainable.count() < quorum {
+            self.confirmations.require_lists(context, downloader, &self.board.items);
+        }
+        None
+    }
+
     fn prepare_check(
         &mut self,
         context: &mut Context,
@@ -131,6 +166,7 @@ impl DraftSource for ActivateDrafts<'_> {
         if !is_well_formed(dealings, complaints, context.get_quorum()) {
             return Preparation::Invalid;
         }
+        self.confirmations.record_draft(&self.board.items, dealings, complaints);
         let Evidence { complete, mut accused } =
             match self.board.require_evidence(context, downloader, dealings, complaints, Some(proposer)) {
                 Preparation::Ready(evidence) => evidence,

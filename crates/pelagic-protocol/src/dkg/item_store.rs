@@ -8,7 +8,7 @@ use pelagic_crypto::sha256::compute_sha256;
 use pelagic_dkg::Dealing;
 
 use crate::safety::CheckedCompletion;
-use crate::types::bytes::Hash;
+use crate::types::bytes::{Hash, encode_value};
 use crate::types::completion::{CeremonyParameters, HashedCompletion};
 use crate::types::entry::CompleteDealing;
 use crate::types::message::Request;
@@ -45,6 +45,8 @@ pub(super) struct ItemStore {
     parameters: Arc<CeremonyParameters>,
     /// By dealer.
     announcements: Vec<Announcement>,
+    /// By dealer. Unlike an announcement, an entry is never replaced.
+    first_completions: Vec<Option<Hash>>,
     dealings: Items<Arc<Vec<u8>>, Arc<Dealing>>,
     completions: Items<HashedCompletion, CheckedCompletion>,
 }
@@ -71,6 +73,7 @@ impl ItemStore {
     pub fn new(parameters: Arc<CeremonyParameters>) -> Self {
         Self {
             announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
+            first_completions: vec![None; parameters.dealers.get_size().into()],
             parameters,
             dealings: Items::default(),
             completions: Items::default(),
@@ -83,6 +86,8 @@ impl ItemStore {
 
     /// A dealer has one dealing. After a restart it has another completion, which replaces one that was not downloaded.
     pub fn handle_announcement(&mut self, dealer: u16, announcement: Announcement) {
+        let first = &mut self.first_completions[usize::from(dealer)];
+        *first = first.or(announcement.completion);
         let known = &mut self.announcements[usize::from(dealer)];
         known.dealing = known.dealing.or(announcement.dealing);
         if announcement.completion.is_some()
@@ -128,6 +133,9 @@ impl ItemStore {
             Request::Completion(hash) => {
                 Some(self.completions.get(hash)?.get_valid()?.get_completion().encode())
             }
+            Request::CompletionList { ceremony, .. } if *ceremony == self.parameters.get_id() => {
+                Some(encode_value(&self.first_completions))
+            }
             _ => None,
         }
     }
@@ -143,6 +151,10 @@ impl ItemStore {
 
     pub fn get_announcement(&self, dealer: u16) -> Announcement {
         self.announcements.get(usize::from(dealer)).copied().unwrap_or_default()
+    }
+
+    pub fn get_first_completions(&self) -> &[Option<Hash>] {
+        &self.first_completions
     }
 
     /// Returns each dealer with what it has announced.

@@ -7,6 +7,7 @@ use pelagic_dkg::Complaint;
 
 use super::board::{Board, Evidence};
 use super::complaints::Complaints;
+use super::confirmations::Confirmations;
 use super::dealer::Dealer;
 use super::drafts::ActivateDrafts;
 use super::item_store::Announcement;
@@ -44,6 +45,7 @@ pub(super) struct Session {
     parameters: Arc<CeremonyParameters>,
     board: Board,
     selection: DealerSelection,
+    confirmations: Confirmations,
     complaints: Complaints,
     dealer: Option<Dealer>,
     receiver: Option<Receiver>,
@@ -67,6 +69,7 @@ impl Session {
             absent: unregistered.map(|(peer, _)| peer).collect(),
             board: Board::new(parameters.clone(), exemption),
             selection: DealerSelection::default(),
+            confirmations: Confirmations::default(),
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
@@ -160,8 +163,25 @@ impl Session {
         }
     }
 
-    pub fn handle_response(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
-        self.board.items.insert_payload(request, payload)
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        request: Request,
+        payload: Vec<u8>,
+    ) -> Result<(), Misbehavior> {
+        let Request::CompletionList { ceremony, member } = request else {
+            return self.board.items.insert_payload(request, payload);
+        };
+        Misbehavior::check_count(
+            "completion list",
+            payload.len(),
+            request.estimate_response_size(context.get_committee_size()),
+        )?;
+        if ceremony == self.get_id() {
+            let list: Vec<_> = borsh::from_slice(&payload)?;
+            self.confirmations.handle_list(context.now, &self.board.items, member, &list);
+        }
+        Ok(())
     }
 
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
@@ -221,8 +241,8 @@ impl Session {
     }
 
     pub fn borrow_drafts(&mut self) -> ActivateDrafts<'_> {
-        let Self { board, selection, complaints, .. } = self;
-        ActivateDrafts { board, selection, complaints: complaints.get_valid() }
+        let Self { board, selection, confirmations, complaints, .. } = self;
+        ActivateDrafts { board, selection, confirmations, complaints: complaints.get_valid() }
     }
 
     /// Starts the downloads and verifications that are due. Complaints count even after the ceremony's end.

@@ -202,6 +202,7 @@ impl Candidates {
         endorser.advance_drafts(context, downloader, source);
         endorser.answer_candidates(context, signer, log.get_epochs());
         proposer.advance_turn(context, endorser, source);
+        proposer.replace_draft(context, downloader, endorser, source);
         proposer.collect_endorsements(context, &current.committee);
     }
 }

@@ -28,6 +28,12 @@ pub(crate) trait DraftSource {
     /// Verifies and keeps all that the own `draft` names. It is ready once every correct endorser would accept `draft`.
     fn poll_validity(&mut self, draft: &Draft) -> Preparation<()>;
 
+    /// K10: returns a valid draft whose items are common to the members, if those of the own `draft` may not be. It must
+    /// follow [`Self::poll_validity`] in each pass, and never replaces its own result.
+    fn poll_replacement(&mut self, _: &mut Context, _: &mut Downloader, _draft: &Draft) -> Option<Draft> {
+        None
+    }
+
     /// Gathers what the check of `draft` needs, at the expense of the member `proposer`.
     fn prepare_check(
         &mut self,

@@ -27,7 +27,7 @@ use crate::types::misbehavior::Misbehavior;
 use crate::types::statement::{Claim, Ticket, compute_tier};
 
 /// How many drafts of one proposer are considered.
-const MAX_DRAFT_COUNT: usize = 2;
+const MAX_DRAFT_COUNT: usize = 3;
 /// By how much the slowest endorser of a quorum may exceed this validator's time for a check.
 const CHECK_DURATION_MULTIPLE: u32 = 2;
 /// A check may also have been slow because the process was paused.

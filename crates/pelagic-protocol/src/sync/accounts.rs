@@ -8,11 +8,13 @@ use crate::types::identifiers::{LogPosition, PeerId};
 /// Retries go first in one of this many requests. So neither items that nobody serves, nor ever new
 /// announcements, take the whole rate.
 const RETRY_PERIOD: u64 = 4;
+/// The same for the items that only drafts name. It is coprime to [`RETRY_PERIOD`], so each combination has turns.
+const DRAFT_ITEM_PERIOD: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Accounts {
-    /// The bytes that each sponsor has caused at `head`, separately for retries.
-    charges: BTreeMap<(Option<PeerId>, bool), usize>,
+    /// The bytes that each sponsor has caused at `head`, separately for retries and for the items of its drafts.
+    charges: BTreeMap<(Option<PeerId>, bool, bool), usize>,
     head: LogPosition,
     request_count: u64,
 }
@@ -26,16 +28,23 @@ impl Accounts {
     }
 
     /// Returns the sort key of `download`: the lowest starts first.
-    pub fn rank_download(&self, download: &Download, is_retry: bool) -> (Priority, bool, usize) {
-        let is_retry_preferred = (self.request_count + 1).is_multiple_of(RETRY_PERIOD);
-        let charge = self.charges.get(&(download.sponsor, is_retry)).copied().unwrap_or(0);
-        (download.priority, is_retry != is_retry_preferred, charge)
+    pub fn rank_download(&self, download: &Download, is_retry: bool) -> (Priority, bool, bool, usize) {
+        let [is_retry_preferred, is_draft_item_preferred] =
+            [RETRY_PERIOD, DRAFT_ITEM_PERIOD].map(|period| (self.request_count + 1).is_multiple_of(period));
+        let charge =
+            self.charges.get(&(download.sponsor, is_retry, download.is_draft_item)).copied().unwrap_or(0);
+        (
+            download.priority,
+            is_retry != is_retry_preferred,
+            download.is_draft_item != is_draft_item_preferred,
+            charge,
+        )
     }
 
     pub fn charge_request(&mut self, download: &Download, is_retry: bool, cost: usize) {
         if download.sponsor.is_some() {
             self.request_count += 1;
-            *self.charges.entry((download.sponsor, is_retry)).or_default() += cost;
+            *self.charges.entry((download.sponsor, is_retry, download.is_draft_item)).or_default() += cost;
         }
     }
 }

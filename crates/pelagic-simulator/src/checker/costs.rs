@@ -106,7 +106,10 @@ impl Costs {
                 }
             }
             Message::Request(
-                request @ (Request::Dealing(_) | Request::Completion(_) | Request::Draft(_)),
+                request @ (Request::Dealing(_)
+                | Request::Completion(_)
+                | Request::Draft(_)
+                | Request::CompletionList { .. }),
             ) => {
                 self.charge_account(cluster, sender, |account| {
                     account.requests.extend(recipients.iter().map(|recipient| (*recipient, *request)));
@@ -159,7 +162,7 @@ impl Costs {
         }
     }
 
-    /// Counts at most two drafts per proposer from `first_position` on, in the tiers that may have started.
+    /// Counts at most three drafts per proposer from `first_position` on, in the tiers that may have started.
     fn count_admissible_drafts(&self, cluster: Cluster<'_>, first_position: LogPosition) -> usize {
         let tier_delay =
             cluster.parameters.config.endorsement_delay.min(cluster.genesis.schedule.phase_window);
@@ -171,6 +174,6 @@ impl Costs {
                         .get(position)
                         .is_some_and(|time| cluster.now >= *time + tier_delay * *tier)
             });
-        drafts.map(|(_, (_, hashes))| hashes.len().min(2)).sum()
+        drafts.map(|(_, (_, hashes))| hashes.len().min(3)).sum()
     }
 }

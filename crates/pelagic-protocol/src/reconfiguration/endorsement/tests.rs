@@ -121,14 +121,14 @@ fn doubles_the_endorsed_drafts_after_each_delay() {
 }
 
 #[test]
-fn checks_a_second_draft_one_tier_later_and_no_third() {
+fn checks_each_further_draft_one_tier_later_and_no_fourth() {
     let mut harness = Harness::new();
     harness.endorser.record_readiness(Duration::ZERO);
-    let checked = [(1, 0), (2, 699), (3, 700), (4, 60_000)].map(|(number, now_ms)| {
+    let checked = [(1, 0), (2, 699), (2, 700), (3, 1399), (4, 1400), (5, 60_000)].map(|(number, now_ms)| {
         harness.announce_draft(0, number);
         harness.list_checked(now_ms)
     });
-    assert_eq!(checked, [vec![1], vec![], vec![2], vec![]]);
+    assert_eq!(checked, [vec![1], vec![], vec![2], vec![], vec![3], vec![]]);
 }
 
 #[test]
