@@ -6,21 +6,32 @@ use pelagic_dishonest::create_ticket;
 use pelagic_protocol::Bytes;
 use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::CompleteDealing;
+use pelagic_protocol::types::message::Request;
 use pelagic_simulator::{Parameters, Simulation};
 
+use self::Schedule::{Absent, Cheating, Consistent, Equivocating, Mixed, Proposing, Withholding};
 use crate::coalition::{ACTIVATE_POSITION, Coalition};
 
-/// What the `f` members with the lowest indices do. They never acknowledge or endorse.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What the `f` members with the lowest indices do. They never vote or endorse.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Schedule {
     Absent,
-    /// They register and deal, and each announces one completion.
+    /// They register and deal, acknowledge nothing, and each announces one completion.
     Consistent,
+    /// Each correct member gets another dealing from each of them, with an invalid sub-share.
+    Cheating,
+    /// Like `Consistent`, but each serves its completion to one correct member only.
+    Withholding,
     /// Each correct member gets another completion from each of them.
     Equivocating,
-    /// Each also proposes two drafts with new completions, of which nobody serves the last.
+    /// Each also proposes three drafts with new completions, of which nobody serves the last.
     Proposing,
+    /// Like `Proposing`, but a third of them withhold instead, and another third serve nothing. They acknowledge just
+    /// enough dealings to make the correct members ready one phase window before the other correct dealers complete.
+    Mixed,
 }
+
+const SCHEDULES: [Schedule; 7] = [Absent, Consistent, Cheating, Withholding, Equivocating, Proposing, Mixed];
 
 /// Returns a lead of `window_count` phase windows up to the CarryOver.
 fn create_parameters(
@@ -39,60 +50,96 @@ fn create_parameters(
     }
 }
 
-fn announce_unfinished_drafts(coalition: &mut Coalition, completions: &[Completion]) {
-    let quorum = coalition.simulation.genesis.committee.get_quorum();
-    for proposer in coalition.dishonest.clone() {
-        let mut names = Vec::from_iter((0..quorum).map(|dealer| match completions.get(dealer) {
-            Some(completion) => coalition.serve_variant(dealer, completion.clone()),
-            None => CompleteDealing {
-                dealer: dealer as u16,
-                dealing_hash: coalition.dealing_hashes[&dealer],
-                completion_hash: coalition.completion_hashes[&dealer],
-            },
-        }));
-        // Endorsers start their downloads at the proposer's index.
-        names[(proposer + quorum - 1) % quorum].completion_hash = Bytes(coalition.rng.generate_array());
-        coalition.announce_draft(proposer, ACTIVATE_POSITION, names);
+fn is_sealed(coalition: &Coalition) -> bool {
+    coalition.simulation.get_committee(1).is_some()
+}
+
+/// Returns the unsigned completion of each dishonest dealer.
+fn announce_completions(coalition: &mut Coalition, schedule: Schedule) -> Vec<Completion> {
+    let (fault_bound, correct) = (coalition.dishonest.len(), coalition.correct.clone());
+    let dealers =
+        Vec::from_iter((0..fault_bound).map(|index| coalition.announce_dealing(index, None, &correct)));
+    (0..fault_bound).for_each(|index| coalition.wait_for_acknowledgements(index));
+    let completions =
+        Vec::from_iter(dealers.iter().map(|dealer| coalition.create_completion(dealer, fault_bound)));
+    for (dealer, completion) in completions.iter().enumerate() {
+        let common = coalition.serve_variant(dealer, completion.clone());
+        for &recipient in &correct {
+            let (named, is_served) = match (schedule, dealer % 3) {
+                (Consistent, _) => (common, true),
+                (Withholding, _) | (Mixed, 1) => (common, recipient == correct[dealer]),
+                (Mixed, 2) => (common, false),
+                _ => (coalition.serve_variant(dealer, completion.clone()), true),
+            };
+            coalition
+                .ignored_requests
+                .extend((!is_served).then_some((recipient, Request::Completion(named.completion_hash))));
+            coalition.announce_completion(named, recipient);
+        }
+    }
+    completions
+}
+
+/// Replaces the drafts whenever the correct members have downloaded as many completions as one of them has.
+fn propose_unfinished_drafts(coalition: &mut Coalition, completions: &[Completion]) {
+    let (fault_bound, quorum) = (completions.len(), coalition.simulation.genesis.committee.get_quorum());
+    coalition.wait_until(|coalition| {
+        (fault_bound..quorum).all(|dealer| coalition.completion_hashes.contains_key(&dealer))
+    });
+    for _ in 0..3 {
+        for proposer in 0..fault_bound {
+            let mut names = Vec::from_iter((0..quorum).map(|dealer| match completions.get(dealer) {
+                Some(completion) => coalition.serve_variant(dealer, completion.clone()),
+                None => CompleteDealing {
+                    dealer: dealer as u16,
+                    dealing_hash: coalition.dealing_hashes[&dealer],
+                    completion_hash: coalition.completion_hashes[&dealer],
+                },
+            }));
+            // Endorsers start their downloads at the proposer's index.
+            names[(proposer + quorum - 1) % quorum].completion_hash = Bytes(coalition.rng.generate_array());
+            coalition.announce_draft(proposer, ACTIVATE_POSITION, names);
+        }
+        let count = coalition.served_completion_count + coalition.correct.len() * (fault_bound - 1);
+        while coalition.served_completion_count < count && !is_sealed(coalition) {
+            coalition.advance_step();
+        }
     }
 }
 
 /// Runs until epoch 1 is sealed. Returns the simulation, and the time since the start of the lead.
 fn run_schedule(parameters: Parameters, schedule: Schedule) -> (Simulation, Duration) {
     let simulation = Simulation::new(parameters);
-    let dishonest = Vec::from_iter(0..simulation.get_fault_bound());
-    let mut coalition = Coalition::new(simulation, dishonest.clone());
+    let fault_bound = simulation.get_fault_bound();
+    let mut coalition = Coalition::new(simulation, (0..fault_bound).collect());
+    let correct = coalition.correct.clone();
     coalition.submit_roster();
-    if schedule > Schedule::Absent {
-        dishonest.iter().for_each(|index| drop(coalition.register_key(*index, false)));
+    if schedule != Absent {
+        (0..fault_bound).for_each(|index| drop(coalition.register_key(index, false)));
     }
     (1..=coalition.simulation.parameters.epoch_length / 2)
         .for_each(|height| coalition.wait_for_height(height));
     let lead_start = coalition.simulation.now;
     coalition.simulation.statistics.take();
-    let is_sealed = |coalition: &Coalition| coalition.simulation.get_committee(1).is_some();
-    if schedule > Schedule::Absent {
-        coalition.wait_for_dealings();
-        let dealers = Vec::from_iter(dishonest.iter().map(|index| coalition.announce_dealing(*index, false)));
-        dishonest.iter().for_each(|index| coalition.wait_for_acknowledgements(*index));
-        let completions =
-            Vec::from_iter(dealers.iter().map(|dealer| coalition.create_completion(dealer, dishonest.len())));
-        for (dealer, completion) in completions.iter().enumerate() {
-            let mut named = coalition.serve_variant(dealer, completion.clone());
-            for recipient in coalition.correct.clone() {
-                coalition.announce_completion(named, recipient);
-                if schedule >= Schedule::Equivocating {
-                    named = coalition.serve_variant(dealer, completion.clone());
-                }
+    match schedule {
+        Absent => {}
+        Cheating => {
+            coalition.wait_for_dealings();
+            for dealer in 0..fault_bound {
+                correct
+                    .iter()
+                    .for_each(|&victim| drop(coalition.announce_dealing(dealer, Some(victim), &[victim])));
             }
         }
-        if schedule == Schedule::Proposing {
-            coalition.wait_until(|coalition| coalition.completion_hashes.len() == coalition.correct.len());
-            announce_unfinished_drafts(&mut coalition, &completions);
-            let count = coalition.served_completion_count + coalition.correct.len() * (dishonest.len() - 1);
-            while coalition.served_completion_count < count && !is_sealed(&coalition) {
-                coalition.advance_step();
+        _ => {
+            coalition.wait_for_dealings();
+            let completions = announce_completions(&mut coalition, schedule);
+            if schedule == Mixed {
+                coalition.acknowledge_dealings(&correct[..correct.len() - fault_bound.div_ceil(3)]);
             }
-            announce_unfinished_drafts(&mut coalition, &completions);
+            if matches!(schedule, Proposing | Mixed) {
+                propose_unfinished_drafts(&mut coalition, &completions);
+            }
         }
     }
     while !is_sealed(&coalition) {
@@ -119,8 +166,7 @@ fn print_handoff_costs() {
     let read_variable = |name| std::env::var(name).expect(name);
     let [member_count, window_ms, window_count] =
         ["MEMBER_COUNT", "WINDOW_MS", "WINDOW_COUNT"].map(|name| read_variable(name).parse::<u64>().unwrap());
-    let mut schedules =
-        vec![Schedule::Absent, Schedule::Consistent, Schedule::Equivocating, Schedule::Proposing];
+    let mut schedules = SCHEDULES.to_vec();
     schedules.retain(|schedule| read_variable("SCHEDULES").contains(&format!("{schedule:?}")));
     for seed in read_variable("SEEDS").split_whitespace().map(|seed| seed.parse().unwrap()) {
         for &schedule in &schedules {
