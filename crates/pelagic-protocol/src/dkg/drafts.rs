@@ -8,6 +8,7 @@ use super::board::{Board, Evidence};
 use super::confirmations::Confirmations;
 use super::registry::Registry;
 use super::selection::DealerSelection;
+use super::window::Timestamp;
 use crate::context::Context;
 use crate::reconfiguration::{DraftSource, OpenPlan, Preparation};
 use crate::safety::{CheckedCompletion, CheckedEntry, OpenInputs};
@@ -36,7 +37,11 @@ pub(super) struct ActivateDrafts<'a> {
 
 impl DraftSource for OpenDrafts<'_> {
     fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
-        self.is_due && self.registry.poll_registrations(context, downloader, self.plan, self.next_height)
+        if !self.is_due {
+            return false;
+        }
+        self.registry.record_due_open(self.plan.header, Timestamp::new(context, self.next_height));
+        self.registry.poll_registrations(context, downloader, self.plan, self.next_height)
     }
 
     fn build_draft(&self) -> Option<Draft> {

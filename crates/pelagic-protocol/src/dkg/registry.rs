@@ -32,6 +32,8 @@ pub(super) struct Registry {
     refresh_requested_at: Option<Duration>,
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
+    /// Since when this Open can be proposed. Its window may have closed long before.
+    due_at: Option<(OpenHeader, Timestamp)>,
     first_draft_at: Option<Timestamp>,
     overdue: OverdueMessages,
     /// When the own request for a refresh is sent again.
@@ -213,6 +215,11 @@ impl Registry {
         )
     }
 
+    /// Records that the Open with this `header` can be proposed.
+    pub fn record_due_open(&mut self, header: OpenHeader, now: Timestamp) {
+        self.due_at = self.due_at.filter(|(known, _)| *known == header).or(Some((header, now)));
+    }
+
     /// K1: returns whether to check `open` now. One that omits a timely registration waits a window longer than a correct
     /// proposer does, and is never refused.
     pub fn poll_acceptance(
@@ -232,7 +239,10 @@ impl Registry {
                 && self.verified.get(&owner).is_some_and(|(_, time)| *time <= start.time + window / 2)
         };
         !receivers.iterate_peers().zip(&open.keys).any(is_omitted)
-            || start.poll_elapsed(context, next_height, window + context.get_phase_window())
+            || (start.poll_elapsed(context, next_height, window + context.get_phase_window())
+                && self.due_at.is_none_or(|(_, time)| {
+                    time.poll_elapsed(context, next_height, context.get_phase_window())
+                }))
     }
 }
 

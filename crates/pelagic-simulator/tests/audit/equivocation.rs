@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use pelagic_dishonest::create_ticket;
-use pelagic_protocol::Bytes;
 use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::CompleteDealing;
 use pelagic_protocol::types::message::Request;
+use pelagic_protocol::{Bytes, Config};
 use pelagic_simulator::{Parameters, Simulation};
 
 use self::Schedule::{Absent, Cheating, Consistent, Equivocating, Mixed, Proposing, Withholding};
@@ -158,6 +158,22 @@ fn count_leading_tickets(simulation: &Simulation) -> usize {
             .compute_priority()
     });
     indices.iter().take_while(|index| **index < simulation.get_fault_bound()).count()
+}
+
+/// With 400 members, the downloads of one draft last many times `D`. Here a short `D` has that effect.
+#[test]
+fn equivocating_dealers_do_not_multiply_the_downloads() {
+    let [absent_size, size] = [Absent, Equivocating].map(|schedule| {
+        let config = Config { endorsement_delay: Duration::from_millis(50), ..Config::default() };
+        let (simulation, _) =
+            run_schedule(Parameters { config, ..create_parameters(1, 16, 2000, 30) }, schedule);
+        assert_eq!(simulation.get_counter("handoffs"), 1, "P8: {schedule:?}");
+        simulation.get_counter("ceremony_bytes")
+    });
+    assert!(
+        size <= 3 * absent_size,
+        "{size} bytes with f equivocating dealers, and {absent_size} with f absent"
+    );
 }
 
 #[test]

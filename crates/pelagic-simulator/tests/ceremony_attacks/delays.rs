@@ -6,11 +6,11 @@ use std::time::Duration;
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_dishonest::{Behavior, create_ticket};
 use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
-use pelagic_protocol::types::identifiers::Position;
+use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, IdentityTable, rank_members};
-use pelagic_simulator::{Parameters, Role, Simulation};
+use pelagic_protocol::{Bytes, CeremonyKind, IdentityTable, load_ceremony, rank_members};
+use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
 use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
 
@@ -165,17 +165,22 @@ fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
     }
 }
 
-/// The handoff is due at height 33, and the quorum is revealed in the middle of its wait for registrations.
-#[test]
-fn withheld_refresh_endorsements_do_not_prevent_a_handoff() {
-    // Endorsers that know no request consider only the draft of rank 0.
+/// Returns the first seed in which member 0 of four has rank 0 for the Open.
+fn find_first_rank_parameters(epoch_length: u64, phase_window_ms: u64) -> Parameters {
     let has_first_rank = |parameters: &Parameters| {
         let root = Simulation::new(parameters.clone()).genesis.committee.get_root();
         rank_members(&root, Position::Entry(CEREMONY), 4)[0] == 0
     };
     let create_parameters =
-        |seed| Parameters { epoch_length: 64, phase_window_ms: 1000, ..Parameters::new_fault_free(seed) };
-    let parameters = (1..).map(create_parameters).find(has_first_rank).unwrap();
+        |seed| Parameters { epoch_length, phase_window_ms, ..Parameters::new_fault_free(seed) };
+    (1..).map(create_parameters).find(has_first_rank).unwrap()
+}
+
+/// The handoff is due at height 33, and the quorum is revealed in the middle of its wait for registrations.
+#[test]
+fn withheld_refresh_endorsements_do_not_prevent_a_handoff() {
+    // Endorsers that know no request consider only the draft of rank 0.
+    let parameters = find_first_rank_parameters(64, 1000);
     let mut script = Script::new(parameters, 1, |message| matches!(message, Message::Ceremony(_)));
     script.submit_roster();
     script.run_to_height(1, |_, _| {});
@@ -185,4 +190,55 @@ fn withheld_refresh_endorsements_do_not_prevent_a_handoff() {
     script.assert_handoff(|_, _| {});
     let kinds: Vec<_> = script.get_status().recent_ceremonies.iter().map(|ceremony| ceremony.kind).collect();
     assert_eq!(kinds, [CeremonyKind::Handoff, CeremonyKind::Refresh, CeremonyKind::Genesis]);
+}
+
+/// K1: all have registered two phase windows before the lead. The proposer of rank 0 omits the key of member 3.
+#[test]
+fn open_that_omits_an_early_registration_loses_to_a_correct_one() {
+    let mut script = Script::new(find_first_rank_parameters(96, 8000), 1, |message| {
+        matches!(message, Message::Ceremony(CeremonyMessage::Candidate { .. }) | Message::Refusal(_))
+    });
+    let genesis = script.simulation.genesis.clone();
+    let read_keys = |script: &Script, ceremony| {
+        load_ceremony(script.simulation.nodes[1].get_store(), genesis.hash, ceremony)
+            .unwrap()
+            .unwrap()
+            .open
+            .keys
+    };
+    let inherited_key = read_keys(&script, LogPosition::default())[3].get_encryption_key();
+    script.submit_roster();
+    script.simulation.submit_roster(0, 1, genesis.committee.clone()).unwrap();
+    let (mut keys, mut draft, mut served_count) = (vec![ReceiverKey::Inherited(inherited_key); 4], None, 0);
+    script.assert_handoff(|script, traffic| {
+        for (Envelope { sender, recipient, .. }, message) in traffic {
+            match (*sender, message) {
+                (
+                    0..3,
+                    Message::Ceremony(CeremonyMessage::Registration { position: CEREMONY, registration }),
+                ) => {
+                    keys[*sender] = ReceiverKey::Fresh(registration.clone());
+                }
+                (
+                    0,
+                    &Message::Ceremony(CeremonyMessage::Candidate {
+                        position,
+                        kind: kind @ DraftKind::Open(header),
+                        ..
+                    }),
+                ) => {
+                    let draft = draft.insert(Draft::Open(Open { header, keys: keys.clone() })).compute_hash();
+                    script.broadcast_message(0, CeremonyMessage::Candidate { position, draft, kind });
+                }
+                (_, &Message::Request(request @ Request::Draft(_))) if *recipient == 0 => {
+                    let payload = borsh::to_vec(draft.as_ref().unwrap()).unwrap();
+                    script.send_message(0, *sender, Message::Response { request, payload });
+                    served_count += 1;
+                }
+                _ => {}
+            }
+        }
+    });
+    assert_eq!(served_count, 3);
+    assert!(matches!(read_keys(&script, CEREMONY)[3], ReceiverKey::Fresh(_)), "member 3 has its old key");
 }
