@@ -76,7 +76,7 @@ The seeded search found that a member that has missed the genesis can verify no 
 
 The same command with H = 30, alone on 32 cores without AVX-512 IFMA. The processors were saturated throughout, so the pause
 is work, not a wait. The logs give the seconds at which 267 validators had completed each step. Each row is one run, and equal
-configurations differed by up to 0.9 s. The runs without any change timed out before the switch, so the first row is the
+configurations differed by up to 0.9 s. The script ran out of time before its runs without any change, so the first row is the
 nearest baseline.
 
 | changes | switched | started | recovered | pause |
