@@ -17,6 +17,11 @@ const MEDIAN_PEER_COUNT: usize = 21;
 /// For how long a sample counts toward the median.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(5);
 
+/// Over this period the driver samples at least 16 peers, of which almost surely three are correct.
+const SHARED_PERIOD: Duration = Duration::from_secs(2);
+/// How many of those may bypass the queue, such as peers on the same host.
+const BYPASSING_PEER_COUNT: usize = 2;
+
 /// The driver samples another peer at least this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(125);
 
@@ -102,6 +107,19 @@ impl CongestionSignal {
         delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
 
+    /// Returns the part of the median that almost all recently sampled paths have. Peers that answer together can
+    /// displace the others from the median, but not from a period.
+    pub fn compute_shared_delay(&self, now: Duration) -> Duration {
+        let Some(newest) = self.samples.front() else { return Duration::ZERO };
+        let paths = self.paths.values().filter(|path| newest.sampled_at < path.sampled_at + SHARED_PERIOD);
+        let mut delays = Vec::from_iter(paths.map(Path::get_queueing_delay));
+        delays.sort_unstable();
+        delays
+            .get(BYPASSING_PEER_COUNT)
+            .map_or(Duration::MAX, |delay| *delay)
+            .min(self.compute_queueing_delay(now))
+    }
+
     /// Returns the highest queueing delay among the `peer_count` peers with the lowest, or the median if fewer answer.
     /// So it shows one slow host that a quorum needs, and no peer that it does not need can raise it.
     pub fn compute_quorum_delay(&self, now: Duration, peer_count: usize) -> Duration {
@@ -173,6 +191,18 @@ mod tests {
         assert_eq!(measure_delay(2, &[380; 21]), 300);
         assert_eq!(measure_delay(8, &[]), 0, "the samples are old");
         assert_eq!(measure_delay(20, &[&[380][..], &[80; 39]].concat()), 300, "a third is absent");
+    }
+
+    #[test]
+    fn peers_that_answer_together_raise_the_median_but_not_the_shared_delay() {
+        let mut signal = CongestionSignal::default();
+        record_batch(&mut signal, 0, &[80; 90]);
+        let mut measure_delays = |now_ms, round_trips_ms: &[u64]| {
+            let median_ms = record_batch(&mut signal, now_ms, round_trips_ms);
+            (median_ms, signal.compute_shared_delay(Duration::from_millis(now_ms)).as_millis())
+        };
+        assert_eq!(measure_delays(1000, &[380; 30]), (300, 0));
+        assert_eq!(measure_delays(3000, &[&[80; 2][..], &[380; 14]].concat()), (300, 300));
     }
 
     #[test]

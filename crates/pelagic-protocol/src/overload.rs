@@ -9,16 +9,16 @@ use crate::timer::Timer;
 /// The highest multiple of its configured value that a delay reaches.
 const MAX_FACTOR: f64 = 16.0;
 
-/// `f` peers can sometimes fake this validator's own queue. A view change may need every correct member, so within
-/// P6's limit only the quorum's delay counts.
+/// A view change may need every correct member, so within P6's limit no single member's queue delays one.
 fn compute_queueing_delay(context: &Context) -> Duration {
-    let own_delay = if context.is_lagging() { context.get_queueing_delay() } else { Duration::ZERO };
+    let own_delay = if context.is_lagging() { context.compute_shared_delay() } else { Duration::ZERO };
     context.compute_quorum_delay().max(own_delay)
 }
 
 /// Returns whether additional messages would lengthen a queue, of this validator or of one that the quorum needs.
 pub(crate) fn is_overloaded(context: &Context) -> bool {
-    context.is_congested() || context.compute_quorum_delay() > context.config.max_round_trip / 2
+    let max_round_trip = context.config.max_round_trip;
+    context.compute_shared_delay() > max_round_trip / 5 || context.compute_quorum_delay() > max_round_trip / 2
 }
 
 /// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
@@ -53,7 +53,7 @@ mod tests {
         for (queueing_ms, slow_count, is_lagging, expected_ms) in
             [(500, 20, false, 400), (500, 20, true, 1200), (500, 40, false, 1200), (9000, 40, true, 6400)]
         {
-            let (mut context, start) = (fixture.create_context(0), Duration::from_secs(1));
+            let (mut context, start) = (fixture.create_context(0), Duration::from_secs(3));
             context.set_lagging(is_lagging);
             context.set_admitted_peers(peers.clone().into());
             context.record_round_trips(&list_samples(peers.len(), 0));

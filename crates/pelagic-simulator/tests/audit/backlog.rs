@@ -58,7 +58,7 @@ impl Schedule {
     fn submit_block(&self, coalition: &mut Coalition, block: Block) {
         let Coalition { simulation, correct, .. } = coalition;
         let holders = match block.round {
-            round if round <= self.contested_round_count => &correct[1..],
+            round if round <= self.contested_round_count => &correct[..correct.len() - 1],
             round if self.fork_rounds.contains(&round) => &correct[round as usize % correct.len()..][..1],
             _ => &[],
         };
@@ -151,18 +151,18 @@ fn print_backlog_latencies() {
     println!("{} | last {last_latencies:?}", format_summary(&Vec::from_iter(runs.iter().map(Vec::as_slice))));
 }
 
-/// The coalition wins the first election in a third of the seeds.
+/// The coalition wins the first election in about a quarter of the seeds.
 #[test]
 fn slow_incumbent_grows_no_backlog_at_consecutive_forks() {
     let proposals = Some(Proposals::Serial(Config::default().proposal_delay * 3));
     let schedule = Schedule {
-        committee_size: 10,
+        committee_size: 4,
         contested_round_count: 1,
         fork_rounds: 2..u64::MAX,
         strategy: Strategy { completes_timeouts: true, proposals, ..Strategy::default() },
         ..Schedule::default()
     };
-    (0..6).for_each(|seed| assert_timely(&schedule.measure_latencies(seed)[20..]));
+    (0..8).for_each(|seed| assert_timely(&schedule.measure_latencies(seed)[20..]));
 }
 
 #[test]
@@ -175,4 +175,16 @@ fn staggered_vote_quorums_grow_no_backlog_at_consecutive_forks() {
         ..Schedule::default()
     };
     assert_timely(&schedule.measure_latencies(0)[20..]);
+}
+
+/// The coalition needs 11 members for a majority of the 21 newest samples.
+#[test]
+fn faked_queue_and_withheld_outcomes_grow_no_backlog() {
+    let strategy = Strategy {
+        completes_timeouts: true,
+        outcomes: Some(Outcomes::WithheldFromVictim),
+        faked_queue_percent: 100,
+        ..Strategy::default()
+    };
+    assert_timely(&Schedule { committee_size: 34, strategy, ..Schedule::default() }.measure_latencies(0));
 }
