@@ -1,6 +1,6 @@
 //! Every committed scenario, with 7 real validator processes and short rounds.
 //!
-//! The tests need the `pelagic` binary beside `pelagic-testbed`; `cargo test --workspace` builds both.
+//! The tests need the `pelagic` binary beside `pelagic-testbed`; `cargo test-all` builds both.
 //! They ignore the latency verdict, which depends on the machine.
 
 use std::{
@@ -39,7 +39,13 @@ fn locate_scenario(name: &str) -> PathBuf {
 /// Returns the text of a committed scenario. `turnover` is cut to its first 3 handoffs.
 fn read_scenario(name: &str) -> String {
     let text = fs::read_to_string(locate_scenario(name)).unwrap();
-    text.replace("rounds = 1340\n", "rounds = 380\n").replace("handoffs = 11\n", "handoffs = 3\n")
+    if name != "turnover" {
+        return text;
+    }
+    let mut scenario: toml::Table = text.parse().unwrap();
+    scenario["rounds"] = 380.into();
+    scenario["committee"]["handoffs"] = 3.into();
+    scenario.to_string()
 }
 
 /// Returns a directory that holds `scenario` as `test.toml`.
@@ -82,6 +88,7 @@ macro_rules! test_scenarios {
     ($($name:ident,)*) => {
         const TESTED_SCENARIOS: &[&str] = &[$(stringify!($name)),*];
         $(#[test]
+        #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
         fn $name() {
             assert_scenario_passes(stringify!($name));
         })*
@@ -273,6 +280,7 @@ fn named_binary_provisions_the_run() {
 
 /// Tests start in the order of their names, and this is the longest.
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn a_scenario_runs_as_separate_parts() {
     let directory = create_directory(
         r#"description = "hosts"

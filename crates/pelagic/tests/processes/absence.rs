@@ -23,6 +23,7 @@ fn assert_node_signs(devnet: &Devnet, node: &Node, other_node: &Node) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_that_missed_a_whole_reshare_gets_its_share() {
     let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 120 --churn 0");
     let nodes = devnet.list_nodes();
@@ -57,6 +58,7 @@ fn member_with_an_empty_disk_gets_a_share_through_a_refresh() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_that_returns_after_most_peers_left_finds_the_committee() {
     let devnet = Devnet::start("--validators 7 --round-interval-ms 100 --epoch-length 80");
     let absent_node = devnet.list_nodes().remove(6);
@@ -72,6 +74,7 @@ fn member_that_returns_after_most_peers_left_finds_the_committee() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn wiped_leaver_that_joined_after_genesis_reports_retired() {
     let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 50");
     let leaver = devnet.wait_for_handoffs(1).into_iter().find(|node| node.name == "validator-0004").unwrap();

@@ -58,6 +58,7 @@ fn copy_directory(source: &Path, target: &Path) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn node_recovers_everything_or_names_the_damaged_file() {
     let mut network = Network::start(4);
     network.submit_roster();

@@ -52,6 +52,7 @@ fn independent_operators_share_only_public_identities() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn provisioned_hosts_simulate_one_chain_through_handoffs_a_restart_and_a_disk_loss() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
     let addresses = ["127.0.0.1", "127.0.0.2"];

@@ -106,6 +106,7 @@ pub fn wait_for_members(node: &Node, description: &str, condition: impl Fn(&[Val
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn wiping_every_member_in_turn_after_readiness_keeps_the_key_and_history() {
     let devnet = Devnet::start("--validators 7 --round-interval-ms 100 --epoch-length 60 --churn 0");
     let nodes = devnet.list_nodes();
@@ -127,6 +128,7 @@ fn wiping_every_member_in_turn_after_readiness_keeps_the_key_and_history() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn paused_members_show_in_the_member_list_the_margin_and_as_no_quorum() {
     let devnet = Devnet::start(&format!("--validators 4 {LONG_EPOCH}"));
     let nodes = devnet.list_nodes();
@@ -160,6 +162,7 @@ fn paused_members_show_in_the_member_list_the_margin_and_as_no_quorum() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn silent_and_diverged_chain_nodes_are_named() {
     let mut chain = ManualChain::start(&format!("--validators 7 {LONG_EPOCH}"));
     let mut orphan = chain.tip;
@@ -204,6 +207,7 @@ fn connected_joiner_is_not_counted_as_a_reachable_member() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn finality_that_is_slower_than_the_chain_is_named() {
     let mut chain = ManualChain::start(&format!("--validators 4 {LONG_EPOCH}"));
     let mut leading_tip = chain.tip;
@@ -226,6 +230,7 @@ fn finality_that_is_slower_than_the_chain_is_named() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn validators_stay_ready_between_batches_of_32_blocks() {
     let mut chain = ManualChain::start_with_config(&format!("--validators 4 {LONG_EPOCH}"), |config| {
         config.max_block_interval_ms = Some(384_000)
@@ -255,6 +260,7 @@ fn validators_stay_ready_between_batches_of_32_blocks() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn two_roster_orders_are_named_before_the_epoch_carries_over() {
     let mut chain = ManualChain::start(
         "--validators 4 --round-interval-ms 500 --epoch-length 100 --phase-window-ms 500 --churn 0",

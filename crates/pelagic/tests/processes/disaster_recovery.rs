@@ -142,6 +142,7 @@ impl Deployment {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn new_anchor_continues_after_a_lost_group_key() {
     let mut deployment = Deployment::start();
     let network = &mut deployment.network;

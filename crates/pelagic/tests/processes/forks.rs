@@ -122,6 +122,7 @@ fn block_is_final_only_once_a_quorum_of_chain_nodes_has_submitted_it() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn quorum_with_shares_and_no_journals_does_not_sign_a_final_height_again() {
     let mut network = Network::start(4);
     network.finalize_height(1);

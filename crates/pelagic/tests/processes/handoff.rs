@@ -49,6 +49,7 @@ pub fn find_secrets(directory: &Path, secrets: &BTreeMap<[u8; 32], PathBuf>) -> 
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn complete_turnover_keeps_the_key_and_history_and_erases_old_secrets() {
     let mut devnet =
         Devnet::start(&format!("--validators 4 --round-interval-ms 100 --epoch-length {EPOCH_LENGTH}"));
@@ -127,6 +128,7 @@ fn complete_turnover_keeps_the_key_and_history_and_erases_old_secrets() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn printed_url_and_joiners_outlive_a_leaver_that_was_restarted_by_hand() {
     let mut devnet =
         Devnet::start(&format!("--validators 4 --round-interval-ms 100 --epoch-length {EPOCH_LENGTH}"));
@@ -148,6 +150,7 @@ fn printed_url_and_joiners_outlive_a_leaver_that_was_restarted_by_hand() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn shares_move_when_the_chain_submits_no_roster() {
     let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 80 --churn 0");
     let node = &devnet.list_nodes()[0];
@@ -162,6 +165,7 @@ fn shares_move_when_the_chain_submits_no_roster() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn unfinished_handoff_carries_over_and_succeeds_in_a_later_epoch() {
     let mut devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 80");
     devnet.process.wait_for_output("submitted the roster of epoch 1");

@@ -49,6 +49,7 @@ fn validators_switch_wire_version_at_a_reloaded_height() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn validator_signs_with_a_full_log_pipe_and_idle_connections_at_its_file_limit() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 40 --churn 0");

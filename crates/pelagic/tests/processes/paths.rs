@@ -100,6 +100,7 @@ fn heights_become_final_while_the_peer_ports_are_flooded() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn members_that_send_but_receive_nothing_are_unreachable() {
     let mut network = Network::create(CURRENT_BINARY, 7, None);
     network.nodes.iter().for_each(|node| node.edit_config(|config| config.allow_volatile_storage = true));

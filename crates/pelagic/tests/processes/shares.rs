@@ -66,6 +66,7 @@ fn joiner_that_was_down_through_its_handoff_derives_its_share_during_a_stall() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_that_first_starts_after_the_genesis_or_a_handoff_derives_its_share_during_a_stall() {
     for handoff_count in [0, 1] {
         let network = start_without_last_member(Network::create(CURRENT_BINARY, 4, None), handoff_count);
@@ -89,6 +90,7 @@ fn list_live_blobs(data_directory: &Path) -> (Vec<String>, Vec<String>) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs() {
     // Only members 1 to 3 run, so no height is final without member 2.
     let mut network = hand_off_to_absent_joiner(Network::start(4));

@@ -100,6 +100,7 @@ fn resume_snapshot(snapshot: &Snapshot) {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn resumes_with_the_same_key_and_history_and_completes_two_handoffs() {
     let _ports = Snapshot::reserve_ports();
     for snapshots in Vec::from_iter(Snapshot::iterate_all()).chunks(CONCURRENT_NETWORK_COUNT) {
