@@ -102,6 +102,7 @@ pub(super) async fn wait_for_resources(deployment: &Deployment, validators: &[u3
                 "{} is in use by another process",
                 config.data_directory.display()
             );
+            tracing::debug!(path = %config.data_directory.display(), "waiting for the lock of data_directory");
             sleep(RELEASE_POLL_INTERVAL).await;
         }
     }

@@ -204,8 +204,8 @@ fn resumed_devnet_waits_for_a_node_that_has_closed_its_ports_but_not_its_data_di
     assert!(devnet.process.stop(Signal::INT).success());
     let lock = pelagic_node::StoppedNode::open(&node.data_directory).unwrap();
     devnet.workspace.expect_failure("devnet", 1, "data is in use by another process");
-    devnet.process = devnet.workspace.spawn_command("devnet", "resumed.log");
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    devnet.process = devnet.workspace.spawn_command("devnet --log-level debug", "resumed.log");
+    devnet.process.wait_for_output("waiting for the lock");
     drop(lock);
     node.wait_for_height(1);
 }

@@ -85,7 +85,7 @@ impl RawConnection {
         self.stream.write_all(&bytes)
     }
 
-    /// Returns the next message that is not the transport's own probe.
+    /// Returns the next message that is not the transport's own probe or fallback.
     pub fn receive_message(&mut self) -> Vec<u8> {
         let mut plaintext = self.receive_record();
         let size = u32::from_be_bytes(*plaintext.first_chunk().unwrap()) as usize;
@@ -94,6 +94,7 @@ impl RawConnection {
         }
         match plaintext.split_off(4) {
             probe if probe.len() == 9 && probe[0] == 0xfd => self.receive_message(),
+            fallback if fallback == [0xff] => self.receive_message(),
             message => message,
         }
     }
