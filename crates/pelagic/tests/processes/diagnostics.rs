@@ -194,13 +194,13 @@ fn connected_joiner_is_not_counted_as_a_reachable_member() {
     network.wait_for_seal(0);
     network.submit_roster();
     network.kill_nodes(2..4);
-    for code in ["no_quorum", "catching_up"] {
+    for (code, criterion) in [("no_quorum", "reachable"), ("catching_up", "connected")] {
         let status =
             network.nodes[1].wait_for_status("is connected to member 0 and the joiner", TIMEOUT, |status| {
                 status["connected_peers"] == 2 && status["problems"][0]["code"] == code
             });
         let message = status["problems"][0]["message"].as_str().unwrap();
-        assert!(message.contains("2 of 4 members are connected"), "{message}");
+        assert!(message.contains(&format!("2 of 4 members are {criterion}")), "{message}");
         network.kill_nodes([1]);
         network.start_nodes([1]);
     }
