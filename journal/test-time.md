@@ -41,7 +41,7 @@ scenarios can still overload two slow cores.
 Those runs also exposed a race in the testbed. A validator that reached a crash point just before the fault ended was
 reaped after it, counted as an unexplained exit, and never restarted. It then kept its old share, which failed P2.
 
-## Result
+## Result for 0.2
 
 The target is missed. On two idle cores without IFMA, with the parts timed separately:
 
@@ -76,3 +76,28 @@ Two guesses in that run were changed afterwards:
   off a quarter of the cores instead.
 - The JavaScript networks ran beside the scenarios. Three scenarios failed, with 90 to 250 ms per step at a round of 100 ms.
   Those three passed by themselves at the same load average, on a later commit. The four stages with many networks now take turns.
+
+## Two commands in 0.3
+
+The workspace had grown to 1,490 core-seconds of build and 1,670 of tests, of which the scenarios took 778 and the process
+tests 496. All figures here are single runs at load averages of 15 to 370, which inflate processor time.
+
+| build | core-s |
+| --- | --- |
+| the workspace at `opt-level = 1` | 1,490 |
+| at 0, except for the arithmetic and the design model | 823 |
+| **the product crates alone at 0, with jemalloc at 1** | 596 |
+
+So `cargo test` runs the product crates unoptimized, without 22 process tests that take long or race a block clock.
+`cargo test-all` is the former command, and CI runs it. The price is that the default has no simulator test and no scenario.
+A feed that waits for each handoff was not built: a scenario could then no longer show that a handoff meets its deadline.
+
+Pinned to two cores that other work also used, a fresh clone built in 353 s and ran its tests in 252 s, with 834 core-seconds
+in all. At a load average near 130, the build took 552 s. Two idle cores were not measured.
+
+Wrong guesses: jemalloc would compile faster at `-O0`, but was slower, and its build script turns level 0 without debug
+information into `-O3` (150 core-s, against 129 at level 1). `opt-level = "s"` saved 23 core-s of the arithmetic's build, and made
+its tests six times slower.
+
+With three, and then five, busy loops on each of the two cores, one test failed each time. The tests' raw peer took the node's
+fallback announcement for a message, and its unoptimized cipher could not exceed the rate limit.
