@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::types::identifiers::PeerId;
 use crate::types::message::AgreementMessage;
 
-/// From how many present collectors a member gets each outcome. `journal/outcome-sources.md` compares other values.
+/// From how many present collectors a member gets each outcome.
 const SOURCE_COUNT: usize = 3;
 
 #[derive(Default)]
