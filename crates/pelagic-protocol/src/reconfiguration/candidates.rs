@@ -203,6 +203,6 @@ impl Candidates {
         endorser.answer_candidates(context, signer, log.get_epochs());
         proposer.advance_turn(context, endorser, source);
         proposer.replace_draft(context, downloader, endorser, source);
-        proposer.collect_endorsements(context, &current.committee);
+        proposer.collect_endorsements(context, endorser, &current.committee);
     }
 }

@@ -21,7 +21,7 @@ use crate::timer::Timer;
 use crate::types::bytes::{Hash, encode_value};
 use crate::types::committee::Committee;
 use crate::types::entry::Draft;
-use crate::types::identifiers::{LogPosition, Position};
+use crate::types::identifiers::{ControlLogId, LogPosition, Position};
 use crate::types::message::{DraftKind, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::statement::{Claim, Ticket, compute_tier};
@@ -32,6 +32,8 @@ const MAX_DRAFT_COUNT: usize = 3;
 const CHECK_DURATION_MULTIPLE: u32 = 2;
 /// A check may also have been slow because the process was paused.
 const MAX_SLOWDOWN: f64 = 8.0;
+/// At genesis, a draft may need this fraction of the time that its member took to become ready.
+const READINESS_DIVISOR: u32 = 4;
 
 /// What one proposer has used. Nothing that it sends resets this.
 struct Account {
@@ -66,6 +68,8 @@ pub(super) struct Endorser {
     accounts: BTreeMap<u16, Account>,
     drafts: BTreeMap<Hash, Draft>,
     verdicts: BTreeMap<Hash, Verdict>,
+    /// When this validator first looked for drafts.
+    started_at: Option<Duration>,
     /// When this validator could first have built a draft itself.
     ready_at: Option<Duration>,
     /// The first announced draft that equaled the one which this validator would build.
@@ -86,6 +90,7 @@ impl Endorser {
             accounts: BTreeMap::new(),
             drafts: BTreeMap::new(),
             verdicts: BTreeMap::new(),
+            started_at: None,
             ready_at: None,
             matching_draft: None,
             first_check: None,
@@ -110,11 +115,25 @@ impl Endorser {
     }
 
     /// R2: returns the multiple of `D` that the drafts being considered may need for a quorum. On busy processors,
-    /// further drafts would only slow them down.
+    /// further drafts would only slow them down. The genesis has no deadline, so its time to readiness counts too.
     pub fn estimate_slowdown(&self, context: &Context) -> f64 {
-        let Some((start, end)) = self.first_check.filter(|_| self.is_contested) else { return 1.0 };
-        let duration = (end.unwrap_or(context.now) - start) * CHECK_DURATION_MULTIPLE;
+        let mut duration = Duration::ZERO;
+        if self.is_contested
+            && let Some((start, end)) = self.first_check
+        {
+            duration = (end.unwrap_or(context.now) - start) * CHECK_DURATION_MULTIPLE;
+        }
+        if self.position.log == ControlLogId::GENESIS
+            && let (Some(start), Some(end)) = (self.started_at, self.ready_at)
+        {
+            duration = duration.max(end.saturating_sub(start) / READINESS_DIVISOR);
+        }
         duration.div_duration_f64(compute_endorsement_delay(context)).clamp(1.0, MAX_SLOWDOWN)
+    }
+
+    /// Returns how many members with a better rank than `rank` have announced a draft.
+    pub fn count_better_proposers(&self, rank: Rank) -> usize {
+        self.accounts.values().filter(|account| account.rank < rank).count()
     }
 
     /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
@@ -204,6 +223,7 @@ impl Endorser {
         downloader: &mut Downloader,
         source: &mut impl DraftSource,
     ) {
+        self.started_at.get_or_insert(context.now);
         self.match_own_draft(source);
         let ranked = self.accounts.iter().filter_map(|(proposer, Account { rank, drafts, .. })| {
             let (hash, earlier) = drafts.split_last()?;
