@@ -37,6 +37,10 @@ impl Leadership {
         }
     }
 
+    pub fn set_leader(&mut self, peer: PeerId, claim: LeaderClaim) {
+        self.leader = Some((peer, claim));
+    }
+
     pub fn get_change_count(&self) -> u64 {
         self.change_count
     }

@@ -237,3 +237,26 @@ fn lost_vote_of_an_exact_quorum_starts_no_view() {
     wait_for_height(&mut simulation, height + 1);
     assert_eq!(simulation.get_counter("view_changes"), 0, "after {:?}", simulation.now - started_at);
 }
+
+/// With exactly `q` members, a leader needs the votes of the joiners.
+#[test]
+fn joiners_know_the_leader_and_the_deputies_at_their_first_height() {
+    for seed in 0..4 {
+        let mut simulation = Simulation::new(Parameters {
+            committee_size: 31,
+            epoch_length: 64,
+            churn_probability: 1.0,
+            is_synchronous: true,
+            regional_loss_probability: Some(0.0),
+            ..Parameters::new_fault_free(seed)
+        });
+        wait_for_height(&mut simulation, 62);
+        let members = simulation.list_members(simulation.get_committee(1).unwrap());
+        wait_for_height(&mut simulation, 64);
+        simulation.advance_time(Duration::from_millis(200));
+        let list_targets = |index: &usize| simulation.nodes[*index].get_status().unwrap().collector_indices;
+        let targets: Vec<_> = members.iter().map(list_targets).collect();
+        assert!(members.iter().any(|index| *index >= 31));
+        assert!(targets.iter().all(|other| *other == targets[0]), "seed {seed}: {targets:?}");
+    }
+}
