@@ -213,10 +213,40 @@ fn endorsers_get_every_fourth_announcement_of_each_draft() {
         |(now_s, own_number)| {
             context.now = Duration::from_secs(now_s);
             proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
-            proposer.collect_endorsements(&mut context, &fixture.genesis.committee);
+            proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
             (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
             take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
         },
     );
     assert_eq!(counts, [9, 6, 6, 9, 6, 6, 6, 9]);
+}
+
+#[test]
+fn proposer_backs_off_by_the_number_of_better_proposers() {
+    let mut harness = Harness::new();
+    (0..4).for_each(|rank| harness.announce_draft(rank, 1));
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 9));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let is_announced = |interval_count: &u32| {
+        context.now = Duration::from_secs(60) + context.get_repeat_interval() * *interval_count;
+        if *interval_count == 0 {
+            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+        }
+        proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
+        !take_messages(&mut context).is_empty()
+    };
+    assert_eq!(Vec::from_iter((0..20).filter(is_announced)), [0, 2, 6, 11, 16]);
+}
+
+#[test]
+fn slow_genesis_stretches_the_tiers() {
+    let slowdowns = [2, 12, 100].map(|ready_s| {
+        let mut harness = Harness::new();
+        harness.list_checked(0);
+        harness.endorser.record_readiness(Duration::from_secs(ready_s));
+        harness.endorser.estimate_slowdown(&harness.context)
+    });
+    assert_eq!(slowdowns, [1.0, 3.0, 8.0]);
 }
