@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use pelagic_protocol::State;
 use pelagic_protocol::types::genesis_seal::GENESIS_SEAL_NAMES;
-use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId, LogPosition};
-use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Request, Subject};
-use pelagic_protocol::types::statement::Statement;
+use pelagic_protocol::types::identifiers::{ControlLogId, LogPosition};
+use pelagic_protocol::types::message::{Message, Request};
 use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
-    DISHONEST, TIMEOUT, create_parameters, mark_dishonest, replace_member, start_joiner, stop_chain_at,
-    wait_for_progress,
+    DISHONEST, TIMEOUT, create_parameters, has_commit, mark_dishonest, replace_member, start_joiner,
+    stop_chain_at, wait_for_progress,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -61,30 +60,12 @@ fn restarted_member_learns_the_group_key_from_joiners_that_replaced_corrupt_seal
     assert!(wait_for_progress(&mut simulation));
 }
 
-/// Returns whether `message` has a commit or the decision of [`SEAL_POSITION`], other than in a genesis seal.
-fn has_seal_commit(message: &Message) -> bool {
-    let is_commit = |statement: &Statement| matches!(statement, Statement::Commit(vote) if vote.instance == InstanceId::Entry(SEAL_POSITION));
-    match message {
-        Message::Agreement(message) => match &**message {
-            AgreementMessage::Signature { subject: Subject::Statement(statement), .. } => {
-                is_commit(statement)
-            }
-            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } => {
-                is_commit(&quorum.statement)
-            }
-            _ => false,
-        },
-        Message::Response { request, .. } => *request == Request::Decision(SEAL_POSITION),
-        _ => false,
-    }
-}
-
 /// Only [`DISHONEST`] receives the last commits of the genesis. It serves the seal to `recipients`, and stops.
 fn withhold_decision(recipients: &'static [usize]) -> Simulation {
     let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
     simulation.set_message_filter(move |envelope| match Message::decode(&envelope.payload).unwrap() {
         Message::Response { request: Request::GenesisSeal, .. } => recipients.contains(&envelope.recipient),
-        message => envelope.recipient == DISHONEST || !has_seal_commit(&message),
+        message => envelope.recipient == DISHONEST || !has_commit(&message, SEAL_POSITION),
     });
     assert!(simulation.run_until(TIMEOUT, |simulation| {
         recipients.iter().chain(&[DISHONEST]).all(|index| simulation.nodes[*index].anchor.is_some())
@@ -135,7 +116,7 @@ fn control_genesis_ends_if_no_correct_member_has_its_last_decision() {
 fn restart_after_saving_the_anchor(seed: u64, corrupts_log: bool) {
     let mut simulation = Simulation::new(Parameters { seed, ..create_parameters(EPOCH_LENGTH) });
     simulation.set_message_filter(|envelope| {
-        envelope.recipient == 3 || !has_seal_commit(&Message::decode(&envelope.payload).unwrap())
+        envelope.recipient == 3 || !has_commit(&Message::decode(&envelope.payload).unwrap(), SEAL_POSITION)
     });
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[3].anchor.is_some()));
     mark_dishonest(&mut simulation);
