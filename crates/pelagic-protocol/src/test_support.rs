@@ -87,6 +87,7 @@ impl SharingHistory {
         self.epochs.activate_refresh(ceremony.log, root, Duration::ZERO);
         let transcript = Transcript { open_hash: root, dealings: Vec::new(), bundle_digests: Vec::new() };
         let sharing = Arc::new(Sharing {
+            previous_root: Hash::ZERO,
             ceremony,
             transcript: VersionedTranscript::V2(transcript),
             public: Arc::new(create_public_sharing()),
@@ -108,7 +109,7 @@ impl SharingHistory {
 }
 
 /// Returns a sharing of four members, whose points are all the generator.
-fn create_public_sharing() -> PublicSharing {
+pub fn create_public_sharing() -> PublicSharing {
     let group_key = PublicKey::from_secret(&SecretScalar::generate(&mut create_rng())).to_bytes();
     let points = G1Affine::GENERATOR.to_compressed().repeat(3 + 4);
     PublicSharing::decode_unchecked(&[&[1, 0, 4][..], &group_key, &points].concat()).unwrap()

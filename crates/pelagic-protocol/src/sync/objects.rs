@@ -99,8 +99,12 @@ impl Objects {
 
     /// Returns the object if it is in memory.
     pub fn find_object<T: ObjectKind>(&self, hash: Hash) -> Option<Arc<T>> {
-        match self.cache.get(&T::build_id(hash))? {
-            (Content::Loaded(object), _) => T::extract(object),
+        self.find_by_id(&T::build_id(hash)).and_then(T::extract)
+    }
+
+    pub fn find_by_id(&self, id: &ObjectId) -> Option<&Object> {
+        match self.cache.get(id)? {
+            (Content::Loaded(object), _) => Some(object),
             _ => None,
         }
     }

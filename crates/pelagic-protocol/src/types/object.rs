@@ -73,6 +73,18 @@ impl EncodedObject {
         id.matches_encoding(&encoded).then_some(Self { id, encoded })
     }
 
+    /// Returns `None` unless `id` names `object`.
+    pub fn from_object(id: ObjectId, object: &Object) -> Option<Self> {
+        let encoded = match object {
+            Object::Committee(committee) => Self::from_committee(committee).encoded,
+            Object::Entry(entry) => encode_value(&**entry),
+            Object::Sharing(sharing) => sharing.encode(),
+            Object::Bundle(bundle) => bundle.0.clone(),
+            Object::IdentityTable(table) => encode_value(&**table),
+        };
+        Self::new(id, encoded)
+    }
+
     pub fn from_committee(committee: &Committee) -> Self {
         Self {
             id: ObjectId::Committee(committee.get_root()),

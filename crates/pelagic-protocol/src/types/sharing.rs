@@ -48,6 +48,8 @@ pub enum VersionedTranscript {
 /// A decoded [`SharingRecord`].
 #[derive(Debug)]
 pub struct Sharing {
+    /// The root of the source sharing; zero at genesis.
+    pub previous_root: Hash,
     /// The ceremony that produced it.
     pub ceremony: CeremonyId,
     /// What it was derived from.
@@ -75,14 +77,43 @@ impl Sharing {
         encoded: &[u8],
         decode_public: fn(&[u8]) -> Result<PublicSharing, SharingError>,
     ) -> Option<Self> {
-        let (ceremony, transcript, public) = if Hash::compute_tagged(TAG_V2, &encoded) == *root {
+        let (previous_root, ceremony, transcript, public) = if Hash::compute_tagged(TAG_V2, &encoded) == *root
+        {
             let record: SharingRecord = borsh::from_slice(encoded).ok()?;
-            (record.ceremony, VersionedTranscript::V2(record.transcript), record.public_sharing)
+            (
+                record.previous_root,
+                record.ceremony,
+                VersionedTranscript::V2(record.transcript),
+                record.public_sharing,
+            )
         } else {
             let record: SharingRecord<Vec<Hash>> = borsh::from_slice(encoded).ok()?;
-            (record.ceremony, VersionedTranscript::V1(record.transcript), record.public_sharing)
+            (
+                record.previous_root,
+                record.ceremony,
+                VersionedTranscript::V1(record.transcript),
+                record.public_sharing,
+            )
         };
-        Some(Self { ceremony, transcript, public: Arc::new(decode_public(&public).ok()?) })
+        Some(Self { previous_root, ceremony, transcript, public: Arc::new(decode_public(&public).ok()?) })
+    }
+
+    /// Returns the preimage of the root.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        match &self.transcript {
+            VersionedTranscript::V1(transcript) => self.encode_record(transcript),
+            VersionedTranscript::V2(transcript) => self.encode_record(transcript),
+        }
+    }
+
+    fn encode_record(&self, transcript: impl BorshSerialize) -> Vec<u8> {
+        let Self { previous_root, ceremony, .. } = *self;
+        encode_value(&SharingRecord {
+            previous_root,
+            ceremony,
+            transcript,
+            public_sharing: self.public.encode(),
+        })
     }
 
     /// Returns the transcript, unless version 0.1 made the sharing.
@@ -90,6 +121,31 @@ impl Sharing {
         match &self.transcript {
             VersionedTranscript::V1(_) => None,
             VersionedTranscript::V2(transcript) => Some(transcript),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_public_sharing;
+    use crate::types::bytes::Bytes;
+
+    #[test]
+    fn decoded_sharing_of_either_version_encodes_to_its_preimage() {
+        let (previous_root, open_hash) = (Bytes([1; 32]), Bytes([2; 32]));
+        let (ceremony, public_sharing) = (CeremonyId::default(), create_public_sharing().encode());
+        let transcript = Transcript { open_hash, dealings: Vec::new(), bundle_digests: vec![(3, open_hash)] };
+        for (tag, encoded) in [
+            (TAG_V1, encode_value(&(previous_root, ceremony, vec![open_hash], &public_sharing))),
+            (TAG_V2, encode_value(&(previous_root, ceremony, transcript, &public_sharing))),
+        ] {
+            let sharing = Sharing::decode(
+                &Hash::compute_tagged(tag, &encoded),
+                &encoded,
+                PublicSharing::decode_unchecked,
+            );
+            assert_eq!(sharing.unwrap().encode(), encoded);
         }
     }
 }
