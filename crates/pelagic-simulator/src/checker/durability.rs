@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pelagic_protocol::State;
+use pelagic_protocol::{JournalWrite, State};
 
 use super::certificates::Ledger;
 use super::control_log::ControlLog;
@@ -10,11 +10,33 @@ use crate::cluster::Cluster;
 
 #[derive(Default)]
 pub(super) struct Durability {
+    /// The nodes that have recovered with unsynced heights, and have not written their journals since.
+    unsynced_nodes: BTreeSet<usize>,
     /// The nodes whose operators may delete their data.
     retired: BTreeSet<usize>,
 }
 
 impl Durability {
+    pub fn record_start(&mut self, index: usize) {
+        self.unsynced_nodes.remove(&index);
+    }
+
+    pub fn record_recovery(&mut self, cluster: Cluster<'_>, index: usize) {
+        let node = &cluster.nodes[index];
+        if !node.is_dishonest() && !node.list_unsynced_heights().is_empty() {
+            self.unsynced_nodes.insert(index);
+        }
+    }
+
+    /// Checks that the first `write` after a recovery syncs the heights that it has fetched.
+    pub fn check_write(&mut self, index: usize, write: &JournalWrite) {
+        let needs_sync = self.unsynced_nodes.remove(&index);
+        assert!(
+            write.sync_history || !needs_sync,
+            "S6: node {index} did not sync its history after recovery"
+        );
+    }
+
     /// Takes note of the `state` that node `index` reports. Returns whether it has just retired.
     pub fn record_state(&mut self, index: usize, state: State) -> bool {
         if matches!(state, State::Joining | State::Active) {
