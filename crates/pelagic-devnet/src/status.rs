@@ -42,6 +42,15 @@ pub async fn has_state(endpoint: &Endpoint, state: State) -> bool {
     fetch_status::<IgnoredAny>(endpoint).await.is_ok_and(|status| status.state == state)
 }
 
+/// Polls at `interval` until none of the validators at `endpoints` reports that it lacks a share.
+pub async fn wait_for_shares(endpoints: &[Endpoint], interval: Duration) {
+    for endpoint in endpoints {
+        while fetch_status::<IgnoredAny>(endpoint).await.is_ok_and(|status| !status.has_share) {
+            sleep(interval).await;
+        }
+    }
+}
+
 /// Returns each of `leavers`, and whether it reports that it has erased its secrets.
 pub async fn poll_retirements(leavers: Vec<(u32, Endpoint)>) -> Vec<(u32, bool)> {
     // An async closure here can crash an incremental build of rustc 1.95.

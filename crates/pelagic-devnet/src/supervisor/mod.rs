@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use self::nodes::{NodeSet, wait_for_resources};
 use self::proxy::forward_connections;
@@ -31,13 +31,13 @@ use crate::files::{read_optional_json, write_json};
 use crate::manifest::{MANIFEST_VERSION, Manifest, NodeEntry};
 use crate::observer::follow_certificates;
 use crate::plan::FIRST_HEIGHT;
-use crate::status::{Status, poll_retirements, poll_statuses};
+use crate::status::{Status, poll_retirements, poll_statuses, wait_for_shares};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 const RETIREMENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// How long the first block waits for the slowest members, once one member has the group key.
-const GENESIS_GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// How long the first block waits for the slowest members' shares, once one member has the group key.
+const GENESIS_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// How far ahead of the clock rounds are reserved; the reservation is renewed when half of it is left.
 const RESERVATION_PERIOD: Duration = Duration::from_secs(10);
 
@@ -153,18 +153,23 @@ impl Supervisor {
             });
 
         let first_height = self.anchor.is_none().then_some(FIRST_HEIGHT);
-        let mut grace_deadline = None;
         let anchor = loop {
             tokio::select! {
                 Some(status) = statuses.recv() => self.handle_status(status),
                 _ = poll_timer.tick() => {
                     self.reap_nodes()?;
-                    if let Some(anchor) = self.find_anchor(&mut grace_deadline)? {
+                    if let Some(anchor) = self.find_anchor()? {
                         break anchor;
                     }
                 }
             }
         };
+        if self.anchor.is_none() {
+            let endpoints = self.endpoints.borrow().clone();
+            // A member that is still without a share only counts as absent.
+            let _ = timeout(GENESIS_GRACE_PERIOD, wait_for_shares(&endpoints, POLL_INTERVAL)).await;
+            std::iter::from_fn(|| statuses.try_recv().ok()).for_each(|status| self.handle_status(status));
+        }
         self.start_chain(&anchor)?;
         let round_interval_ms = self.deployment.get_plan().round_interval_ms;
         tasks.spawn(follow_certificates(
@@ -269,24 +274,14 @@ impl Supervisor {
     }
 
     /// Returns the trust anchor once every running node has it, or the grace period has ended.
-    fn find_anchor(&self, grace_deadline: &mut Option<Instant>) -> Result<Option<TrustAnchor>> {
+    fn find_anchor(&self) -> Result<Option<TrustAnchor>> {
         if self.anchor.is_some() {
             return Ok(self.anchor.clone());
         }
         let has_anchor =
             |validator| self.deployment.get_validator_directory(validator).join(ANCHOR_FILE).exists();
-        let running_nodes = self.nodes.iterate_entries().filter(|(_, entry)| !entry.exited);
-        let are_all_ready = running_nodes.into_iter().all(|(validator, _)| has_anchor(validator));
-        let Some((validator, _)) = self.nodes.iterate_entries().find(|(validator, _)| has_anchor(*validator))
-        else {
-            return Ok(None);
-        };
-        let deadline = *grace_deadline.get_or_insert_with(|| Instant::now() + GENESIS_GRACE_PERIOD);
-        if are_all_ready || Instant::now() >= deadline {
-            self.deployment.read_validator_anchor(validator)
-        } else {
-            Ok(None)
-        }
+        let validator = self.nodes.iterate_entries().find(|(validator, _)| has_anchor(*validator));
+        validator.map_or(Ok(None), |(validator, _)| self.deployment.read_validator_anchor(validator))
     }
 
     fn start_chain(&mut self, anchor: &TrustAnchor) -> Result<()> {
