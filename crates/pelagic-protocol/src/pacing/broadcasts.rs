@@ -68,7 +68,7 @@ mod tests {
     fn spreads_messages_over_time_and_keeps_their_order_per_recipient() {
         let (mut broadcasts, mut pace) =
             (Broadcasts::default(), Pace::new(400, Duration::from_secs(8), &Config::default()));
-        pace.set_plan(crate::pacing::Plan { rate: 819_200.0, delay_multiple: 1 });
+        pace.set_plan(crate::pacing::Plan::new(819_200.0, 1));
         let peers = (0..160).map(|byte| PeerId([byte; 32]));
         broadcasts.push_message(
             Duration::ZERO,
