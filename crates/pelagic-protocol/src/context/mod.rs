@@ -228,9 +228,14 @@ impl Context {
         }
     }
 
-    /// Tells the admitted peers what `signer` stores.
+    /// Tells the admitted peers what `signer` stores. During its recovery that is urgent, since theirs may need its share.
     pub fn announce_inventory(&mut self, signer: &Signer) {
-        self.send_paced(self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
+        let (recipients, message) =
+            (self.admitted_peers.to_vec(), Message::Inventory(signer.build_inventory()));
+        match signer.can_sign() {
+            true => self.send_paced(recipients, message),
+            false => self.send_message(recipients, message),
+        }
     }
 
     pub fn report_event(&mut self, event: Event) {

@@ -114,6 +114,11 @@ impl Recovery {
         }
     }
 
+    /// Returns whether the first stages, which open the connections, are still running.
+    pub fn is_connecting(&self) -> bool {
+        !matches!(self.stage, Stage::Background)
+    }
+
     pub fn get_poll(&self) -> &RecoveryPoll {
         &self.poll
     }

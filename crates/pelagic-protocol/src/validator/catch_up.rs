@@ -121,7 +121,10 @@ impl CatchUp {
         if !self.needs_contacts(replica.get_ledger()) {
             downloader.sources.clear_contacts();
         }
-        if self.history.fetch_missing(context, downloader, replica.get_ledger()) {
+        self.history.fetch_missing(context, downloader, replica.get_ledger());
+        if !self.recovery.as_ref().is_some_and(Recovery::is_connecting)
+            && self.history.backfill_history(context, downloader, replica.get_ledger())
+        {
             replica.reopen_missing();
         }
         let (ControlState { signer, ledger, log, objects }, now) =
