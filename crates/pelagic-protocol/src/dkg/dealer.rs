@@ -22,7 +22,7 @@ use crate::types::report::CeremonyKind;
 use crate::types::statement::Claim;
 
 /// The time per peer over which a dealing is announced.
-const DEALING_SPACING: Duration = Duration::from_millis(18);
+const DEALING_SPACING: Duration = Duration::from_millis(15);
 /// That takes at most this many phase windows.
 const MAX_DEALING_WINDOW_COUNT: u32 = 3;
 /// It applies while at most one in this many receivers is absent.

@@ -14,8 +14,8 @@ use crate::types::identity_table::IdentityTable;
 use crate::types::report::CeremonyKind;
 use crate::types::statement::{Statement, Value};
 
-/// For how many phase windows before the lead the receivers of a known roster register.
-const EARLY_WINDOW_COUNT: u32 = 2;
+/// For how many phase windows before the lead the receivers of a known roster register: enough for K8's growth.
+const EARLY_WINDOW_COUNT: u32 = 4;
 
 /// The only Open that this validator would endorse at the head, less its keys.
 pub(crate) struct OpenPlan {
@@ -163,7 +163,7 @@ mod tests {
         assert!(find_upcoming_handoff(&log, &schedule, Height(50)).is_none());
         assert_eq!(log.submit_roster(1, fixture.genesis.committee.clone()), Ok(true));
         let expected = Some(poll_open_plan(&mut context, &log, Height(51), false).unwrap().header);
-        let headers = [44, 45, 50, 51]
+        let headers = [38, 39, 50, 51]
             .map(|height| Some(find_upcoming_handoff(&log, &schedule, Height(height))?.header));
         assert_eq!(headers, [None, expected, expected, None]);
     }

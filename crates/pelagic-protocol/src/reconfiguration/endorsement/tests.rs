@@ -182,6 +182,25 @@ fn later_proposer_repeats_the_endorsed_draft() {
 }
 
 #[test]
+fn withheld_activation_postpones_the_turn_by_two_delays() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, WITHHELD);
+    assert_eq!(harness.list_checked(0), [0; 0]);
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let claim =
+        Claim::Candidate { committee_root: endorser.committee.get_root(), position: endorser.position };
+    let kind = DraftKind::Activate(fixture.create_signer(0, &[]).create_ticket(&claim));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, Rank::from_ranking(&context, 1));
+    let turn_s = (0..20).find(|now_s| {
+        context.now = Duration::from_secs(*now_s);
+        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+        endorser.accounts.len() == 2
+    });
+    assert_eq!(turn_s, Some(3));
+}
+
+#[test]
 fn slow_check_postpones_the_turn() {
     let mut harness = Harness::new();
     harness.endorser.record_readiness(Duration::ZERO);
