@@ -48,7 +48,7 @@ Each seed contains the one election that a coalition can force per hour, in whic
 | a sibling that spreads at once, before the last option above | 132, or 361 after one unattacked fork | 384 |
 | a sibling that spreads after 390 ms | 220 to 252; maximum 4.3 s | 546; maximum 10.9 s |
 
-Over 7,200 rounds, with a fork in every third and 10 members in three regions, nine seeds of the worst script gave
+Over 7,200 rounds, with a fork in every third and 10 members in three regions, nine seeds of late locks and failing proposers gave
 544 / 1,098 / 3,222, with at most 3 late rounds in a seed. With a sibling at one member they gave 520 / 1,040 / 1,124.
 
 The test of late locks demanded at most one late round in 120, which on both designs depended on who won its seed's
@@ -61,6 +61,8 @@ coalition has the lowest ticket, and none otherwise. Another model reviewed that
   proposer wins a draw with that probability, and keeps a hidden quorum for the next view. Rules that reject its scripted
   proposals would not stop one that uses that quorum, and a majority of proposers can be split so that it is pivotal. Neither was built.
 - The number of failed views has no bound. Seven or eight exceed 10 s, as in one of 400 seeds.
+- A slow dishonest incumbent still orphans rounds. With 16 members, 14% of them waited over 2 s for a successor (p99 2,320 ms), against
+  11% before. No final block took over 1.6 s.
 - A restarted member is optimistic, and gives the coalition one more election.
 
 ## All collectors down
@@ -76,4 +78,4 @@ With 400 members and free computation it takes 0.8 to 0.9 s, or 0.55 to 0.75 s w
 with most hosts 60 to 78% busy and the leader replaced about 12 times, so processor time is the limit.
 
 Letting rank 0 lead each height of a backlog halved the simulated `link-burst`, from 2.3–2.9 s to 1.0–1.4 s. But one of
-three fixed `overload` seeds then never drained, so it was dropped without a real run.
+three fixed `overload` seeds then never drained, so it was dropped without a real run. Relieving the leader of only the later steps took 1.5 s on real hosts.
