@@ -35,8 +35,8 @@ impl Accounts {
             self.charges.get(&(download.sponsor, is_retry, download.is_draft_item)).copied().unwrap_or(0);
         (
             download.priority,
-            is_retry != is_retry_preferred,
             download.is_draft_item != is_draft_item_preferred,
+            is_retry != is_retry_preferred,
             charge,
         )
     }
@@ -46,5 +46,29 @@ impl Accounts {
             self.request_count += 1;
             *self.charges.entry((download.sponsor, is_retry, download.is_draft_item)).or_default() += cost;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::Fixture;
+    use crate::types::bytes::Hash;
+    use crate::types::message::Request;
+
+    #[test]
+    fn retry_of_an_announced_item_precedes_a_draft_item_in_four_requests_of_five() {
+        let (fixture, mut accounts) = (Fixture::new(4), Accounts::default());
+        let announced = Download::from_announcement(
+            &fixture.create_context(0),
+            Request::Completion(Hash::ZERO),
+            fixture.get_peer(1),
+        );
+        let draft_item = Download { is_draft_item: true, ..announced };
+        let is_retry_first = |_: &u32| {
+            accounts.charge_request(&announced, true, announced.size);
+            accounts.rank_download(&announced, true) < accounts.rank_download(&draft_item, false)
+        };
+        assert_eq!((0..20).filter(is_retry_first).count(), 16);
     }
 }
