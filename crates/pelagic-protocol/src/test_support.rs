@@ -260,7 +260,12 @@ impl Fixture {
 
     pub fn start_signing(&self, signer: &mut Signer) {
         let hasher = &mut Hasher::new(self.genesis.clone());
-        signer.start_signing(RecoveryProof::new_unchecked(), hasher, &Epochs::default());
+        signer.start_signing(
+            RecoveryProof::new_unchecked(),
+            hasher,
+            &self.create_ledger(),
+            &Epochs::default(),
+        );
     }
 
     /// Returns the block of `branch` at `height`, whose parent is on `parent_branch`. Lower branches have lower hashes.

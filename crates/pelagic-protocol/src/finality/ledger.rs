@@ -108,6 +108,11 @@ impl Ledger {
         self.certified.values().next_back()
     }
 
+    /// Returns the highest height with a certificate, final or not.
+    pub fn get_highest_certified_height(&self) -> Height {
+        self.certified.keys().next_back().copied().unwrap_or_default().max(self.get_highest_final_height())
+    }
+
     pub fn is_in_window(&self, height: Height) -> bool {
         height > self.final_height && height <= self.final_height + self.limits.window_size
     }

@@ -17,6 +17,8 @@ pub(super) struct DurableCertificates {
     synced_history: Option<(u64, u64)>,
     /// Up to this height, the journal or the synced history has a certificate.
     covered_height: Height,
+    /// The highest height that the last recovery found certified. A lost disk may have signed its receipt.
+    recovered_height: Height,
     /// How many epochs, from the first, the synced history holds whole.
     stored_epoch_count: u64,
     /// A higher count, and the sequence number of the write that syncs the history for it.
@@ -30,6 +32,7 @@ impl DurableCertificates {
             certificates: Vec::new(),
             synced_history: None,
             covered_height: Height(0),
+            recovered_height: Height(0),
             stored_epoch_count: 0,
             pending_epoch_count: None,
         }
@@ -37,6 +40,13 @@ impl DurableCertificates {
 
     pub fn restore_certificate(&mut self, certificate: Certificate) {
         self.certificates.push(certificate);
+    }
+
+    /// Syncs the heights that a recovery has fetched. [`Self::follow_ledger`] syncs those that arrive later (S6).
+    pub fn finish_recovery(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger) {
+        wal.require_history_sync();
+        self.covered_height = ledger.get_final_height();
+        self.recovered_height = ledger.get_highest_certified_height();
     }
 
     /// Applies S6 and S7: makes `certificate` and all that precedes it part of the next write, if all that is held.
@@ -79,9 +89,13 @@ impl DurableCertificates {
         true
     }
 
-    /// Forgets the certificates that the history holds, and syncs it once it holds another epoch whole.
+    /// Forgets the certificates that the history holds, and syncs it for a recovered height or another whole epoch.
     pub fn follow_ledger(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger) {
         self.certificates.retain(|certificate| !ledger.is_stored(Height::from_certificate(certificate)));
+        if self.covered_height < self.recovered_height.min(ledger.get_final_height()) {
+            wal.require_history_sync();
+            self.covered_height = ledger.get_final_height();
+        }
         let epoch_count = ledger.count_complete_epochs();
         self.stored_epoch_count = self.stored_epoch_count.min(epoch_count);
         self.pending_epoch_count.take_if(|(count, _)| *count != epoch_count);

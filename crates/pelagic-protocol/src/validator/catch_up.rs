@@ -186,15 +186,12 @@ impl CatchUp {
             return recovery.repeat_polls(context, downloader.sources.iterate_contacts());
         };
         self.recovery = None;
-        for (peer, misbehavior) in signer.start_signing(proof, context.get_hasher(), log.get_epochs()) {
+        for (peer, misbehavior) in signer.start_signing(proof, context.get_hasher(), ledger, log.get_epochs())
+        {
             context.report_misbehavior(peer, misbehavior);
         }
         if matches!(self.publication, Publication::Recovering) {
-            let certified_height =
-                replica.get_ledger().get_highest_certified().map(|highest| Height::from_certificate(highest));
-            let highest_height =
-                replica.get_ledger().get_highest_final_height().max(certified_height.unwrap_or_default());
-            self.publication = Publication::Awaiting(highest_height);
+            self.publication = Publication::Awaiting(ledger.get_highest_certified_height());
         }
         context.report_event(Event::Recovered);
         context.trigger_timer(Timer::Agreement);
