@@ -49,20 +49,21 @@ Afterward, the last round of every seed took under 1.6 s.
 
 ## Options
 
-Late heights in 4 seeds of 60 rounds, with private forks or splits throughout. The third rule, which was not adopted,
+Late heights in 4 seeds of 60 rounds, with private forks or splits throughout. The third rule, which the other tables lack,
 makes a member follow the value of its timeout quorum before it votes.
 
 | rules | slow incumbent | withheld proposals | one member's quorum |
 | --- | --- | --- | --- |
 | none | 161, growing | 108 | 222, growing |
-| all three | 11 | 12 | 37 |
+| **all three** | 11 | 12 | 37 |
 | without concurrent timers | 66, growing | 12 | 222, growing |
 | without the incumbent's late prepare | 35 | 50 | 84 |
-| **without the third rule** | 11 | 12 | 46 |
+| without the third rule | 11 | 12 | 46 |
 
 Dropping the third rule was a wrong guess. After an election, with private forks throughout and no early quorums, a
 backlog drains by only about 45 ms per round, since each sibling's holder waits for the proposal. With 16 members and 6
-seeds, one burst cost up to 92 late heights, and 18 with that rule.
+seeds, one burst cost up to 92 late heights, and 18 with that rule, which C9 now has. It also lowers the first table's
+103 and 72 late heights to 46 and 40.
 
 Using only the quorum's delay in C10 was rejected by calculation: with 400 live members it reacts after 8 s or more.
 
@@ -87,8 +88,7 @@ Using only the quorum's delay in C10 was rejected by calculation: with 400 live 
 
 ## Limits
 
-- The percentile stays amortized. One forced election cost up to 54 of the 72 late heights that an hour allows. With the
-  slow drain above, one burst costs more than 72.
+- The percentile stays amortized. One forced election cost up to 54 of the 72 late heights that an hour allows.
 - B3's brake still uses the median that peers can fake. No schedule attacked a handoff that way.
 - If three of the peers sampled in 2 s share the member's host, a queue on its link reaches C10 only through the
   quorum's delay.

@@ -188,3 +188,17 @@ fn faked_queue_and_withheld_outcomes_grow_no_backlog() {
     };
     assert_timely(&Schedule { committee_size: 34, strategy, ..Schedule::default() }.measure_latencies(0));
 }
+
+/// Each sibling's holder is needed at the next height, so it must not wait for the proposal to change its branch.
+#[test]
+fn burst_of_forks_drains_while_views_have_a_proposer() {
+    let schedule = Schedule {
+        committee_size: 16,
+        round_count: 50,
+        contested_round_count: 1,
+        fork_rounds: 2..u64::MAX,
+        burst_size: 10,
+        ..Schedule::default()
+    };
+    assert_timely(&schedule.measure_latencies(0)[45..]);
+}
