@@ -15,6 +15,8 @@ use crate::{disk::damage::copy_directory, scenario::Scenario, schedule::derive_s
 
 /// The number of member indices whose validators each relay follows.
 const RELAY_UPSTREAM_INDICES: usize = 4;
+/// The same if a fault selects its targets during the run, so that a relay cannot avoid them.
+const EXPOSED_UPSTREAM_INDICES: usize = 10;
 
 /// Has `program` write one directory per host under `output_directory`, in the formats of its release.
 /// A host without validators gets a copy of the first host's.
@@ -105,7 +107,8 @@ pub(super) fn start_relays(
     for (relay, server) in layout.relays.iter().filter(|(relay, _)| relay.address == context.address) {
         let mut generate_random = context.create_random_source(&server.name);
         let mut indices = BTreeSet::new();
-        for _ in 0..RELAY_UPSTREAM_INDICES {
+        let is_exposed = context.scenario.faults.iter().any(|fault| fault.count.is_some());
+        for _ in 0..if is_exposed { EXPOSED_UPSTREAM_INDICES } else { RELAY_UPSTREAM_INDICES } {
             let is_upstream = |server: &Server| server.validator.is_some() && relay.follows_server(server);
             let is_new = |server: &Server| !indices.contains(&get_index(server));
             let upstream = context.select_server(
