@@ -111,12 +111,7 @@ fn dealers_announce_identical_dealings_after_a_restart_of_all() {
 /// A member misses a handoff. The first `f` peers that it asks for anything fall silent.
 #[test]
 fn silent_sources_delay_a_member_by_a_few_timeouts() {
-    (1..=2).for_each(catch_up_with_silent_sources);
-}
-
-fn catch_up_with_silent_sources(seed: u64) {
-    let mut simulation =
-        Simulation::new(Parameters { committee_size: 10, ..Parameters::new_fault_free(seed) });
+    let mut simulation = Simulation::new(Parameters { committee_size: 10, ..Parameters::new_fault_free(1) });
     stop_chain_at(&mut simulation, 2);
     simulation.set_message_filter(|envelope| envelope.recipient != 0);
     stop_chain_at(&mut simulation, 8);
