@@ -11,7 +11,7 @@
 //!   the same epoch; and only if the block's round exceeds the parent's.
 //! - S5: a signature leaves only after the state that it depends on is durable.
 //! - S6: it signs a receipt only when the certificate and the epoch's lower heights are durable, and syncs the
-//!   heights that a recovery has found certified.
+//!   heights that a recovery has found locked or certified, with a checkpoint.
 //! - S7: it signs no receipt of an epoch before the receipts of the preceding epoch are durable.
 //! - S8: it signs nothing in agreement between a start and the end of recovery, or after a conflict.
 //! - S9: it acknowledges one dealing per dealer and ceremony, and keeps its ciphertext until the share is stored.

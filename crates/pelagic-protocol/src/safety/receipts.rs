@@ -7,7 +7,7 @@ use crate::finality::Ledger;
 use crate::types::genesis::Schedule;
 use crate::types::identifiers::Height;
 use crate::types::message::WireCertificate;
-use crate::types::record::Record;
+use crate::types::record::{Checkpoint, Record};
 
 pub(super) struct DurableCertificates {
     schedule: Schedule,
@@ -17,7 +17,7 @@ pub(super) struct DurableCertificates {
     synced_history: Option<(u64, u64)>,
     /// Up to this height, the journal or the synced history has a certificate.
     covered_height: Height,
-    /// The highest height that the last recovery found certified. A lost disk may have signed its receipt.
+    /// The highest height that the last recovery found locked or certified. A lost disk may have signed its receipt.
     recovered_height: Height,
     /// How many epochs, from the first, the synced history holds whole.
     stored_epoch_count: u64,
@@ -43,10 +43,23 @@ impl DurableCertificates {
     }
 
     /// Syncs the heights that a recovery has fetched. [`Self::follow_ledger`] syncs those that arrive later (S6).
-    pub fn finish_recovery(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger) {
+    /// A certificate that no peer has reported can exist up to `locked_height`, the highest with a vote quorum.
+    pub fn finish_recovery(
+        &mut self,
+        wal: &mut WriteAheadLog,
+        ledger: &Ledger,
+        checkpoint: &Checkpoint,
+        locked_height: Height,
+    ) {
+        self.store_recovered_heights(wal, ledger, checkpoint);
+        self.recovered_height = ledger.get_highest_certified_height().max(locked_height);
+    }
+
+    /// `checkpoint` replaces the lost locks of those heights, because a record of the history can become corrupt.
+    fn store_recovered_heights(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger, checkpoint: &Checkpoint) {
         wal.require_history_sync();
+        wal.append_record(&Record::Checkpoint(Box::new(checkpoint.clone())));
         self.covered_height = ledger.get_final_height();
-        self.recovered_height = ledger.get_highest_certified_height();
     }
 
     /// Applies S6 and S7: makes `certificate` and all that precedes it part of the next write, if all that is held.
@@ -90,11 +103,10 @@ impl DurableCertificates {
     }
 
     /// Forgets the certificates that the history holds, and syncs it for a recovered height or another whole epoch.
-    pub fn follow_ledger(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger) {
+    pub fn follow_ledger(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger, checkpoint: &Checkpoint) {
         self.certificates.retain(|certificate| !ledger.is_stored(Height::from_certificate(certificate)));
         if self.covered_height < self.recovered_height.min(ledger.get_final_height()) {
-            wal.require_history_sync();
-            self.covered_height = ledger.get_final_height();
+            self.store_recovered_heights(wal, ledger, checkpoint);
         }
         let epoch_count = ledger.count_complete_epochs();
         self.stored_epoch_count = self.stored_epoch_count.min(epoch_count);

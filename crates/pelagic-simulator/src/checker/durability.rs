@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use pelagic_protocol::types::record::Record;
 use pelagic_protocol::{JournalWrite, State};
 
 use super::certificates::Ledger;
@@ -28,12 +29,17 @@ impl Durability {
         }
     }
 
-    /// Checks that the first `write` after a recovery syncs the heights that it has fetched.
+    /// Checks that the first `write` after a recovery syncs the heights that it has fetched, and has a checkpoint.
     pub fn check_write(&mut self, index: usize, write: &JournalWrite) {
         let needs_sync = self.unsynced_nodes.remove(&index);
         assert!(
             write.sync_history || !needs_sync,
             "S6: node {index} did not sync its history after recovery"
+        );
+        let is_checkpoint = |record: &Vec<u8>| matches!(borsh::from_slice(record), Ok(Record::Checkpoint(_)));
+        assert!(
+            !needs_sync || write.records.iter().any(is_checkpoint),
+            "S6: node {index} wrote no checkpoint after recovery"
         );
     }
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Request, Subject};
 use pelagic_protocol::{Block, Bytes, State};
+use pelagic_simulator::{DiskBackup, Envelope, Simulation};
 
 use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
 
@@ -11,12 +12,20 @@ use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
 const FORK_HEIGHT: u64 = 3;
 const FINAL_HEIGHT: u64 = 4;
 
-fn roll_back_in_turn(loses_unsynced_heights: bool, delays_history: bool) {
+/// What the history of member 1 loses after its recovery. None of these makes it faulty.
+#[derive(Clone, Copy, PartialEq)]
+enum Loss {
+    Nothing,
+    UnsyncedHeights,
+    HighestRecord,
+}
+
+fn roll_back_in_turn(loss: Loss, delays_history: bool) {
     let mut simulation = create_simulation(400);
     let [first_backup, second_backup] = [1, 2].map(|index| simulation.copy_disk(index));
     simulation.crash_node_with_loss(3, &[]);
     stop_chain_at(&mut simulation, FINAL_HEIGHT);
-    let body = simulation.nodes[0].read_certificate(FORK_HEIGHT).unwrap().body;
+    let fork_height = if loss == Loss::HighestRecord { FINAL_HEIGHT } else { FORK_HEIGHT };
 
     simulation.restore_disk(1, first_backup);
     simulation.set_message_filter(move |envelope| {
@@ -24,9 +33,7 @@ fn roll_back_in_turn(loses_unsynced_heights: bool, delays_history: bool) {
             || !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::History { .. })))
     });
     simulation.start_node(1);
-    assert!(simulation.run_until(TIMEOUT, |simulation| {
-        simulation.nodes[1].get_status().is_some_and(|status| status.state != State::Recovering)
-    }));
+    wait_for_recovery(&mut simulation);
     simulation.set_message_filter(|_| true);
     assert!(
         simulation.run_until(TIMEOUT, |simulation| simulation.nodes[1].get_published_height()
@@ -34,13 +41,26 @@ fn roll_back_in_turn(loses_unsynced_heights: bool, delays_history: bool) {
     );
     simulation.advance_time(Duration::from_secs(10));
 
+    stop_member(&mut simulation, loss);
+    roll_back_second_member(&mut simulation, second_backup, fork_height);
+}
+
+fn stop_member(simulation: &mut Simulation, loss: Loss) {
     let lost_heights =
-        if loses_unsynced_heights { simulation.nodes[1].list_unsynced_heights() } else { Vec::new() };
+        if loss == Loss::UnsyncedHeights { simulation.nodes[1].list_unsynced_heights() } else { Vec::new() };
     simulation.crash_node_with_loss(1, &lost_heights);
-    simulation.restore_disk(2, second_backup);
+    if loss == Loss::HighestRecord {
+        simulation.corrupt_history_record(1, simulation.get_final_height().unwrap());
+    }
+}
+
+/// Rolls back member 2, isolates member 0, and gives the others a sibling of the final block at `fork_height`.
+fn roll_back_second_member(simulation: &mut Simulation, backup: DiskBackup, fork_height: u64) {
+    let body = simulation.nodes[0].read_certificate(fork_height).unwrap().body;
+    simulation.restore_disk(2, backup);
     simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
     let sibling = Block {
-        height: FORK_HEIGHT,
+        height: fork_height,
         round: body.round,
         block_hash: Bytes([0; 32]),
         parent_hash: Bytes(body.parent_hash),
@@ -50,23 +70,87 @@ fn roll_back_in_turn(loses_unsynced_heights: bool, delays_history: bool) {
         simulation.submit_block(index, sibling).unwrap();
     }
     let has_published = simulation.run_until(TIMEOUT, |simulation| {
-        (1..4).all(|index| simulation.nodes[index].get_published_height() == Some(FINAL_HEIGHT))
+        (1..4).all(|index| simulation.nodes[index].get_published_height() == simulation.get_final_height())
     });
-    assert!(has_published, "P4: q members have lost height {FINAL_HEIGHT}");
-    assert_eq!(simulation.nodes[3].read_certificate(FORK_HEIGHT).unwrap().body.block_hash, body.block_hash);
+    assert!(has_published, "P4: q members have lost a final height");
+    assert_eq!(simulation.nodes[3].read_certificate(fork_height).unwrap().body.block_hash, body.block_hash);
+}
+
+/// Member 1 signs the receipt of a certificate that only member 0 also has, and recovers with the members 2 and 3.
+fn roll_back_after_unreported_certificate(loss: Loss) {
+    let mut simulation = create_simulation(400);
+    let [first_backup, second_backup] = [1, 2].map(|index| simulation.copy_disk(index));
+    simulation.crash_node_with_loss(3, &[]);
+    simulation.set_message_filter(|envelope| envelope.recipient != 2 || is_vote_or_quorum(envelope));
+    simulation.parameters.max_backlog = 1;
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| simulation.nodes[1].has_durable_certificate(FORK_HEIGHT))
+    );
+    simulation.parameters.max_backlog = 0;
+    simulation.advance_time(Duration::from_secs(1));
+
+    simulation.restore_disk(1, first_backup);
+    simulation.set_message_filter(|envelope| {
+        envelope.sender != 0 && !matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(_)))
+    });
+    simulation.advance_time(Duration::from_secs(1));
+    [1, 3].into_iter().for_each(|index| simulation.start_node(index));
+    wait_for_recovery(&mut simulation);
+    assert_eq!(simulation.get_final_height(), Some(FORK_HEIGHT - 1));
+
+    simulation.crash_node_with_loss(3, &[]);
+    simulation.set_message_filter(|envelope| envelope.recipient != 1);
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!(simulation.get_final_height(), Some(FORK_HEIGHT));
+    simulation.set_message_filter(|_| true);
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!(simulation.nodes[1].get_published_height(), Some(FORK_HEIGHT));
+
+    stop_member(&mut simulation, loss);
+    roll_back_second_member(&mut simulation, second_backup, FORK_HEIGHT);
+}
+
+fn is_vote_or_quorum(envelope: &Envelope) -> bool {
+    let Ok(Message::Agreement(message)) = Message::decode(&envelope.payload) else { return false };
+    matches!(
+        *message,
+        AgreementMessage::Signature { subject: Subject::Statement(_), .. }
+            | AgreementMessage::Outcome { outcome: Outcome::Quorum(_), .. }
+    )
+}
+
+fn wait_for_recovery(simulation: &mut Simulation) {
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        simulation.nodes[1].get_status().is_some_and(|status| status.state != State::Recovering)
+    }));
 }
 
 #[test]
 fn height_that_a_recovery_fetched_survives_a_power_loss_and_the_next_rollback() {
-    roll_back_in_turn(true, false);
+    roll_back_in_turn(Loss::UnsyncedHeights, false);
 }
 
 #[test]
 fn height_that_arrived_after_a_recovery_survives_a_power_loss_and_the_next_rollback() {
-    roll_back_in_turn(true, true);
+    roll_back_in_turn(Loss::UnsyncedHeights, true);
 }
 
 #[test]
 fn control_height_that_a_recovery_fetched_survives_the_next_rollback() {
-    roll_back_in_turn(false, false);
+    roll_back_in_turn(Loss::Nothing, false);
+}
+
+#[test]
+fn height_that_a_recovery_fetched_survives_a_corrupt_record_and_the_next_rollback() {
+    roll_back_in_turn(Loss::HighestRecord, false);
+}
+
+#[test]
+fn height_that_arrived_after_a_recovery_survives_a_corrupt_record_and_the_next_rollback() {
+    roll_back_in_turn(Loss::HighestRecord, true);
+}
+
+#[test]
+fn height_with_an_unreported_certificate_survives_a_corrupt_record_and_the_next_rollback() {
+    roll_back_after_unreported_certificate(Loss::HighestRecord);
 }
