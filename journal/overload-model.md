@@ -55,7 +55,7 @@ Later runs were worse:
   pipeline little spare capacity: their backlog fell by only 9 s in 45 s.
 - Overload seeds 0 to 399 pass at 3915cb9. Of 500 others, two failed at 31f9e9e. Seed 11967 passes at 3915cb9, and its
   failure was not traced. Seed 4639 still fails: with exactly `q` members, streams only and 2% loss, it keeps up with the
-  chain, but its lag returns to 4 heights within every 4 s. So the attack is not among the default seeds.
+  chain, but its lag returns to 4 heights within every 4 s. [lasting-overload.md](lasting-overload.md) continues from there.
 
 What the model found:
 
@@ -63,7 +63,7 @@ What the model found:
   raised the small handoff's maximum from 8.0 to 11.6 s before downloads were paced.
 - **One prompt peer hides an overload.** Of 200 seeds at 4e5d26b, two on shared hosts retried in every height and never
   drained, because a peer on the same host always answered promptly. Counting a high median for 4 s as overload drained
-  both. They also drain since 6217f7b, so that rule was not adopted, and the blind spot remains.
+  both. They also drain since 6217f7b, so that rule was not adopted.
 - **A third seed had a wrong premise.** Its ceremonies ran without a pause, beside a load of 75%. It drained without
   them, while the other two still failed. Seeds with that load now have no handoff.
 
@@ -87,5 +87,4 @@ handoff, on the disk of an idle machine with 32 cores and no IFMA:
 With 400 validators and the default window of 1.6 s, the genesis of 79b424d and 62e0d81 did not end within 120 s on that
 machine, in six runs. The first guess was the disk, since 0.2 had deleted the gate in front of the journal. But the cores
 were saturated throughout, 55 to 81% by low-priority threads, while the disk was nearly idle from the 30th to the 90th
-second. Whether late acknowledgements added encryptions was not determined. So latency at 400 on one machine is
-unmeasured, and 0.2's maxima of up to 6.8 s without a handoff remain unexplained.
+second. [one-machine.md](one-machine.md) has the causes.
