@@ -3,7 +3,7 @@
 ## Problem
 
 At 8bdcc21, the [model's](overload-model.md) handoff of 31 members at 2 Mbit/s failed in two of five seeds, and four late
-blocks at 0.5 Mbit/s took 10 to 14 s to drain. Overload seed 4639 never drained. All figures here are simulated.
+blocks at 0.5 Mbit/s took 10 to 14 s to drain. Overload seed 4639 never drained. Figures are simulated unless stated.
 
 A count of the messages by kind and second showed a stable state below the threshold of every countermeasure. With 3 to 5
 heights pending, timeouts and retries added a third to the load, and that queue caused them again.
@@ -72,3 +72,21 @@ Of 2,500 seeds, three failed before the last two changes of the brake. A later s
 732, 1708 and 2298. All have exactly `q` members, no datagrams, 2% loss, a round trip of 200 ms and links at 75%.
 Their backlog stays bounded, but ceremonies that cannot finish return it to 4 heights or more within every 4 s.
 **Seed 1708 still fails** at d94da32. Seeds 4639 and 11967 pass; the latter already did at 8bdcc21, so its failure was never traced.
+
+The directed test with one busy link drains in 13.6 s at 579f62a, and in 18.5 s without the quorum's delay. It took 7.2 s when
+that rule was new, and the increase was not traced.
+
+## Results
+
+At 579f62a, with five seeds of the model. The real processes ran twice, six files of `scenarios/overload/` at once, on an idle
+machine of 32 cores. Every verdict passed.
+
+| input | model | real |
+| --- | --- | --- |
+| handoff of 31, 10 down, 2 Mbit/s | 33 to 35 s; at most 474 ms | at most 599 and 603 ms |
+| four late blocks at 0.5 Mbit/s | drains in 1.0 to 4.7 s | at most 2,356 and 1,425 ms |
+| the same on busy processors | drains in 0.9 s | |
+| return at 1 Mbit/s, 3,000 heights behind | 7.3 to 8.0 s; 1.0 copies | 9.0 and 8.8 s; 1.1 MB |
+| round trip of 1 s | | at most 3,233 and 3,325 ms |
+| rounds of 50 ms, round trip of 200 ms | | at most 743 and 780 ms |
+| 30 blocks at once, 100 validators | | 894 and 999 ms |
