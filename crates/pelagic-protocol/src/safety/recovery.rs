@@ -23,6 +23,8 @@ struct Reply {
     has_intact_journal: bool,
     has_share: bool,
     quorums: Vec<QuorumCertificate>,
+    /// Whether the peer's next answer replaces it.
+    is_replaceable: bool,
 }
 
 /// The answers to one nonce.
@@ -50,9 +52,15 @@ impl RecoveryPoll {
         self.nonce
     }
 
-    /// Returns whether `peer` has yet to answer from an intact journal, and with a share.
+    /// Returns whether `peer` has yet to answer from an intact journal, with a share and a log that can be fetched.
     pub fn awaits_peer(&self, peer: &PeerId) -> bool {
-        self.replies.get(peer).is_none_or(|reply| !reply.has_intact_journal || !reply.has_share)
+        self.replies.get(peer).is_none_or(|reply| reply.is_replaceable)
+    }
+
+    /// Awaits another answer from each peer that has reported a log beyond `head`. A power loss and a corrupt log file
+    /// can remove a decision from its only holder, and deciding it again may need this validator.
+    pub fn await_peers_beyond(&mut self, head: LogPosition) {
+        self.replies.values_mut().for_each(|reply| reply.is_replaceable |= reply.log_position > head);
     }
 
     /// Returns whether `status` is an awaited answer of `peer` to this poll.
@@ -85,7 +93,9 @@ impl RecoveryPoll {
             })
             .fold(log_position, LogPosition::max);
         let has_share = !inventory.sharings.is_empty();
-        self.replies.insert(peer, Reply { log_position, has_intact_journal, has_share, quorums });
+        let is_replaceable = !has_intact_journal || !has_share;
+        self.replies
+            .insert(peer, Reply { log_position, has_intact_journal, has_share, quorums, is_replaceable });
     }
 
     /// Returns whether a quorum of the committee of `epoch`, with this validator, has answered.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::safety::RecoveryPoll;
 use crate::timer::Timer;
-use crate::types::identifiers::PeerId;
+use crate::types::identifiers::{LogPosition, PeerId};
 use crate::types::message::{Lane, Message, PeerStatus};
 
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
@@ -121,6 +121,11 @@ impl Recovery {
 
     pub fn get_poll(&self) -> &RecoveryPoll {
         &self.poll
+    }
+
+    /// See [`RecoveryPoll::await_peers_beyond`].
+    pub fn await_peers_beyond(&mut self, head: LogPosition) {
+        self.poll.await_peers_beyond(head);
     }
 
     /// Postpones [`Stage::Remaining`] while replies keep arriving: its handshakes would only join their queue.

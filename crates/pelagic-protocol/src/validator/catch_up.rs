@@ -6,7 +6,7 @@ use crate::context::{Context, RootContext};
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
 use crate::replica::{ControlState, Replica};
-use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Recovery};
+use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use crate::types::message::{Lane, PeerStatus, Request};
@@ -152,12 +152,12 @@ impl CatchUp {
             let is_behind = head < signer.get_checkpoint().head
                 || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
             if log.is_head_undecided() && (is_outdated || is_behind || claimant.is_some()) {
-                downloader.require_item(Download::new(
-                    context,
-                    Request::Decision(head),
-                    Priority::Finality,
-                    claimant,
-                ));
+                let download = Download::new(context, Request::Decision(head), Priority::Finality, claimant);
+                if downloader.require_item(download) != Progress::Pending
+                    && let Some(recovery) = &mut self.recovery
+                {
+                    recovery.await_peers_beyond(head);
+                }
             }
             log.write_decision(context, objects);
         }
