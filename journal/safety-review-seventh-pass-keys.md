@@ -30,6 +30,7 @@ A mutation lets the old answer count instead. The seeds 89 and 819 of the `key` 
 
 ## 2. Both correct copies of a log file or an Open become corrupt in turn. Not fixed
 
+The [sixth pass](safety-review-sixth-pass-keys.md) noted the case of running holders by reading.
 Of four members, C misses the start of a handoff, and the dishonest member stops. One file becomes corrupt on A, and ten minutes
 later on B. Then C returns. It cannot apply the log, so its recovery never ends. The test was not kept. It had one seed.
 
@@ -61,11 +62,5 @@ from memory would fix only half of the cases. Larger committees need `f + 1` cor
 | decisions and objects from memory (f2980cc, 13b09bf) | A jump with an older last decision, a roster that is only in memory, and a bundle that is rewritten after its deletion. |
 | syncs and the checkpoint after a recovery (af365bc, 69ca554, 55d9f85) | A jump that raises `covered_height` over missing heights, and a second recovery that lowers it. Neither skips the sync of S7 or S12. A checkpoint excludes no receipt. |
 | S12 | Epoch `e - 1` through two handoffs, and a receipt that a power loss drops after a retirement. |
-
-## By reading only
-
-`RecoveryPoll::record_reply` raises a reported log position to the epoch of the answer's certificates. The router removes those
-certificates first, so only a unit test reaches that code. No violation follows: with an anchor the ledger has taken them in, and
-without one the peer's own position is already beyond the genesis log.
 
 The dealer, the selection and budgets of drafts, the node's files, the data of 0.1 and 0.2 and the arithmetic were not reviewed.
