@@ -64,3 +64,5 @@ from memory would fix only half of the cases. Larger committees need `f + 1` cor
 | S12 | Epoch `e - 1` through two handoffs, and a receipt that a power loss drops after a retirement. |
 
 The dealer, the selection and budgets of drafts, the node's files, the data of 0.1 and 0.2 and the arithmetic were not reviewed.
+
+[latent-corruption.rs.txt](latent-corruption.rs.txt) reproduces the violation that is still open, as a module of `tests/safety/`.
