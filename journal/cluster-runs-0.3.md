@@ -50,3 +50,51 @@ assumption on anchors in `docs/security.md`. At 1bdaef4, three others failed:
   member still runs. Fixed by the [genesis seal](genesis-seal.md).
 
 With both fixes, at aac2016, seed 48797 is the only failure among the first 100,008.
+
+At 579f62a, whose default seeds include the overload attack, 9 of the first 100,008 fail. Seed 48797 passes.
+
+- **Eight overload seeds** do not drain within 120 s at 75% load: 22711, 32775, 34628, 48109, 57680, 73082, 89453 and 93805.
+  All have limited links and no datagrams, and all but 89453 still fail at 7e2f94f. None is traced to its cause.
+- **Seed 88148** exceeds R4's byte bound by 2%. A member downloads two dealings and two completions 10 to 18 times each, apparently
+  because a dishonest holder corrupts its responses and is asked again.
+
+## After sources, deputies and optimistic views
+
+Up to eight deployments ran at once. Figures are p50 / p99 / maximum, during the fault if there is one.
+
+| Scenario | 579f62a | 0.2.0, alternating |
+| --- | --- | --- |
+| `steady-loss` | 394 / 470 / 506; 405 / 516 / 556; 409 / 503 / 520 | 530 / 769; 563 / 788; 538 / 730 |
+| `paused-with-loss` | 432 / 566 / 636; 425 / 537 / 611; 423 / 548 / 593 | 567 / 855; 551 / 794; 565 / 805 |
+| `no-faults` | 225 / 342 / 376; 235 / 357 / 397; 229 / 345 / 379 | 240 / 414; 239 / 466; 235 / 429 |
+| `forks` | 534 / 872 / 1,003; 531 / 786 / 833; 531 / 797 / 855 | |
+| `absence-and-disk-loss` | 105 / 447 / 541; 100 / 367 / 480; 123 / 425 / 929 | |
+| `handoff-crash-points` | 72 / 237 / 262; 65 / 232 / 334; 64 / 212 / 244 | |
+| `false-accusers` | 53 / 203 / 286; 57 / 259 / 291; the machines were released before the third run ended | |
+| `ordinary-network`, at 7e2f94f, on two deployments | 425 / 575 / 644; 434 / 593 / 717; 428 / 605 / 818 | 611 / 34,988 !; 576 / 15,693 ! |
+
+The single runs in `docs/performance.md` are of 579f62a too, with these exceptions. Those at MTU 1,500 and the upgrade are of 7e2f94f.
+200 Mbit/s, 2% loss and the run without datagrams predate rule K10, and `jitter-400` and `one-core` are of about d99c9f5. Three hosts of
+`one-site` were still busy with other work during its first 20 s or so.
+
+Earlier runs, on builds in between:
+
+| Scenario | Result | Cause |
+| --- | --- | --- |
+| `no-faults`, with two other deployments | 213 / 297 / 310 | The later runs were slower. The hosts and the code both differed. |
+| `ordinary-network` | 438 / 1,633 / 2,157 ! | Batched control passes halved the download rate, which then raced the deadline. Fixed in ba0eade. |
+| The same at 100 Mbit/s | 444 / 629 / 721, with a peak of 172 MiB | No Open was decided, so no ceremony ran. |
+| `paused-with-loss`; at MTU 1,500 | 423 / 700 / 759; 446 / 2,035 / 3,256 ! | The peaks were the starts of the handoff and of the following refresh. A lower initial rate did not restore P6. |
+| `collectors-paused`, twice | One relay stopped at height 21 ! | All four of its upstreams were among the 133 paused. The scenario's relays now have ten. |
+| `dishonest` | 612 / 1,707 at 8bdcc21; later 578 / 794 | Dealings are spread over more time. |
+| The upgrade, on a busy machine | 6.3 s; 5.2 s with the first height alone | |
+
+**At 100 Mbit/s the brake oscillates.** Seventeen validators plan more than their host's link carries. About every 12 s the rate
+recovers, the queue fills, and a height takes 2 to 4 s before the brake reacts. An untried remedy is to stay below the rate that
+last caused a queue, as B3 did before d59dc38.
+
+**On one core, all members became proposers** of the genesis Open, and their announcements alone saturated the hosts. With
+backoff and longer tiers, the Open took 142 s. Dealers then encrypted to late receivers, 73 for one of them, and the testbed's 300 s expired.
+
+**The first three heights of an epoch took 200 ms longer,** apparently because joiners knew neither the leader nor the deputies. After
+they were told both, one height took 60 ms longer.
