@@ -51,7 +51,8 @@ assumption on anchors in `docs/security.md`. At 1bdaef4, three others failed:
 
 With both fixes, at aac2016, seed 48797 is the only failure among the first 100,008.
 
-At 579f62a, whose default seeds include the overload attack, 9 of the first 100,008 fail. Seed 48797 passes.
+At 579f62a, whose default seeds include the overload attack, 9 of the first 100,008 fail. Seed 48797 passes, but its
+schedule has changed, so the directed tests of the genesis seal are the evidence for that fix.
 
 - **Eight overload seeds** do not drain within 120 s at 75% load: 22711, 32775, 34628, 48109, 57680, 73082, 89453 and 93805.
   All have limited links and no datagrams, and all but 89453 still fail at 7e2f94f. None is traced to its cause.
@@ -74,8 +75,8 @@ Up to eight deployments ran at once. Figures are p50 / p99 / maximum, during the
 | `ordinary-network`, at 7e2f94f, on two deployments | 425 / 575 / 644; 434 / 593 / 717; 428 / 605 / 818 | 611 / 34,988 !; 576 / 15,693 ! |
 
 The single runs in `docs/performance.md` are of 579f62a too, with these exceptions. Those at MTU 1,500 and the upgrade are of 7e2f94f.
-200 Mbit/s, 2% loss and the run without datagrams predate rule K10, and `jitter-400` and `one-core` are of about d99c9f5. Three hosts of
-`one-site` were still busy with other work during its first 20 s or so.
+200 Mbit/s, 2% loss and the run without datagrams predate rule K10, and `jitter-400` and `one-core` are of about d99c9f5. One host of
+`one-site` was still busy with other work during its first 40 rounds or so.
 
 Earlier runs, on builds in between:
 

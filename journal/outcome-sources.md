@@ -55,10 +55,11 @@ The maximum of `regions/backlog`, one run each:
 | three times the hedging delay; some clocks were wrong | 2,309 |
 | **the fourth rank replaces the leader after the vote quorum** | 1,521 |
 
-The leader needs about 45 core-ms per height, which limited a backlog to 22 heights per second.
+A backlog drained at 22 heights per second. The leader's processor was inferred as the limit, from its cost of about 50 core-ms
+per ordinary round.
 
 ## Connection setup on hosts of one core
 
-With 17 validators per core, recovery took 46 s and no Open was decided in 6 minutes. Accepted handshakes timed out after
+With 17 validators per core, recovery took 46 s and no Open was decided by the last look, after 150 s. Accepted handshakes timed out after
 their arithmetic was done, each dial made three attempts, and each address had its own name lookup. Without the first two,
 recovery took 53 s. With lookups shared per host too, it took 23 s.
