@@ -1,0 +1,1 @@
+//! Validators recover from connections and peers that stop delivering.

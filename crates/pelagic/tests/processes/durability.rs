@@ -1,0 +1,1 @@
+//! Acknowledged data survives crashes, power losses and damaged sectors.

@@ -1,0 +1,1 @@
+//! A validator is ready only while the committee can rely on it.
