@@ -1,5 +1,6 @@
 //! Durable creation and atomic replacement of files, with errors that name the path.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -138,19 +139,50 @@ pub fn delete_file(path: &Path) -> Result<(), FileError> {
     allow_missing(fs::remove_file(path).add_context("delete", path)).map(drop)
 }
 
-/// Durably creates the directory `path` and its ancestors, if it is missing.
+/// Creates the directory `path` and its ancestors if they are missing, and calls [`sync_ancestors`].
 pub fn create_directory(path: &Path) -> Result<(), FileError> {
-    if path.is_dir() {
-        return Ok(());
+    fs::create_dir_all(path).add_context("create the directory", path)?;
+    sync_ancestors(path)
+}
+
+/// Makes every directory entry that leads to `path` durable. An entry that exists may not be durable: its creator may
+/// have been killed before its sync, or may never sync.
+pub fn sync_ancestors(path: &Path) -> Result<(), FileError> {
+    let mut directories = BTreeSet::new();
+    for ancestor in std::path::absolute(path).add_context("resolve", path)?.ancestors() {
+        // A symbolic link has an entry of its own, besides those of its target.
+        let target = ancestor.canonicalize().add_context("resolve", ancestor)?;
+        let skipped_count = usize::from(directories.is_empty());
+        directories.extend(target.ancestors().skip(skipped_count).map(Path::to_owned));
     }
-    create_directory(get_parent_directory(path))?;
-    fs::create_dir(path).add_context("create the directory", path)?;
-    sync_parent_directory(path)
+    for directory in directories {
+        match sync_directory(&directory) {
+            // A file system that has no `fsync`, such as squashfs, has no pending entry either.
+            Err(FileError::Io { cause, .. })
+                if matches!(
+                    cause.kind(),
+                    io::ErrorKind::InvalidInput | io::ErrorKind::ReadOnlyFilesystem
+                ) => {}
+            // A directory that this user may only traverse cannot be opened.
+            Err(FileError::Io { cause, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
+                #[cfg(target_os = "linux")]
+                File::open(path)
+                    .and_then(|file| Ok(rustix::fs::syncfs(file)?))
+                    .add_context("syncfs", path)?;
+            }
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// Makes the creation, renaming or removal of `path` durable.
 pub fn sync_parent_directory(path: &Path) -> Result<(), FileError> {
-    let directory = get_parent_directory(path);
+    sync_directory(get_parent_directory(path))
+}
+
+/// Makes the entries of `directory` durable.
+pub fn sync_directory(directory: &Path) -> Result<(), FileError> {
     sync_file(&File::open(directory).add_context("open", directory)?, directory, File::sync_all)
 }
 

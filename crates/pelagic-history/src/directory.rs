@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::replace_file;
+use pelagic_files::{create_directory, replace_file};
 
 use crate::HistoryError;
 use crate::error::IoContext;
@@ -14,7 +14,7 @@ const ANCHOR_FILE_NAME: &str = "anchor.json";
 
 /// Returns a handle to `directory` that holds its exclusive lock until dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File, HistoryError> {
-    fs::create_dir_all(directory).add_context("create", directory)?;
+    create_directory(directory)?;
     let handle = File::open(directory).add_context("open", directory)?;
     match handle.try_lock() {
         Ok(()) => Ok(handle),

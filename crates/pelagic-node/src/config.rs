@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use pelagic_client::Endpoint;
+use pelagic_client::{Endpoint, redact_url};
 use pelagic_protocol::{Config, PeerId, WIRE_VERSION, is_valid_address};
 use serde::{Deserialize, Serialize};
 
@@ -100,7 +100,7 @@ impl NodeConfig {
         let text = read_text_file(path)?;
         let mut config: Self = toml::Deserializer::parse(&text)
             .map_err(|error| {
-                // No error quotes a line, or the value of `relays`, since a URL may have credentials.
+                // No error quotes a line, or a value that may be a URL, since that may have credentials.
                 let offset = error.span().unwrap_or_default().start;
                 let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
                 FileError::invalid(path, format!("line {line_number}: {}", error.message()))
@@ -108,9 +108,15 @@ impl NodeConfig {
             .and_then(|document| {
                 serde_path_to_error::deserialize(document).map_err(|error| {
                     let key = error.path().to_string();
-                    let reason =
-                        if key == "relays" { "expected an array of URLs" } else { error.inner().message() };
-                    FileError::invalid(path, format!("`{key}`: {reason}"))
+                    let reason = match key.split('.').next() {
+                        Some("relays") => "`relays`: expected an array of URLs".into(),
+                        Some("seeds") => "`seeds`: expected an array of host:port addresses".into(),
+                        Some("peer_addresses") => {
+                            "`peer_addresses`: expected a table of TRANSPORT_KEY = \"host:port\"".into()
+                        }
+                        _ => format!("`{key}`: {}", error.inner().message()),
+                    };
+                    FileError::invalid(path, reason)
                 })
             })?;
         let directory = path.parent().unwrap_or(Path::new(""));
@@ -163,11 +169,12 @@ impl NodeConfig {
             let (minimum, maximum) = MAX_ROUND_TRIP_RANGE_MS.into_inner();
             return Err(format!("`max_round_trip_ms` is {value}; it must be from {minimum} to {maximum}"));
         }
-        if let Some(seed) = self.seeds.iter().find(|seed| !is_valid_address(seed)) {
-            return Err(format!("`seeds` entry {seed:?} is not of the form host:port"));
+        if let Some(index) = self.seeds.iter().position(|seed| !is_valid_address(seed)) {
+            let seed = redact_url(&self.seeds[index]);
+            return Err(format!("`seeds` entry {seed:?} at index {index} is not of the form host:port"));
         }
-        if let Some(address) = self.peer_addresses.values().find(|address| !is_valid_address(address)) {
-            return Err(format!("`peer_addresses` entry {address:?} is not of the form host:port"));
+        if let Some((peer, _)) = self.peer_addresses.iter().find(|(_, address)| !is_valid_address(address)) {
+            return Err(format!("`peer_addresses` entry of {peer} is not of the form host:port"));
         }
         if self.upgrade_height.is_some() != self.upgrade_binary.is_some() {
             return Err("`upgrade_height` and `upgrade_binary` must be set together".into());

@@ -31,6 +31,11 @@ pub enum NodeError {
     NotDataDirectory { path: PathBuf },
     #[error("data_directory {} was created with another {source_name}", path.display())]
     ForeignDirectory { path: PathBuf, source_name: &'static str },
+    #[error(
+        "{} is on {file_system}, so a reboot or a new container would lose this validator's share and votes; move data_directory to a disk or volume. Only for a network whose group key may be lost, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1",
+        path.display()
+    )]
+    VolatileStorage { path: PathBuf, file_system: &'static str },
     #[error("cannot listen on `{key}` {address}: {cause}")]
     Listen { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error(

@@ -11,8 +11,8 @@ use pelagic_protocol::types::store::locate_range;
 use zeroize::Zeroizing;
 
 use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, replace_files, sync_file,
-    sync_parent_directory,
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, replace_files, sync_directory,
+    sync_file, sync_parent_directory,
 };
 
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
@@ -115,11 +115,7 @@ impl BlobDirectory {
         for name in self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))? {
             remove_file(&self.directory.join(name))?;
         }
-        sync_file(
-            &File::open(&self.directory).add_context("open", &self.directory)?,
-            &self.directory,
-            File::sync_all,
-        )
+        sync_directory(&self.directory)
     }
 
     fn list_files(&self, condition: impl Fn(&str) -> bool) -> Result<Vec<String>, FileError> {

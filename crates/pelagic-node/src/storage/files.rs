@@ -11,6 +11,7 @@ pub use pelagic_files::*;
 use pelagic_protocol::{Bytes, Genesis, Hash};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::error::Category;
 use zeroize::Zeroizing;
 
 pub use crate::identity_file::{create_identity_file, read_identity_file};
@@ -43,9 +44,34 @@ pub fn read_text(source: impl Read, size_hint: u64, path: &Path) -> Result<Zeroi
     Ok(text)
 }
 
-/// Reads a JSON file with [`read_text_file`].
+/// Reads a public JSON file with [`read_text_file`].
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    serde_json::from_str(&read_text_file(path)?).map_err(|error| FileError::invalid(path, error))
+    serde_json::from_str(&read_json_text(path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Like [`read_json_file`], but an error quotes nothing of the file. `description` names the expected content.
+pub(crate) fn read_secret_json_file<T: DeserializeOwned>(
+    path: &Path,
+    description: &str,
+) -> Result<T, FileError> {
+    serde_json::from_str(&read_json_text(path)?).map_err(|error| {
+        let defect = match error.classify() {
+            Category::Data => "a field is missing, unknown or invalid",
+            Category::Eof => "the JSON is truncated",
+            Category::Syntax | Category::Io => "the JSON is malformed",
+        };
+        let (line, column) = (error.line(), error.column());
+        FileError::invalid(path, format!("{defect} at line {line} column {column}; expected {description}"))
+    })
+}
+
+/// Refuses a file that is one string or number. A parser's error would quote all of it, and it may be a secret.
+fn read_json_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let text = read_text_file(path)?;
+    if text.trim_start().starts_with(|character: char| character == '"' || character.is_ascii_digit()) {
+        return Err(FileError::invalid(path, "it starts with a string or number; expected a JSON object"));
+    }
+    Ok(text)
 }
 
 /// Reads and validates a genesis file.
@@ -60,7 +86,7 @@ pub fn restore_genesis_file(path: &Path, validated_hash: Option<Hash>) -> Result
 
 /// Reads a trust anchor file.
 pub fn read_anchor_file(path: &Path) -> Result<TrustAnchor, FileError> {
-    TrustAnchor::parse(read_text_file(path)?.as_bytes()).map_err(|error| FileError::invalid(path, error))
+    TrustAnchor::parse(read_json_text(path)?.as_bytes()).map_err(|error| FileError::invalid(path, error))
 }
 
 /// Durably writes a trust anchor file.
@@ -87,5 +113,6 @@ pub fn create_chain_token(path: &Path, rng: &mut RandomGenerator) -> Result<(), 
 
 /// Creates `path` and its missing parents, readable only by their owner: they hold keys and tokens.
 pub fn create_private_directory(path: &Path) -> Result<(), FileError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).add_context("create directory", path)
+    DirBuilder::new().recursive(true).mode(0o700).create(path).add_context("create directory", path)?;
+    sync_ancestors(path)
 }

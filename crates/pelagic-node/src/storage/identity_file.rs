@@ -9,12 +9,12 @@ use pelagic_protocol::{Bytes, IdentityKeys};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::files::{FileError, create_secret_file, read_json_file};
+use crate::files::{FileError, create_secret_file, read_secret_json_file};
 
 const IDENTITY_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields, expecting = "the secret keys that `pelagic keygen` writes")]
+#[serde(deny_unknown_fields)]
 struct IdentityFile {
     version: u32,
     vote_secret_key: Bytes<32>,
@@ -46,7 +46,7 @@ pub fn create_identity_file(path: &Path, keys: &IdentityKeys) -> Result<(), File
 
 /// Reads the keys that [`create_identity_file`] wrote.
 pub fn read_identity_file(path: &Path) -> Result<IdentityKeys, FileError> {
-    let file: IdentityFile = read_json_file(path)?;
+    let file: IdentityFile = read_secret_json_file(path, "the secret keys that `pelagic keygen` writes")?;
     if file.version != IDENTITY_VERSION {
         let reason = format!("version {} is unsupported; expected {IDENTITY_VERSION}", file.version);
         return Err(FileError::invalid(path, reason));

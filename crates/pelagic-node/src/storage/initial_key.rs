@@ -17,14 +17,15 @@ use zeroize::{Zeroize, Zeroizing};
 use super::blobs::{BlobDirectory, erase_file};
 use crate::NodeError;
 use crate::files::{
-    FileError, IoContext, allow_missing, create_secret_file, get_parent_directory, read_text_file,
+    FileError, IoContext, allow_missing, create_secret_file, get_parent_directory, read_secret_json_file,
+    read_text_file,
 };
 
 const FILE_STEM: &str = "initial-key";
 const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields, expecting = "the initial key that `pelagic keygen` writes")]
+#[serde(deny_unknown_fields)]
 struct InitialKeyFile {
     version: u32,
     decryption_key: Bytes<32>,
@@ -111,8 +112,7 @@ fn read_key(path: &Path) -> Result<Option<(DecryptionKey, Option<Validity>)>, Fi
     if text.bytes().all(|byte| byte == 0) {
         return Ok(None);
     }
-    let file: InitialKeyFile =
-        serde_json::from_str(&text).map_err(|error| FileError::invalid(path, error))?;
+    let file: InitialKeyFile = read_secret_json_file(path, "the initial key that `pelagic keygen` writes")?;
     if !(1..=VERSION).contains(&file.version) {
         let reason = format!("version {} is unsupported; expected 1 to {VERSION}", file.version);
         return Err(FileError::invalid(path, reason));

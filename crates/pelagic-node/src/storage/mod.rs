@@ -35,8 +35,8 @@ pub(crate) use self::journal::Journal;
 pub(crate) use self::upgrade_record::UpgradeRecord;
 use crate::NodeError;
 use crate::files::{
-    FileError, IoContext, allow_missing, create_directory, delete_file, read_anchor_file, read_json_file,
-    replace_file, write_anchor_file,
+    FileError, IoContext, allow_missing, delete_file, read_anchor_file, read_json_file, replace_file,
+    sync_directory, write_anchor_file,
 };
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
@@ -86,8 +86,9 @@ impl DataDirectory {
             Some((_, stored)) if stored.transport_key != owner.transport_key => {
                 return Err(create_error("identity_file"));
             }
-            Some(_) => directory.recover_files()?,
+            Some(_) => {}
         }
+        directory.recover_files()?;
         Ok(directory)
     }
 
@@ -169,9 +170,6 @@ impl DataDirectory {
     }
 
     fn create_files(&self, owner: Owner) -> Result<(), FileError> {
-        for directory in [&self.blobs, &self.secrets, &self.rosters] {
-            create_directory(directory.get_directory())?;
-        }
         Journal::create_files(&self.path, crate::create_random_generator().generate_u64())?;
         self.write_format(owner)
     }
@@ -187,6 +185,11 @@ impl DataDirectory {
     }
 
     fn recover_files(&self) -> Result<(), FileError> {
+        for directory in [&self.blobs, &self.secrets, &self.rosters].map(BlobDirectory::get_directory) {
+            std::fs::create_dir_all(directory).add_context("create the directory", directory)?;
+        }
+        // This also covers the entries that a killed process created or renamed.
+        sync_directory(&self.path)?;
         self.blobs.recover_directory(delete_file)?;
         self.rosters.recover_directory(delete_file)?;
         self.secrets.recover_directory(blobs::erase_file)?;

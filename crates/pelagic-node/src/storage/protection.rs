@@ -24,6 +24,8 @@ const EXCLUSION_MARKERS: [(&str, &str); 2] = [
     ),
     (".nobackup", ""),
 ];
+/// With the value 1, it has the effect of `allow_volatile_storage` on every validator that inherits it.
+const ALLOW_VOLATILE_VARIABLE: &str = "PELAGIC_ALLOW_VOLATILE_STORAGE";
 const ORIGIN_FILE: &str = "origin-v1.json";
 
 /// What no copy of a file preserves.
@@ -94,8 +96,25 @@ fn write_if_changed(path: &Path, content: &[u8]) -> Result<(), FileError> {
     fs::write(path, content).add_context("write", path)
 }
 
+/// Refuses a `data_directory` that a reboot or the replacement of a container discards, wholly or in part.
+pub(crate) fn refuse_volatile_storage(config: &NodeConfig) -> Result<(), NodeError> {
+    if config.allow_volatile_storage {
+        return Ok(());
+    }
+    let paths = ["", "secrets", "blobs", "rosters", "history"].map(|name| config.data_directory.join(name));
+    for path in paths.into_iter().filter(|path| path.exists()) {
+        if let Some(file_system) = find_volatile_file_system(&path)? {
+            return Err(NodeError::VolatileStorage { path, file_system });
+        }
+    }
+    Ok(())
+}
+
 /// Returns the type of the file system of `path`, if a reboot or the replacement of a container discards it.
 pub(crate) fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
+    if std::env::var_os(ALLOW_VOLATILE_VARIABLE).is_some_and(|value| value == "1") {
+        return Ok(None);
+    }
     let statistics = rustix::fs::statfs(path).map_err(std::io::Error::from).add_context("read", path)?;
     Ok(match statistics.f_type {
         TMPFS_MAGIC => Some("tmpfs"),

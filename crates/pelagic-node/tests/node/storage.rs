@@ -1,5 +1,7 @@
 //! The data directory across crashes, torn writes and corruption.
 
+mod secrets;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

@@ -4,9 +4,8 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use crate::diagnostics::{count_warnings, list_codes};
+use crate::diagnostics::count_warnings;
 use crate::support::network::{CURRENT_BINARY, Network};
-use crate::support::{TIMEOUT, wait_until};
 
 const COPY_WARNING: &str = "copied or restored from a backup";
 
@@ -63,23 +62,21 @@ fn backups_can_skip_the_data_directory_and_a_restored_one_causes_a_warning() {
 }
 
 #[test]
-fn data_directory_on_tmpfs_is_a_problem_unless_allowed() {
+fn validator_refuses_a_data_directory_on_tmpfs_unless_it_is_allowed() {
     let tmpfs_directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut network = Network::create(CURRENT_BINARY, 4, None);
-    for (node, is_allowed) in network.nodes.iter().zip([false, true]) {
+    for (index, (is_allowed, variable)) in [(false, "0"), (true, "0"), (false, "1")].into_iter().enumerate() {
+        let node = &mut network.nodes[index];
         let target = tmpfs_directory.path().join(&node.name);
         node.edit_config(|config| {
             (config.data_directory, config.allow_volatile_storage) = (target, is_allowed)
         });
+        node.command.splice(..0, ["env".into(), format!("PELAGIC_ALLOW_VOLATILE_STORAGE={variable}")]);
     }
-    network.start_nodes(0..4);
-    let mut height = 0;
-    wait_until("only member 0 has the problem, and is ready", TIMEOUT, || {
-        height += 1;
-        network.finalize_height(height);
-        let node = &network.nodes[0];
-        let is_reported = list_codes(node) == ["volatile_storage"] && count_warnings(node, "is on tmpfs") > 0;
-        let is_ready = pelagic_test_support::fetch_url(format!("{}/readyz", node.client_url)).status == 200;
-        (is_reported && is_ready && list_codes(&network.nodes[1]).is_empty()).then_some(())
-    });
+    let mut process = network.nodes[0].restart();
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    process.wait_for_output("is on tmpfs");
+    assert!(network.locate_file(0, "initial-key.json").exists(), "the refusal moved the initial key");
+    network.start_nodes(1..4);
+    network.wait_for_shares(1..4);
 }
