@@ -264,10 +264,18 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
-      - {series: 'pelagic_problem{instance="healthy",code="volatile_storage"}', values: 0x60}
-      - {series: 'pelagic_problem{instance="faulty",code="volatile_storage"}', values: 1x60}
+      - {series: 'pelagic_problem{instance="healthy",code="no_key"}', values: 0x59 1}
+      - {series: 'pelagic_problem{instance="faulty",code="no_key"}', values: 1x60}
     promql_expr_test:
-      - expr: count by (instance) (ALERTS{alertname="PelagicStorageVolatile",alertstate="firing"})
+      - expr: count by (instance) (ALERTS{alertname="PelagicKeyMissing",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="restoring"}', values: 0x59 1}
+      - {series: 'pelagic_problem{instance="faulty",code="restoring"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicRestorationStalled",alertstate="firing"})
         eval_time: 30m
         exp_samples: *faulty
   - interval: 30s

@@ -80,12 +80,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a backlog of blocks, because finality is slower than its chain"
 
-      - alert: PelagicStorageVolatile
-        expr: pelagic_problem{code="volatile_storage"} == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} would lose its share at a reboot or with its container"
-
       - alert: PelagicUpgradeIncomplete
         expr: pelagic_problem{code=~"upgrade_overdue|upgrade_unconfirmed"} == 1
         for: 15s
@@ -127,6 +121,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is a member without a share"
+
+      - alert: PelagicKeyMissing
+        expr: pelagic_problem{code="no_key"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks a decryption key on which its next share may depend"
+
+      - alert: PelagicRestorationStalled
+        expr: pelagic_problem{code="restoring"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has counted as faulty since its start"
 
       - alert: PelagicRecoveryStalled
         expr: pelagic_problem{code="catching_up"} == 1

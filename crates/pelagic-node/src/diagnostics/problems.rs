@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{OverdueUpgrade, RosterMismatch, State, StatusReport};
+use pelagic_protocol::{Deficit, OverdueUpgrade, RosterMismatch, State, StatusReport};
 use serde::Serialize;
 
 use super::chain_feed::FeedReport;
 
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
+const BACKFILLING: &str = "backfilling";
+const CATCHING_UP: &str = "catching_up";
+const NO_KEY: &str = "no_key";
+const NO_SHARE: &str = "no_share";
+const RESTORING: &str = "restoring";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
-const VOLATILE_STORAGE: &str = "volatile_storage";
 
 /// A state that stops this member from signing, the chain from finalizing, or the next handoff, or that endangers
 /// its share.
@@ -21,9 +25,9 @@ pub(crate) struct Problem {
 }
 
 impl Problem {
-    /// Maintenance waits for readiness, and no wait changes the file system or configuration of a node that signs.
+    /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.
     pub(crate) fn affects_readiness(&self) -> bool {
-        ![UPGRADE_OVERDUE, VOLATILE_STORAGE].contains(&self.code)
+        self.code != UPGRADE_OVERDUE
     }
 }
 
@@ -38,7 +42,6 @@ pub(super) struct Observations {
     pub(super) timeout: Duration,
     pub(super) round_interval: Duration,
     pub(super) max_block_interval: Duration,
-    pub(super) volatile_file_system: Option<&'static str>,
     /// The time since the block that awaits finality was submitted.
     pub(super) finality_lag: Duration,
     pub(super) feed: FeedReport,
@@ -58,18 +61,19 @@ type Check = fn(&Observations) -> Option<String>;
 pub(super) const CHECKS: &[(&str, Check)] = &[
     ("wrong_anchor", Observations::check_anchor),
     ("wrong_wire_version", Observations::check_wire_version),
-    ("catching_up", Observations::check_recovery),
+    (CATCHING_UP, |node| node.check_deficits(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
     ("behind", Observations::check_lag),
-    ("no_share", Observations::check_share),
+    (NO_SHARE, |node| node.check_deficits(NO_SHARE)),
+    (NO_KEY, |node| node.check_deficits(NO_KEY)),
     ("chain_diverged", Observations::check_branch),
     ("no_blocks", Observations::check_blocks),
     ("roster_mismatch", Observations::check_roster),
     ("stalled", Observations::check_finality),
     ("slow_finality", Observations::check_finality_lag),
-    ("backfilling", Observations::check_history),
+    (BACKFILLING, |node| node.check_deficits(BACKFILLING)),
+    (RESTORING, |node| node.check_deficits(RESTORING)),
     (UPGRADE_OVERDUE, Observations::check_upgrade),
-    (VOLATILE_STORAGE, Observations::check_storage),
 ];
 
 impl Observations {
@@ -110,7 +114,7 @@ impl Observations {
         ))
     }
 
-    fn check_recovery(&self) -> Option<String> {
+    fn describe_recovery(&self) -> String {
         let activity = match self.status.state {
             State::Recovering if self.status.symptoms.is_excluded_from_genesis => {
                 "this node has replaced the initial key that genesis_file lists, so it takes no part in the genesis; \
@@ -124,11 +128,10 @@ impl Observations {
             State::Recovering => {
                 "this node awaits the state of a quorum, and of f + 1 intact journals if it lost its own"
             }
-            State::Genesis => "the genesis ceremony is unfinished",
-            _ => return None,
+            _ => "the genesis ceremony is unfinished",
         };
         // A node in these states sends no probes.
-        Some(format!("{activity}; {}", self.describe_reachability("connected")))
+        format!("{activity}; {}", self.describe_reachability("connected"))
     }
 
     fn describe_reachability(&self, criterion: &str) -> String {
@@ -144,7 +147,8 @@ impl Observations {
     }
 
     fn check_quorum(&self) -> Option<String> {
-        let (quorum, margin) = (self.quorum, self.status.share_holder_margin);
+        let quorum = self.quorum;
+        let margin = self.status.share_holder_margin + self.status.symptoms.unrestored_holder_count as i32;
         if self.is_certifying() && self.reachable_count < quorum {
             return Some(self.describe_reachability("reachable"));
         }
@@ -162,16 +166,56 @@ impl Observations {
             .then(|| format!("this node is {height_count} heights behind the committee"))
     }
 
-    fn check_share(&self) -> Option<String> {
-        let StatusReport { state, has_share, epoch, sealed_epoch, symptoms, .. } = &self.status;
-        let lacking_epoch = match state {
-            _ if self.is_certifying() && !has_share => *epoch,
-            State::Active | State::Joining if symptoms.lacks_sealed_share => (*sealed_epoch)?,
-            _ => return None,
+    /// Returns the message of the first deficit that has this `code`.
+    fn check_deficits(&self, code: &str) -> Option<String> {
+        let mut problems =
+            self.status.symptoms.deficits.iter().map(|deficit| self.describe_deficit(*deficit));
+        Some(problems.find(|problem| problem.code == code)?.message)
+    }
+
+    /// Every deficit is a problem that affects readiness, so a node is ready only while it is restored.
+    fn describe_deficit(&self, deficit: Deficit) -> Problem {
+        let describe_key = |role: &str| {
+            format!(
+                "this node lacks the decryption key that {role}; it awaits a refresh or handoff with a new key"
+            )
         };
-        Some(format!(
-            "this member has no share for epoch {lacking_epoch}; it derives one, or awaits a refresh or handoff"
-        ))
+        let (code, message) = match deficit {
+            Deficit::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
+            Deficit::MissingShare { epoch } => (
+                NO_SHARE,
+                format!("this member has no share for epoch {epoch}; it derives one, or awaits a refresh or handoff"),
+            ),
+            Deficit::MissingCeremonyKey => (NO_KEY, describe_key("the running ceremony uses")),
+            Deficit::MissingInheritedKey => (NO_KEY, describe_key("it needs if it misses the next ceremony")),
+            Deficit::MissingRegisteredKey => (NO_KEY, describe_key("it has registered for the next ceremony")),
+            Deficit::MissingInitialKey => (
+                NO_KEY,
+                "this joiner lacks the initial key of its public identity, or that identity has expired, so it gets no \
+                 share if it misses its handoff. If an initial-key*.json exists, move it beside identity_file; \
+                 otherwise run `pelagic keygen --reuse-keys`, and register the new identity. Then restart the node"
+                    .into(),
+            ),
+            Deficit::OpenInstances => (
+                RESTORING,
+                "this node awaits the outcome of the heights and log entries that were open at its start".into(),
+            ),
+            Deficit::OpenCeremony => {
+                (RESTORING, "this node awaits the end of the ceremony that was running at its start".into())
+            }
+            Deficit::MissingHeights => (
+                BACKFILLING,
+                format!(
+                    "the history lacks {} heights, which this node fetches from its peers",
+                    self.status.missing_height_count
+                ),
+            ),
+            Deficit::UnsyncedHistory => (RESTORING, "this node is syncing its history to the disk".into()),
+            Deficit::MissingBundles => {
+                (RESTORING, "this node is restoring the encrypted shares of absent members".into())
+            }
+        };
+        Problem { code, message }
     }
 
     fn check_branch(&self) -> Option<String> {
@@ -237,21 +281,6 @@ impl Observations {
             )
         })
     }
-
-    fn check_storage(&self) -> Option<String> {
-        let file_system = self.volatile_file_system?;
-        Some(format!(
-            "data_directory is on {file_system}, so a reboot or a new container loses this member's share and votes; \
-             move it to a disk or a volume"
-        ))
-    }
-
-    fn check_history(&self) -> Option<String> {
-        let height_count = self.status.missing_height_count;
-        (height_count > 0).then(|| {
-            format!("the history lacks {height_count} heights, which this node fetches from its peers")
-        })
-    }
 }
 
 #[cfg(test)]
@@ -264,7 +293,7 @@ mod tests {
     const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
     /// Returns the codes of a healthy member of 7 after `change`.
-    fn list_codes(change: fn(&mut Observations)) -> Vec<&'static str> {
+    fn list_codes(change: impl FnOnce(&mut Observations)) -> Vec<&'static str> {
         let status = json!({
             "state": "active", "final_height": 50, "epoch": 0, "handoff_height": 100, "epoch_length": 100,
             "member_index": 0, "committee_size": 7, "has_share": true, "term": 0, "collector_index": 0,
@@ -276,7 +305,6 @@ mod tests {
             timeout: TIMEOUT,
             round_interval: ROUND_INTERVAL,
             max_block_interval: ROUND_INTERVAL,
-            volatile_file_system: None,
             finality_lag: Duration::ZERO,
             feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
             wait_duration: Duration::ZERO,
@@ -293,7 +321,10 @@ mod tests {
     fn each_cause_has_one_code() {
         assert_eq!(list_codes(|node| node.other_anchor_count = 3), ["wrong_anchor"]);
         assert_eq!(
-            list_codes(|node| (node.status.state, node.reachable_count) = (State::Recovering, 1)),
+            list_codes(|node| {
+                (node.status.state, node.reachable_count) = (State::Recovering, 1);
+                node.status.symptoms.deficits = vec![Deficit::UnfinishedRecovery];
+            }),
             ["catching_up"]
         );
         assert_eq!(
@@ -306,8 +337,6 @@ mod tests {
         );
         assert_eq!(list_codes(|node| node.wait_duration = TIMEOUT), ["stalled"]);
         assert_eq!(list_codes(|node| node.status.symptoms.lag_height_count = 17), ["behind"]);
-        assert_eq!(list_codes(|node| node.status.has_share = false), ["no_share"]);
-        assert_eq!(list_codes(|node| node.status.symptoms.lacks_sealed_share = true), ["no_share"]);
         assert_eq!(
             list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
             ["chain_diverged"]
@@ -315,13 +344,38 @@ mod tests {
         assert_eq!(list_codes(|node| node.feed.idle_duration = TIMEOUT + ROUND_INTERVAL), ["no_blocks"]);
         assert_eq!(list_codes(|node| node.feed.last_height = Some(30)), ["no_blocks"]);
         assert_eq!(list_codes(|node| node.feed.last_height = Some(70)), ["no_blocks"]);
-        assert_eq!(list_codes(|node| node.status.missing_height_count = 1), ["backfilling"]);
         assert_eq!(list_codes(|node| node.finality_lag = TIMEOUT + ROUND_INTERVAL), ["slow_finality"]);
         assert_eq!(
             list_codes(|node| (node.finality_lag, node.wait_duration) = (TIMEOUT * 2, TIMEOUT)),
             ["stalled"]
         );
-        assert_eq!(list_codes(|node| node.volatile_file_system = Some("tmpfs")), ["volatile_storage"]);
+    }
+
+    #[test]
+    fn each_deficit_has_one_code() {
+        for (deficit, expected_code) in [
+            (Deficit::MissingShare { epoch: 1 }, "no_share"),
+            (Deficit::MissingCeremonyKey, "no_key"),
+            (Deficit::MissingInheritedKey, "no_key"),
+            (Deficit::MissingInitialKey, "no_key"),
+            (Deficit::MissingRegisteredKey, "no_key"),
+            (Deficit::OpenInstances, "restoring"),
+            (Deficit::OpenCeremony, "restoring"),
+            (Deficit::MissingHeights, "backfilling"),
+            (Deficit::UnsyncedHistory, "restoring"),
+            (Deficit::MissingBundles, "restoring"),
+        ] {
+            assert_eq!(list_codes(|node| node.status.symptoms.deficits = vec![deficit]), [expected_code]);
+        }
+    }
+
+    #[test]
+    fn holders_that_are_not_restored_still_make_a_quorum() {
+        let codes = list_codes(|node| {
+            (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT);
+            node.status.symptoms.unrestored_holder_count = 1;
+        });
+        assert_eq!(codes, ["stalled"]);
     }
 
     #[test]

@@ -45,7 +45,7 @@ pub(super) struct Registry {
 pub(super) enum KeyDemand {
     /// Only if a member asks.
     None,
-    /// It is a receiver of the Open that is due.
+    /// It is a receiver of the Open that is due, or replaces a registration whose key it has lost.
     Receiver,
     /// It asks for a refresh.
     Refresh,
@@ -91,6 +91,13 @@ impl Registry {
 
     pub fn find_registration(&self, owner: &PeerId) -> Option<&KeyRegistration> {
         self.find_verified(owner).map(VerifiedRegistration::get_registration)
+    }
+
+    /// Returns the verified and the unverified registration of `owner`, each with its position.
+    pub fn list_registrations(&self, owner: &PeerId) -> Vec<(LogPosition, KeyRegistration)> {
+        let verified =
+            self.find_registration(owner).map(|registration| (self.position, registration.clone()));
+        verified.into_iter().chain(self.inbox.get(owner).cloned()).collect()
     }
 
     pub fn find_verified(&self, owner: &PeerId) -> Option<&VerifiedRegistration> {

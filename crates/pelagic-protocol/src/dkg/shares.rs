@@ -27,6 +27,8 @@ enum Derivation {
 #[derive(Default)]
 pub(super) struct Shares {
     derivations: BTreeMap<Hash, Derivation>,
+    /// By live sharing whose Open is loaded: whether this validator holds the key that the Open names for it.
+    held_keys: BTreeMap<Hash, bool>,
     pub bundles: Bundles,
 }
 
@@ -34,6 +36,11 @@ impl Shares {
     /// Returns whether only a later ceremony can replace this validator's share of `root`.
     pub fn is_unobtainable(&self, root: &Hash) -> bool {
         self.derivations.get(root) == Some(&Derivation::Impossible)
+    }
+
+    /// Returns whether this validator holds the key that it inherits from the sharing `root`, once that is known.
+    pub fn holds_inherited_key(&self, root: &Hash) -> Option<bool> {
+        self.held_keys.get(root).copied()
     }
 
     pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
@@ -55,9 +62,12 @@ impl Shares {
             live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
         }
         self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
+        self.held_keys.retain(|root, _| live.iter().any(|(other, _)| other == root));
         let mut sharings: Vec<SharingWithOpen> = Vec::new();
         for &(root, own_index) in &live {
             let Some(sharing) = objects.request_sharing(context, root) else { continue };
+            let named_key = own_index.and_then(|receiver| sharing.find_encryption_key(receiver));
+            self.held_keys.insert(root, signer.get_keys().has_receiver_key(named_key));
             // After a jump, the log activates the sharings that precede the certificate's once more.
             let is_superseded = sharings.iter().any(|other| other.get_ceremony() > sharing.get_ceremony());
             if let Some(receiver) = own_index

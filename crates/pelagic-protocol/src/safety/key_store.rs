@@ -125,6 +125,12 @@ impl KeyStore {
         self.iterate_receiver_keys().find(|key| key.key.get_encryption_key() == encryption_key.0)
     }
 
+    /// Returns whether `encryption_key` is set, and its decryption key is durable here.
+    pub fn has_receiver_key(&self, encryption_key: Option<Bytes<48>>) -> bool {
+        encryption_key.is_some()
+            && self.secrets.values().any(|secret| secret.get_encryption_key() == encryption_key)
+    }
+
     /// Returns the share of the sharing `root`, and its G2 public key.
     pub(super) fn find_share(&self, root: &Hash) -> Option<(&Arc<SecretScalar>, Bytes<96>)> {
         self.secrets.iter().find_map(|entry| match entry {
@@ -152,7 +158,7 @@ impl KeyStore {
 
     fn iterate_receiver_keys(&self) -> impl Iterator<Item = ReceiverSecret> {
         self.secrets.iter().filter_map(|(name, secret)| match secret {
-            Secret::Key(key) => {
+            Secret::Key(key, _) => {
                 Some(ReceiverSecret { identity: self.identity.clone(), name: *name, key: key.clone() })
             }
             Secret::Scalar(..) => None,

@@ -21,6 +21,8 @@
 //! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor
 //!   or a replaced initial key.
 //! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
+//!
+//! S15, which decides when a validator is correct again after a start, is in `validator/restoration.rs`.
 
 mod completions;
 mod endorsement;

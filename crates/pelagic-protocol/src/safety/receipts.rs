@@ -23,6 +23,8 @@ pub(super) struct DurableCertificates {
     stored_epoch_count: u64,
     /// A higher count, and the sequence number of the write that syncs the history for it.
     pending_epoch_count: Option<(u64, u64)>,
+    /// The ledger's backfill count at the last sync of the complete history, and the sequence number of that write.
+    complete_sync: Option<(u64, u64)>,
 }
 
 impl DurableCertificates {
@@ -35,6 +37,7 @@ impl DurableCertificates {
             recovered_height: Height(0),
             stored_epoch_count: 0,
             pending_epoch_count: None,
+            complete_sync: None,
         }
     }
 
@@ -53,6 +56,29 @@ impl DurableCertificates {
     ) {
         self.store_recovered_heights(wal, ledger, checkpoint);
         self.recovered_height = ledger.get_highest_certified_height().max(locked_height);
+    }
+
+    pub fn get_recovered_height(&self) -> Height {
+        self.recovered_height
+    }
+
+    /// Syncs the history, which must lack no height, with `checkpoint`: once, and again after each backfill (S15).
+    pub fn sync_complete_history(
+        &mut self,
+        wal: &mut WriteAheadLog,
+        ledger: &Ledger,
+        checkpoint: &Checkpoint,
+    ) {
+        if self.find_complete_sync(ledger).is_none() {
+            self.store_recovered_heights(wal, ledger, checkpoint);
+            self.complete_sync = Some((ledger.get_backfill_count(), wal.get_pending_sequence()));
+        }
+    }
+
+    /// Returns the sequence number of the last [`Self::sync_complete_history`], unless a backfill has followed it.
+    pub fn find_complete_sync(&self, ledger: &Ledger) -> Option<u64> {
+        let (backfill_count, sequence) = self.complete_sync?;
+        (backfill_count == ledger.get_backfill_count()).then_some(sequence)
     }
 
     /// `checkpoint` replaces the lost locks of those heights, because a record of the history can become corrupt.

@@ -66,7 +66,7 @@ mod tests {
         epochs.insert_epoch(log, fixture.genesis.committee.clone(), SHARING, &leaver_keys);
         epochs.record_final(&certificate.body);
         ledger.insert_certificate(certificate);
-        let valid = Inventory { sharings: vec![SHARING], stored_epoch_count: 2 };
+        let valid = Inventory { sharings: vec![SHARING], stored_epoch_count: 2, is_restored: true };
         for (third_claim, expected) in [
             (Inventory { sharings: Vec::new(), ..valid }, None),
             (Inventory { stored_epoch_count: 1, ..valid.clone() }, None),

@@ -39,7 +39,8 @@ pub enum SecretName {
 pub(super) enum Secret {
     /// A share or dealer seed, with its G2 public key.
     Scalar(Arc<SecretScalar>, Bytes<96>),
-    Key(Arc<DecryptionKey>),
+    /// A decryption key, with its encryption key.
+    Key(Arc<DecryptionKey>, Bytes<48>),
 }
 
 /// Lets a job pass the secrets' files to this module without being able to use them.
@@ -143,7 +144,7 @@ impl Secret {
 
     pub fn get_encryption_key(&self) -> Option<Bytes<48>> {
         match self {
-            Self::Key(key) => Some(Bytes(key.get_encryption_key())),
+            Self::Key(_, encryption_key) => Some(*encryption_key),
             Self::Scalar(..) => None,
         }
     }
@@ -153,7 +154,10 @@ impl Secret {
             SecretName::Share { .. } | SecretName::DealerSeed(_) => {
                 SecretScalar::from_bytes(bytes).map(Self::from_scalar)
             }
-            _ => DecryptionKey::from_bytes(bytes).map(|key| Self::Key(Arc::new(key))),
+            _ => DecryptionKey::from_bytes(bytes).map(|key| {
+                let encryption_key = Bytes(key.get_encryption_key());
+                Self::Key(Arc::new(key), encryption_key)
+            }),
         }
     }
 }
@@ -168,7 +172,7 @@ impl NewSecret {
     pub fn write_to(self, store: SecretAccess<'_>) -> io::Result<StoredSecret> {
         let bytes = match &self.1 {
             Secret::Scalar(scalar, _) => scalar.to_bytes(),
-            Secret::Key(key) => key.to_bytes(),
+            Secret::Key(key, _) => key.to_bytes(),
         };
         store.0.write_secret(&self.0.to_string(), &*bytes).map(|()| StoredSecret(self.0, self.1))
     }

@@ -56,6 +56,10 @@ impl WriteAheadLog {
         if sequence > self.persisted_sequence { sequence } else { 0 }
     }
 
+    pub fn is_persisted(&self, sequence: u64) -> bool {
+        sequence <= self.persisted_sequence
+    }
+
     pub fn handle_persisted(&mut self, sequence: u64) {
         self.persisted_sequence = self.persisted_sequence.max(sequence);
     }

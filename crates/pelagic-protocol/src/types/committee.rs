@@ -249,6 +249,11 @@ impl Committee {
             .filter(|index| self.members[usize::from(*index)].get_keys() == *keys)
     }
 
+    /// Returns the encryption key of the initial key of the member `peer`. Only a roster or a genesis file has one.
+    pub(crate) fn find_initial_key(&self, peer: &PeerId) -> Option<Bytes<48>> {
+        Some(self.members[usize::from(self.find_index(peer)?)].initial_key?.get_encryption_key())
+    }
+
     /// Returns whether `bitmap` names a quorum, and `signature` is the sum of their signatures on `message`.
     pub(crate) fn verify_quorum_signature(
         &self,

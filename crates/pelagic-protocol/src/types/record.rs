@@ -42,6 +42,8 @@ pub enum Record {
     /// This validator may have voted for `value` in view 0 or 1 (S14). A snapshot has it instead of that vote's record.
     /// `None` stands for a vote of which version 0.1 or 0.2 kept no record.
     EarlyVote { instance: InstanceId, value: Option<Value> },
+    /// This validator has registered a key for this position, and has lost that key (S15).
+    LostRegistration(LogPosition),
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).

@@ -51,8 +51,8 @@ pub struct StatusReport {
     /// The members to which this validator sends the signatures of the next height.
     #[serde(default)]
     pub collector_indices: Vec<u16>,
-    /// The number of recently heard members that hold a share, minus the quorum. It is the lower one of the
-    /// present and the sealed sharing.
+    /// The number of recently heard members that are restored and hold a share, minus the quorum. It is the lower one
+    /// of the present and the sealed sharing.
     pub share_holder_margin: i32,
     /// Whether the newest sealed epoch kept the preceding members and shares for lack of a finished handoff.
     pub carried_over: bool,
@@ -208,6 +208,36 @@ pub struct RosterMismatch {
     pub other_root: Hash,
 }
 
+/// Something that a validator lacks, or may have lost with its disk. With any, it counts among the `f` faulty members.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Deficit {
+    /// Its recovery, or the genesis ceremony, has not ended.
+    UnfinishedRecovery,
+    /// It lacks its share of a live sharing.
+    MissingShare {
+        /// The first epoch that has such a sharing.
+        epoch: u64,
+    },
+    /// It lacks the decryption key that the running ceremony's Open names for it.
+    MissingCeremonyKey,
+    /// It lacks the decryption key that the next Open names for it if it does not register.
+    MissingInheritedKey,
+    /// It is a joiner without an initial key, or without the one that a roster names.
+    MissingInitialKey,
+    /// It lacks a decryption key that it has registered for the head of the log.
+    MissingRegisteredKey,
+    /// An earlier process may have locked at a height or log entry that has no outcome here.
+    OpenInstances,
+    /// An earlier process may have acknowledged sub-shares of the running ceremony.
+    OpenCeremony,
+    /// Its history lacks final heights.
+    MissingHeights,
+    /// It has not synced the whole history, with a checkpoint, since its start or its last backfill.
+    UnsyncedHistory,
+    /// It lacks a bundle that it may have endorsed, and whose receiver claims no share.
+    MissingBundles,
+}
+
 /// What a driver needs besides the public status to diagnose a validator. The default is a healthy state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Symptoms {
@@ -215,8 +245,10 @@ pub struct Symptoms {
     pub lag_height_count: u64,
     /// Whether the chain node has submitted a child of the final block.
     pub has_next_block: bool,
-    /// Whether this validator is in the sealed committee without a share of its sharing.
-    pub lacks_sealed_share: bool,
+    /// All that keeps this validator from being restored.
+    pub deficits: Vec<Deficit>,
+    /// By how much `share_holder_margin` would be higher if it also counted the holders that are not restored.
+    pub unrestored_holder_count: usize,
     /// Whether this validator has no anchor, and an identity that replaced its one in the genesis file.
     pub is_excluded_from_genesis: bool,
     /// See [`RosterMismatch`].
@@ -225,4 +257,11 @@ pub struct Symptoms {
     pub queueing_delay: Duration,
     /// The bytes per second that background downloads may use now.
     pub background_rate: u64,
+}
+
+impl Symptoms {
+    /// Returns whether the validator's disk durably holds all that the promises need from a correct member (S15).
+    pub fn is_restored(&self) -> bool {
+        self.deficits.is_empty()
+    }
 }

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Request, Subject};
+use pelagic_protocol::types::record::Record;
 use pelagic_protocol::{Block, Bytes, State};
 use pelagic_simulator::{DiskBackup, Envelope, Simulation};
 
-use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
+use crate::support::{
+    TIMEOUT, create_parameters, create_simulation, is_restored, stop_chain_at, wait_for_progress,
+    wait_until_restored,
+};
 
 /// Member 3 misses the heights from this one, so the members 0 to 2 sign their receipts.
 const FORK_HEIGHT: u64 = 3;
@@ -153,4 +158,73 @@ fn height_that_arrived_after_a_recovery_survives_a_corrupt_record_and_the_next_r
 #[test]
 fn height_with_an_unreported_certificate_survives_a_corrupt_record_and_the_next_rollback() {
     roll_back_after_unreported_certificate(Loss::HighestRecord);
+}
+
+#[test]
+fn restored_member_can_lose_power_at_once() {
+    let mut simulation = create_simulation(400);
+    let [first_backup, second_backup] = [1, 2].map(|index| simulation.copy_disk(index));
+    simulation.crash_node_with_loss(3, &[]);
+    stop_chain_at(&mut simulation, FINAL_HEIGHT);
+    simulation.restore_disk(1, first_backup);
+    simulation.start_node(1);
+    wait_until_restored(&mut simulation, 1);
+    stop_member(&mut simulation, Loss::UnsyncedHeights);
+    roll_back_second_member(&mut simulation, second_backup, FORK_HEIGHT);
+}
+
+fn read_records(simulation: &Simulation) -> Vec<Record> {
+    simulation.nodes[1].read_journal().iter().map(|record| borsh::from_slice(record).unwrap()).collect()
+}
+
+/// Rolls member 1 back once it has locked at `locked_height`. Its recovery must not be told of that vote quorum.
+fn roll_back_after_unreported_lock(simulation: &mut Simulation, locked_height: u64) {
+    let (backup, position) = (simulation.copy_disk(1), Position::Height(Height(locked_height)));
+    simulation.parameters.max_backlog = locked_height - simulation.get_final_height().unwrap();
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        read_records(simulation).iter().any(|record| {
+            matches!(record, Record::Instance(state) if state.instance.get_position() == position && state.lock.is_some())
+        })
+    }));
+    simulation.parameters.max_backlog = 0;
+    simulation.advance_time(Duration::from_secs(1));
+
+    simulation.restore_disk(1, backup);
+    simulation.set_message_filter(move |envelope| {
+        envelope.sender != 0
+            && !matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(message)) if message.get_position() == position)
+    });
+    simulation.start_node(1);
+    simulation.advance_time(Duration::from_secs(120));
+    assert_eq!(simulation.nodes[1].get_published_height(), Some(locked_height - 1));
+    assert!(
+        !is_restored(simulation, 1),
+        "S15: member 1 has lost its lock at the open height {locked_height}"
+    );
+
+    assert!(wait_for_progress(simulation));
+    wait_until_restored(simulation, 1);
+    assert!(read_records(simulation).iter().any(|record| {
+        matches!(record, Record::Checkpoint(checkpoint) if checkpoint.height.0 >= locked_height)
+    }));
+}
+
+#[test]
+fn lock_on_a_withheld_vote_quorum_delays_the_restoration() {
+    let mut simulation = create_simulation(400);
+    simulation.set_message_filter(|envelope| {
+        envelope.recipient < 2 || !matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(_)))
+    });
+    roll_back_after_unreported_lock(&mut simulation, FORK_HEIGHT);
+}
+
+#[test]
+fn lock_above_the_reported_vote_quorums_delays_the_restoration() {
+    const MAX_REPORTED_QUORUMS: u64 = 18;
+    let mut parameters = create_parameters(400);
+    parameters.config.pipeline_depth = MAX_REPORTED_QUORUMS + 1;
+    let mut simulation = Simulation::new(parameters);
+    stop_chain_at(&mut simulation, FORK_HEIGHT - 1);
+    simulation.set_message_filter(is_vote_or_quorum);
+    roll_back_after_unreported_lock(&mut simulation, FORK_HEIGHT + MAX_REPORTED_QUORUMS);
 }

@@ -1,0 +1,179 @@
+//! Decides whether this validator is restored, and so no longer counts among the `f` faulty members (S15).
+//!
+//! A validator cannot tell whether its disk was rolled back, so every start is treated as if it was. Its peers'
+//! answers bound what an earlier process may have signed or registered.
+
+use std::collections::BTreeMap;
+
+use crate::context::Context;
+use crate::dkg::Ceremonies;
+use crate::replica::{ControlState, Replica};
+use crate::types::bytes::Bytes;
+use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId};
+use crate::types::identity_table::IdentityTable;
+use crate::types::message::{Inventory, PeerStatus};
+use crate::types::report::{Deficit, State};
+
+/// The lowest bounds that one peer has reported since this process started.
+struct Answer {
+    voted_height: Height,
+    unvoted_position: LogPosition,
+    /// This validator's initial key in the peer's roster for that log, from the newest answer.
+    initial_key: Option<(ControlLogId, Bytes<48>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Restoration {
+    answers: BTreeMap<PeerId, Answer>,
+    /// Every entry that an earlier process locked, and every Open that it applied, is below this applied position.
+    settled_head: Option<LogPosition>,
+    /// Whether every height that an earlier process locked is final.
+    has_settled_heights: bool,
+    /// Whether R5 has bundles to download.
+    lacks_bundles: bool,
+    /// The inventory at the last [`Self::update_claim`].
+    claim: Inventory,
+}
+
+impl Restoration {
+    /// `claim` is the inventory at the start, which each peer gets when it connects.
+    pub fn new(claim: Inventory) -> Self {
+        Self { claim, ..Self::default() }
+    }
+
+    /// Records the `status` with which the admitted `peer` has answered a poll of this process.
+    pub fn record_answer(&mut self, peer: PeerId, status: &PeerStatus) {
+        let PeerStatus { voted_height, unvoted_position, .. } = *status;
+        let answer =
+            self.answers.entry(peer).or_insert(Answer { voted_height, unvoted_position, initial_key: None });
+        *answer = Answer {
+            voted_height: answer.voted_height.min(voted_height),
+            unvoted_position: answer.unvoted_position.min(unvoted_position),
+            initial_key: status.initial_key.map(|key| (status.log_position.log, key)),
+        };
+    }
+
+    pub fn set_lacks_bundles(&mut self, lacks_bundles: bool) {
+        self.lacks_bundles = lacks_bundles;
+    }
+
+    /// Returns whether only answers from more members, or a decision, can settle the head of the log.
+    pub fn needs_answers(&self, replica: &Replica) -> bool {
+        self.settled_head.is_none() && replica.get_signer().can_sign()
+    }
+
+    /// Notes which of the earlier processes' instances have ended, and then syncs their outcomes.
+    pub fn follow_progress(&mut self, context: &Context, replica: &mut Replica) {
+        if !replica.get_signer().can_sign() {
+            return;
+        }
+        if self.answers.len() > context.admitted_peers.len() {
+            self.answers.retain(|peer, _| context.admitted_peers.binary_search(peer).is_ok());
+        }
+        let head = replica.get_log().get_head();
+        if self.settled_head.is_none() && self.has_quorum(replica, |answer| answer.unvoted_position <= head) {
+            self.settled_head = Some(head);
+        }
+        if self.settled_head.is_some() && !self.has_settled_heights {
+            let (final_height, recovered_height) =
+                (replica.get_ledger().get_final_height(), replica.get_signer().get_recovered_height());
+            // No process tracks a height beyond its window, whatever a dishonest peer reports.
+            self.has_settled_heights = final_height >= recovered_height + context.config.limits.window_size
+                || (final_height >= recovered_height
+                    && self.has_quorum(replica, |answer| answer.voted_height <= final_height));
+        }
+        let ControlState { signer, ledger, .. } = replica.borrow_control_state();
+        if self.has_settled_heights && ledger.get_highest_missing().is_none() {
+            signer.sync_complete_history(ledger);
+        }
+    }
+
+    /// Returns whether `q - 1` other members of each current committee of this validator have an answer that
+    /// `is_settled`. While this validator is faulty, those include a correct voter of every vote quorum.
+    fn has_quorum(&self, replica: &Replica, is_settled: impl Fn(&Answer) -> bool) -> bool {
+        let log = replica.get_log();
+        let first_log = replica.get_ledger().compute_next_log().min(log.get_head().log);
+        log.iterate_epochs().filter(|(id, epoch)| *id >= first_log && epoch.own_index.is_some()).all(
+            |(_, epoch)| {
+                let answers = epoch.committee.iterate_peers().filter_map(|peer| self.answers.get(&peer));
+                answers.filter(|answer| is_settled(answer)).count() + 1 >= epoch.committee.get_quorum()
+            },
+        )
+    }
+
+    /// S15: returns all that this validator lacks in `state`. It is restored if that is nothing.
+    pub fn list_deficits(
+        &self,
+        context: &Context,
+        replica: &Replica,
+        ceremonies: &Ceremonies,
+        state: State,
+    ) -> Vec<Deficit> {
+        let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
+        let missing_heights = ledger.get_highest_missing().map(|_| Deficit::MissingHeights);
+        if matches!(state, State::Recovering | State::Genesis) {
+            return [Deficit::UnfinishedRecovery].into_iter().chain(missing_heights).collect();
+        }
+        let (keys, current) = (signer.get_keys(), log.get_current_epoch());
+        let newest_root = current.get_newest_sharing();
+        let missing_share = log.iterate_epochs().find(|(_, epoch)| {
+            epoch.own_index.is_some() && !epoch.get_live_sharings().iter().all(|root| keys.has_share(root))
+        });
+        let received = log.get_running().and_then(|running| {
+            let index = running.receivers.find_member(&context.own_keys)?;
+            Some((running.open.header.ceremony, running.open.keys[usize::from(index)].get_encryption_key()))
+        });
+        let deficits = [
+            missing_share.and_then(|(id, _)| Some(Deficit::MissingShare { epoch: id.get_epoch()? })),
+            received
+                .is_some_and(|(_, key)| !keys.has_receiver_key(key))
+                .then_some(Deficit::MissingCeremonyKey),
+            (keys.has_share(&newest_root) && ceremonies.holds_inherited_key(&newest_root) != Some(true))
+                .then_some(Deficit::MissingInheritedKey),
+            (current.own_index.is_none() && self.lacks_initial_key(context, replica, state))
+                .then_some(Deficit::MissingInitialKey),
+            signer.has_lost_registration(log.get_head()).then_some(Deficit::MissingRegisteredKey),
+            (!self.has_settled_heights).then_some(Deficit::OpenInstances),
+            received
+                .is_some_and(|(ceremony, _)| self.settled_head.is_none_or(|head| ceremony < head))
+                .then_some(Deficit::OpenCeremony),
+            missing_heights.or((self.has_settled_heights && !signer.has_synced_complete_history(ledger))
+                .then_some(Deficit::UnsyncedHistory)),
+            self.lacks_bundles.then_some(Deficit::MissingBundles),
+        ];
+        deficits.into_iter().flatten().collect()
+    }
+
+    /// Returns whether a roster may name an initial key that this validator, which is outside the newest committee,
+    /// does not hold. A lost disk also loses the roster, so the members' rosters count until it has its own.
+    fn lacks_initial_key(&self, context: &Context, replica: &Replica, state: State) -> bool {
+        let (keys, log) = (replica.get_signer().get_keys(), replica.get_log());
+        let is_lost = |key: Bytes<48>| !keys.has_receiver_key(Some(key));
+        let committee = &log.get_current_epoch().committee;
+        let is_named = match log.get_roster() {
+            Some(roster) => roster.find_initial_key(&context.own_peer).is_some_and(is_lost),
+            None => {
+                let named = committee.iterate_peers().filter_map(|peer| self.answers.get(&peer)?.initial_key);
+                named.filter(|(id, key)| *id == log.get_head().log && is_lost(*key)).count()
+                    >= committee.get_weak_quorum()
+            }
+        };
+        let empty_table = IdentityTable::default();
+        let table = log.succession.get_sealed_table().unwrap_or(&empty_table);
+        is_named || (state == State::Joining && !keys.has_unspent_initial_key(table))
+    }
+
+    /// Makes the inventory say whether `deficits` is empty, and tells the peers of a change or a new share.
+    pub fn update_claim(&mut self, context: &mut Context, replica: &mut Replica, deficits: &[Deficit]) {
+        let signer = replica.get_signer_mut();
+        signer.set_restored(deficits.is_empty());
+        let previous = std::mem::replace(&mut self.claim, signer.build_inventory());
+        // Every member lacks a share after each Activate, which its earlier claim already shows.
+        let is_implied = matches!(deficits.first(), Some(Deficit::MissingShare { .. }));
+        if (self.claim.is_restored != previous.is_restored && !is_implied)
+            || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
+        {
+            context.announce_inventory(signer);
+        }
+    }
+}

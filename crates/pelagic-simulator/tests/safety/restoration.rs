@@ -1,0 +1,187 @@
+//! S15: a node that has lost keys is not restored while a share may depend on them, and becomes restored by itself.
+
+use std::time::Duration;
+
+use pelagic_protocol::types::identifiers::Height;
+use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, PeerStatus};
+use pelagic_protocol::{CeremonyKind, Deficit, Phase, State, Validity};
+use pelagic_simulator::{Envelope, Parameters, Simulation};
+
+use crate::support::{
+    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, is_restored, list_secrets,
+    mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
+    wait_for_progress, wait_until_restored,
+};
+
+const EPOCH_LENGTH: u64 = 48;
+/// The handoff opens once this height is final. Its receivers register one height earlier.
+const LEAD_HEIGHT: u64 = EPOCH_LENGTH / 2;
+const HANDOFF_KEY_NAME: &str = "fresh-000000000001-0000";
+
+fn create_simulation() -> Simulation {
+    let mut simulation =
+        Simulation::new(Parameters { phase_window_ms: 1000, ..create_parameters(EPOCH_LENGTH) });
+    stop_chain_at(&mut simulation, 2);
+    simulation
+}
+
+fn list_deficits(simulation: &Simulation, index: usize) -> Vec<Deficit> {
+    simulation.nodes[index].get_status().unwrap().symptoms.deficits
+}
+
+/// Starts node `index`, and returns its deficits once it has had time to repair them without the chain.
+fn start_and_list_deficits(simulation: &mut Simulation, index: usize) -> Vec<Deficit> {
+    simulation.start_node(index);
+    simulation.advance_time(Duration::from_secs(30));
+    list_deficits(simulation, index)
+}
+
+fn is_activate_candidate(envelope: &Envelope) -> bool {
+    matches!(
+        Message::decode(&envelope.payload),
+        Ok(Message::Ceremony(CeremonyMessage::Candidate { kind: DraftKind::Activate(_), .. }))
+    )
+}
+
+/// Stops node `index` for the whole handoff, and then needs its share because member 0 has stopped for good.
+fn assert_handoff_can_be_missed(simulation: &mut Simulation, index: usize) {
+    simulation.crash_node(index);
+    stop_chain_at(simulation, EPOCH_LENGTH + 2);
+    assert!(!simulation.nodes[0].get_status().unwrap().carried_over);
+    simulation.crash_node(0);
+    simulation.start_node(index);
+    assert!(wait_for_progress(simulation), "P7: node {index} cannot derive its share");
+}
+
+#[test]
+fn member_replaces_the_key_that_it_would_inherit() {
+    let mut simulation = create_simulation();
+    simulation.crash_node(1);
+    simulation.nodes[1].get_store().erase_secret("fresh-000000000000-0000").unwrap();
+    simulation.start_node(1);
+    wait_until_restored(&mut simulation, 1);
+    assert_handoff_can_be_missed(&mut simulation, 1);
+}
+
+#[test]
+fn rolled_back_member_is_restored_only_once_no_open_can_name_its_lost_key() {
+    let mut simulation = create_simulation();
+    let (joiner, backup) = (start_joiner(&mut simulation), simulation.copy_disk(1));
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, LEAD_HEIGHT - 1);
+    assert!(list_secrets(&simulation, 1).contains(&HANDOFF_KEY_NAME.into()));
+    simulation.restore_disk(1, backup);
+    simulation.start_node(1);
+    wait_until_restored(&mut simulation, 1);
+    assert_handoff_can_be_missed(&mut simulation, 1);
+}
+
+#[test]
+fn rolled_back_joiner_remembers_and_replaces_its_lost_registration() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    let backup = simulation.copy_disk(joiner);
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, LEAD_HEIGHT - 1);
+    simulation.restore_disk(joiner, backup);
+    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingRegisteredKey]);
+    // The members now hold its new registration, but a proposer may have kept the old one.
+    simulation.crash_node(joiner);
+    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingRegisteredKey]);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH - 8);
+    assert_eq!(simulation.nodes[joiner].get_status().unwrap().sealed_epoch, Some(1));
+    assert_eq!(list_deficits(&simulation, joiner), []);
+}
+
+/// Rolls member 1 back to its disk of `backup_height`, after the dealers have completed with its acknowledgements.
+fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[Deficit]) {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, backup_height);
+    let backup = simulation.copy_disk(1);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    stop_chain_at(&mut simulation, LEAD_HEIGHT + 2);
+    let status = simulation.nodes[0].get_status().unwrap();
+    let ceremony = status.ceremony.unwrap();
+    assert_eq!(
+        (ceremony.kind, ceremony.phase, status.share_holder_margin),
+        (CeremonyKind::Handoff, Phase::Derive, 1)
+    );
+
+    simulation.restore_disk(1, backup);
+    assert_eq!(start_and_list_deficits(&mut simulation, 1), expected_deficits);
+    assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, 0);
+
+    assert!(wait_for_progress(&mut simulation));
+    wait_until_restored(&mut simulation, 1);
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        simulation.nodes[0].get_status().unwrap().share_holder_margin == 1
+    }));
+}
+
+#[test]
+fn member_without_the_key_of_the_running_open_is_not_restored() {
+    roll_back_during_handoff(4, &[Deficit::MissingCeremonyKey, Deficit::OpenCeremony]);
+}
+
+#[test]
+fn member_that_may_have_lost_acknowledged_sub_shares_is_not_restored() {
+    roll_back_during_handoff(LEAD_HEIGHT - 1, &[Deficit::OpenCeremony]);
+}
+
+#[test]
+fn wiped_joiner_is_restored_only_with_a_new_identity() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    assert!(is_restored(&simulation, joiner));
+    replace_member(&mut simulation, 1, 3, joiner);
+    simulation.wipe_disk(joiner);
+    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+
+    // It has no roster, and the members' one still names the lost key.
+    simulation.crash_node(joiner);
+    renew_identity(&mut simulation, joiner, Validity::new(2, 0));
+    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+
+    replace_member(&mut simulation, 1, 3, joiner);
+    wait_until_restored(&mut simulation, joiner);
+    assert_handoff_can_be_missed(&mut simulation, joiner);
+}
+
+#[test]
+fn wiped_joiner_outside_every_roster_is_restored_by_its_handoff() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    simulation.wipe_disk(joiner);
+    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH - 8);
+    assert_eq!(list_deficits(&simulation, joiner), []);
+}
+
+#[test]
+fn false_bounds_of_one_member_do_not_prevent_a_restoration() {
+    let mut simulation = create_simulation();
+    mark_dishonest(&mut simulation);
+    simulation.crash_node(1);
+    let inbox = filter_messages(&mut simulation, |envelope| ![DISHONEST, 3].contains(&envelope.sender));
+    simulation.start_node(1);
+    simulation.advance_time(Duration::from_secs(5));
+    let nonce = inbox.borrow().iter().find_map(|message| match message {
+        (1, Message::Poll { nonce }) => Some(*nonce),
+        _ => None,
+    });
+    let status = PeerStatus {
+        voted_height: Height(u64::MAX),
+        unvoted_position: get_first_position(9),
+        ..PeerStatus::new(nonce.unwrap(), get_first_position(0))
+    };
+    send_dishonest_message(&mut simulation, 1, Message::Status(Box::new(status)));
+    simulation.advance_time(Duration::from_secs(5));
+    assert_eq!(simulation.nodes[1].get_status().unwrap().state, State::Active);
+    assert_eq!(list_deficits(&simulation, 1), [Deficit::OpenInstances]);
+
+    simulation.set_message_filter(|envelope| envelope.sender != DISHONEST);
+    wait_until_restored(&mut simulation, 1);
+}
