@@ -93,7 +93,10 @@ test("takes a member's address from its newest signed identity, and from no copy
   await finalizeThrough(HANDOFF_OFFSET, [1]);
   await assertSealed(1, [...STAYERS, ABSENTEES[0]]);
   await finalizeThrough(EPOCH_LENGTH, STAYERS);
-  assert.match(await waitForSkipReason(2, EXACT_COPY_ID), /^initial_key_used/);
+  // The stake on the former identity still counts, and does not restore the former address.
+  await assertSubmitted(2, [...STAYERS, ABSENTEES[0]]);
+  assert.match(await waitForSkipReason(2, 2), /^a higher-ranked registration has the same keys/);
+  assert.doesNotMatch(getAdapter(1).output, new RegExp(`"registration_id":${EXACT_COPY_ID},`));
 });
 
 test("admits no second joiner while the first has never run", async () => {

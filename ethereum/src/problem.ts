@@ -12,6 +12,7 @@ export type ProblemCode =
   | "validator_refused"
   | "chain_behind"
   | "chain_diverged"
+  | "headers_loading"
   | "block_conflict"
   | "round_mismatch"
   | "round_drift"

@@ -7,10 +7,12 @@ import express, { type Express } from "express";
 import { destination, type Logger, pino } from "pino";
 import { Gauge, Registry } from "prom-client";
 import type { ListenAddress } from "./options.ts";
-import { Problem } from "./problem.ts";
+import { Problem, type ProblemCode } from "./problem.ts";
 import { redactSecrets } from "./redaction.ts";
 
 const RETRY_DELAY_MS = 500;
+/** No request has failed in a step that ends with one of these, so the next step is not delayed. */
+const NON_FAILURE_CODES: readonly ProblemCode[] = ["headers_loading"];
 const WARNING_INTERVAL_MS = 60_000;
 /** Log lines beyond this are dropped, so that a full pipe cannot stop the service. */
 const MAX_LOG_BUFFER_SIZE = 1 << 20;
@@ -67,7 +69,11 @@ export class Service {
         const problem = Problem.fromError(error);
         this.#problems.set(task, problem);
         hasWarned = this.logWarning({ task, code: problem.code }, problem.message) || hasWarned;
-        await setTimeout(RETRY_DELAY_MS);
+        await setTimeout(
+          NON_FAILURE_CODES.includes(problem.code)
+            ? Math.min(intervalMs, RETRY_DELAY_MS)
+            : RETRY_DELAY_MS,
+        );
       }
     }
   }

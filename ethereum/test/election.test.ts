@@ -132,6 +132,7 @@ test("counts only the registrations of the newest staker that has registered its
       rows.map(([owner, identity, hasEnded = false], id) => ({ id, owner, identity, hasEnded })),
       [],
       () => undefined,
+      [],
     ).map(({ registrationId }) => registrationId);
   assert.deepEqual(listIds(["0xee", first], ["0xee", unsigned], ["0xaB", first]), [2]);
   assert.deepEqual(listIds(["0xee", unsigned], ["0xab", first, true]), []);

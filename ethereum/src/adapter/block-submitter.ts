@@ -27,8 +27,6 @@ export class BlockSubmitter {
   readonly #validator: ValidatorClient;
   readonly #confirmations: Confirmations;
   readonly #rounds: RoundSchedule;
-  /** The window's headers, by hash. A step that fails leaves what it has fetched for the next. */
-  readonly #headers = new Map<string, Header>();
   /** Since when the chain node has lagged by more than `MAX_CHAIN_LAG`. */
   #lagStartMs: number | undefined;
 
@@ -60,7 +58,7 @@ export class BlockSubmitter {
 
     const branch = await this.#fetchBranch(head, finalHeight);
     if (branch[0]) {
-      if (final) await this.#checkCertificate(final, await this.#getHeader(branch[0].parent_hash));
+      if (final) await this.#checkCertificate(final, await chain.getParent(branch[0]));
       const blocks = this.#rounds.assignRounds(branch, final?.round ?? -1);
       const heldBlocks = new Map(held.blocks.map((block) => [formatBlockId(block), block]));
       await Promise.all(
@@ -68,7 +66,7 @@ export class BlockSubmitter {
       );
     }
     if (final && head.height >= finalHeight) {
-      this.#rounds.checkDrift(await this.#getHeader(final.block_hash), final.round);
+      this.#rounds.checkDrift(await chain.getBlockByHash(final.block_hash), final.round);
     }
     return { chainHeight: head.height, finalHeight };
   }
@@ -116,24 +114,14 @@ export class BlockSubmitter {
 
   /** Returns the window's blocks, lowest first. Following parent hashes keeps them on one fork. */
   async #fetchBranch(head: Header, finalHeight: number): Promise<Header[]> {
-    for (const [hash, { height }] of this.#headers) {
-      if (height < finalHeight) this.#headers.delete(hash);
-    }
     if (head.height <= finalHeight) return [];
     let header = await this.#chain.limitHeight(head, finalHeight + WINDOW_SIZE);
-    this.#headers.set(header.block_hash, header);
     const branch = [header];
     for (let height = header.height - 1; height > finalHeight; height--) {
-      header = await this.#getHeader(header.parent_hash);
+      header = await this.#chain.getParent(header);
       branch.unshift(header);
     }
     return branch;
-  }
-
-  async #getHeader(hash: string): Promise<Header> {
-    const header = this.#headers.get(hash) ?? (await this.#chain.getBlockByHash(hash));
-    this.#headers.set(hash, header);
-    return header;
   }
 }
 

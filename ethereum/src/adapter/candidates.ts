@@ -9,6 +9,16 @@ import {
 import type { Registration } from "./staking.ts";
 import type { PublicIdentity, ValidatorClient } from "./validator-client.ts";
 
+/** Verdicts on an identity that has passed the signature check, but cannot enter this roster. */
+const ADMISSION_CODES = [
+  "unsigned",
+  "expired",
+  "not_yet_valid",
+  "initial_key_used",
+  "stale_sequence",
+  "wrong_chain",
+];
+
 /** The operators' agreement to ignore a registration in the rosters from `firstEpoch` on. */
 export interface Exclusion {
   readonly registrationId: number;
@@ -16,15 +26,24 @@ export interface Exclusion {
 }
 
 export interface ValidRegistration extends Omit<Registration, "identityText"> {
+  /** Its owner has signed its `staker` and `validity`, if it has them. */
   readonly identity: PublicIdentity;
+  /** Why `identity` itself cannot be in the roster. */
+  readonly refusal?: { readonly code: string; readonly message: string };
+}
+
+export interface SelectionContext {
+  readonly epoch: number;
+  /** The sealed committee of `epoch - 1`. */
+  readonly members: readonly PublicIdentity[];
+  readonly exclusions: readonly Exclusion[];
 }
 
 /** Throws if the validator gives no verdict, since a guess would make this roster differ. */
 export async function selectCandidates(
   validator: ValidatorClient,
-  epoch: number,
+  { epoch, members, exclusions }: SelectionContext,
   registrations: readonly Registration[],
-  exclusions: readonly Exclusion[],
   onSkip: SkipHandler,
 ): Promise<Candidate[]> {
   const valid: ValidRegistration[] = [];
@@ -34,8 +53,8 @@ export async function selectCandidates(
     let reason = "the identity is not a JSON object";
     if (identity && (!hasEnded || identity.staker)) {
       const verdict = await validator.checkCandidate(epoch, identity);
-      if (verdict.valid) {
-        valid.push({ ...registration, identity });
+      if (verdict.valid || ADMISSION_CODES.includes(verdict.code)) {
+        valid.push({ ...registration, identity, refusal: verdict.valid ? undefined : verdict });
         continue;
       }
       reason = `${verdict.code}: ${verdict.message}`;
@@ -45,25 +64,35 @@ export async function selectCandidates(
   const excludedIds = exclusions.flatMap((entry) =>
     entry.firstEpoch <= epoch ? entry.registrationId : [],
   );
-  return filterRegistrations(valid, excludedIds, onSkip);
+  return filterRegistrations(valid, excludedIds, onSkip, members);
 }
 
-/** Returns the current registrations that are neither excluded nor copies by another account. */
+/**
+ * Returns the current registrations that are neither excluded nor copies by another account. A
+ * refused identity with the keys of one of `members` counts as stake on its sealed identity.
+ */
 export function filterRegistrations(
   registrations: readonly ValidRegistration[],
   excludedIds: readonly number[],
   onSkip: SkipHandler,
+  members: readonly PublicIdentity[],
 ): Candidate[] {
+  const sealedIdentities = new Map(members.map((member) => [computeFingerprint(member), member]));
   const stakers = findStakers(registrations);
   const candidates: Candidate[] = [];
-  for (const { id, owner, identity } of registrations.filter(({ hasEnded }) => !hasEnded)) {
-    const otherStaker = [identity.staker, stakers.get(computeFingerprint(identity))].find(
+  for (const { id, owner, identity, refusal } of registrations.filter(
+    ({ hasEnded }) => !hasEnded,
+  )) {
+    const fingerprint = computeFingerprint(identity);
+    const admissible = refusal ? sealedIdentities.get(fingerprint) : identity;
+    const otherStaker = [identity.staker, stakers.get(fingerprint)].find(
       (staker) => staker && !isSameAccount(staker, owner),
     );
     if (excludedIds.includes(id)) onSkip(id, "--exclude-registration names it");
     else if (otherStaker)
       onSkip(id, `wrong_staker: its owner is ${owner}, expected ${otherStaker}`);
-    else candidates.push({ registrationId: id, identity });
+    else if (admissible) candidates.push({ registrationId: id, identity: admissible });
+    else if (refusal) onSkip(id, `${refusal.code}: ${refusal.message}`);
   }
   return candidates;
 }
@@ -73,10 +102,13 @@ export function filterRegistrations(
  * A member's identity is also valid without its signed fields, so each copy need not name one.
  */
 function findStakers(registrations: readonly ValidRegistration[]): Map<string, string> {
+  // Another chain's identity is older than each of this chain, whatever its sequence number.
+  const getOrder = ({ identity, refusal }: ValidRegistration): number =>
+    refusal?.code === "wrong_chain" ? -1 : getSequence(identity);
   return new Map(
     registrations
       .filter(({ identity: { staker }, owner }) => staker && isSameAccount(staker, owner))
-      .sort((left, right) => getSequence(left.identity) - getSequence(right.identity))
+      .sort((left, right) => getOrder(left) - getOrder(right))
       .map(({ identity, owner }) => [computeFingerprint(identity), owner]),
   );
 }

@@ -18,7 +18,7 @@ import {
   type SkipHandler,
 } from "./election.ts";
 import type { StakingContract } from "./staking.ts";
-import { ResponseError, type ValidatorClient } from "./validator-client.ts";
+import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
 
 export interface RosterSources {
   readonly chain: Chain;
@@ -40,6 +40,8 @@ export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
   #election: (Election & { readonly epoch: number }) | undefined;
+  /** The last roster that the validator held instead of the computed one. */
+  #correction: PublicIdentity[] | undefined;
 
   constructor(sources: RosterSources, logger: Logger) {
     this.#sources = sources;
@@ -59,17 +61,25 @@ export class RosterSubmitter {
       const election = await this.#runElection(epoch, finalHeight);
       if (election === undefined) return undefined;
       this.#election = { ...election, epoch };
+      this.#correction = undefined;
     }
     const { roster, deferredIds, criticalJoiners } = this.#election;
+    const needsProbe =
+      !this.#correction && criticalJoiners.length > 0 && !(await validator.getRoster(epoch));
+    const probeFailure = needsProbe ? await this.#probeJoiners(criticalJoiners) : undefined;
+    // An operator may have submitted a roster during the probe.
     const held = await validator.getRoster(epoch);
-    const withholdingCause = held ? undefined : await this.#probeJoiners(criticalJoiners);
+    if (held) this.#correction = isSameRoster(held, roster) ? undefined : held;
+    const withholdingCause = held ? undefined : probeFailure;
     if (held === undefined && withholdingCause === undefined) {
-      await validator.submitRoster(epoch, roster).catch((error: unknown) => {
-        const isFixed = error instanceof ResponseError && error.status === 409;
-        throw isFixed ? new Problem("roster_mismatch", error.message) : error;
-      });
+      await validator
+        .submitRosterIfAbsent(epoch, this.#correction ?? roster)
+        .catch((error: unknown) => {
+          const isFixed = error instanceof ResponseError && error.status === 409;
+          throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+        });
     }
-    const isOverridden = held !== undefined && !isSameRoster(held, roster);
+    const isOverridden = this.#correction !== undefined;
     const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);
     return { epoch, deferredCount, withholdingCause, isOverridden };
   }
@@ -104,7 +114,12 @@ export class RosterSubmitter {
       validator.getAbsentIndices(epoch),
     ]);
     const registrations = await staking.rankRegistrations(head, snapshotHeight);
-    const candidates = await selectCandidates(validator, epoch, registrations, exclusions, onSkip);
+    const candidates = await selectCandidates(
+      validator,
+      { epoch, members, exclusions },
+      registrations,
+      onSkip,
+    );
     const election = computeRoster({ members, absentIndices }, candidates, onSkip);
     logger.info(
       {

@@ -132,12 +132,9 @@ export class ValidatorClient {
 
   /** Returns why the validator cannot complete a handshake with `identity`, or undefined if it can. */
   async probeIdentity(identity: PublicIdentity): Promise<string | undefined> {
-    const request = this.#callChainApi<{ cause?: string }>(
-      "POST",
-      "/v1/probes",
-      identity,
-      PROBE_TIMEOUT_MS,
-    );
+    const request = this.#callChainApi<{ cause?: string }>("POST", "/v1/probes", identity, {
+      timeoutMs: PROBE_TIMEOUT_MS,
+    });
     return (await request).cause;
   }
 
@@ -153,6 +150,13 @@ export class ValidatorClient {
     await this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members });
   }
 
+  /** Like `submitRoster`, but the validator keeps any roster that it already has for `epoch`. */
+  async submitRosterIfAbsent(epoch: number, members: readonly PublicIdentity[]): Promise<void> {
+    const options = { headers: { "if-none-match": "*" } };
+    const request = this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members }, options);
+    await request.catch(ignoreStatuses(412));
+  }
+
   #checkCandidates(epoch: number, candidates: readonly PublicIdentity[]): Promise<CandidateReport> {
     return this.#callChainApi("POST", `/v1/rosters/${epoch}/candidates`, { candidates });
   }
@@ -165,11 +169,20 @@ export class ValidatorClient {
     method: string,
     path: string,
     body?: unknown,
-    timeoutMs?: number,
+    options: { readonly timeoutMs?: number; readonly headers?: Record<string, string> } = {},
   ): Promise<Body> {
     const { chainUrl, token } = this.#address;
-    const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
-    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, timeoutMs);
+    const headers = {
+      authorization: `Bearer ${token}`,
+      "content-type": "application/json",
+      ...options.headers,
+    };
+    return sendRequest(
+      chainUrl,
+      path,
+      { method, headers, body: JSON.stringify(body) },
+      options.timeoutMs,
+    );
   }
 }
 

@@ -1,0 +1,152 @@
+import assert from "node:assert/strict";
+import { json } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import { pino } from "pino";
+import type { Address } from "viem";
+import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
+import type { Header } from "../src/adapter/chain.ts";
+import { RosterSubmitter } from "../src/adapter/roster-submitter.ts";
+import type { StakingContract } from "../src/adapter/staking.ts";
+import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
+import { Endpoint } from "../src/endpoint.ts";
+import { computeBlockHash, MockChain } from "../test-support/mock-chain.ts";
+
+/** The mock validator refuses an identity with the code in its field `verdict`. */
+function createIdentity(number: number, overrides: PublicIdentity = {}): PublicIdentity {
+  const [transport_key, vote_key, authentication_key] = [..."abc"].map((digit) => digit + number);
+  return { address: `host:${number}`, transport_key, vote_key, authentication_key, ...overrides };
+}
+
+const MEMBERS = [0, 1, 2, 3].map((number) => createIdentity(number));
+const JOINER = createIdentity(4);
+const ROSTER_WITH_JOINER = MEMBERS.with(3, JOINER);
+
+type Row = [identity: PublicIdentity, owner?: Address, hasEnded?: boolean];
+
+/** The ranking has `topRows`, then members 0 to 2, then `JOINER`. */
+async function createFixture(context: TestContext, topRows: readonly Row[] = []) {
+  const state = {
+    status: { sealed_epoch: 0, final_height: 10 },
+    committees: [MEMBERS],
+    /** By epoch. */
+    rosters: new Map<number, PublicIdentity[]>(),
+    onRequest: (_request: string): unknown => undefined,
+    stateHashes: [] as string[],
+  };
+  const url = await startServer(context, async ({ pathname }, response) => {
+    const { method, headers } = response.req;
+    const body = (method === "GET" ? {} : await json(response.req)) as Record<
+      string,
+      PublicIdentity[]
+    >;
+    state.onRequest(`${method} ${pathname}`);
+    const [, , resource = "", parameter] = pathname.split("/");
+    const number = Number(parameter);
+    if (body.candidates) {
+      const results = body.candidates.map(({ verdict }) => ({ valid: !verdict, code: verdict }));
+      return sendJson(response, { absent_indices: [], results });
+    }
+    if (body.members) {
+      const isRefused = headers["if-none-match"] === "*" && state.rosters.has(number);
+      if (isRefused) return sendError(response, 412, "roster_exists");
+      state.rosters.set(number, body.members);
+    }
+    const reply = {
+      info: { first_height: 1, epoch_length: 100 },
+      status: state.status,
+      epochs: { members: state.committees[number] },
+      certificates: { height: number, block_hash: computeBlockHash(number) },
+      probes: { reachable: true },
+      rosters: state.rosters.has(number) && { members: state.rosters.get(number) },
+    }[resource];
+    return reply ? sendJson(response, reply) : sendError(response, 404, "unknown_roster");
+  });
+  const endpoint = new MockChain(12);
+  const rows = [...topRows, ...ROSTER_WITH_JOINER.map((identity): Row => [identity])];
+  const staking = {
+    async rankRegistrations(head: Header) {
+      state.stateHashes.push(head.block_hash);
+      return rows.map(([identity, owner = "0xaa", hasEnded = false], id) => ({
+        id,
+        owner,
+        hasEnded,
+        identityText: JSON.stringify(identity),
+      }));
+    },
+  } as unknown as StakingContract;
+  const api = new Endpoint(url);
+  const validator = new ValidatorClient({ clientUrl: api, chainUrl: api, token: "" });
+  const sources = { chain: endpoint.chain, validator, staking, exclusions: [] };
+  const createSubmitter = (): RosterSubmitter =>
+    new RosterSubmitter(sources, pino({ enabled: false }));
+  return { state, endpoint, createSubmitter, submitter: createSubmitter() };
+}
+
+async function electRoster(context: TestContext, ...topRows: Row[]): Promise<unknown> {
+  const { state, submitter } = await createFixture(context, topRows);
+  await submitter.submitNextRoster();
+  return state.rosters.get(1);
+}
+
+test("reads no registrations from a head that does not descend from the certified block", async (context) => {
+  const { state, endpoint, submitter } = await createFixture(context);
+  endpoint.headHash = computeBlockHash(11, 1);
+  await assert.rejects(submitter.submitNextRoster(), { code: "chain_diverged" });
+  endpoint.headHash = computeBlockHash(12);
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.stateHashes, [computeBlockHash(12)]);
+  assert.deepEqual(state.rosters.get(1), ROSTER_WITH_JOINER);
+});
+
+for (const concurrentRequest of ["POST /v1/probes", "PUT /v1/rosters/1"]) {
+  test(`keeps a correction that arrives during its ${concurrentRequest}`, async (context) => {
+    const { state, submitter } = await createFixture(context);
+    state.onRequest = (request) => request === concurrentRequest && state.rosters.set(1, MEMBERS);
+    await submitter.submitNextRoster();
+    assert.deepEqual(state.rosters.get(1), MEMBERS);
+    assert.equal((await submitter.submitNextRoster())?.isOverridden, true);
+  });
+}
+
+test("restores a correction after the validator loses its disk, for that epoch only", async (context) => {
+  const { state, endpoint, submitter } = await createFixture(context);
+  state.rosters.set(1, MEMBERS);
+  await submitter.submitNextRoster();
+  state.rosters.clear();
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(1), MEMBERS);
+  state.committees.push(MEMBERS);
+  state.status = { sealed_epoch: 1, final_height: 101 };
+  endpoint.headHash = computeBlockHash(101);
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(2), ROSTER_WITH_JOINER);
+});
+
+for (const verdict of [
+  "initial_key_used",
+  "stale_sequence",
+  "expired",
+  "not_yet_valid",
+  "wrong_chain",
+]) {
+  const fields = { address: "old:1", staker: "0xbb", validity: { sequence: 1 }, verdict };
+
+  test(`counts a member's stake on an identity that is ${verdict}, and no joiner's`, async (context) => {
+    const rows = [5, 3].map((number): Row => [createIdentity(number, fields), "0xbb"]);
+    assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
+  });
+
+  test(`counts no other account's copy after a staker's identity that is ${verdict}`, async (context) => {
+    const copy: Row = [createIdentity(3), "0xee"];
+    const roster = await electRoster(context, copy, [createIdentity(3, fields), "0xbb", true]);
+    assert.deepEqual(roster, ROSTER_WITH_JOINER);
+  });
+}
+
+for (const verdict of ["invalid_signature", "wrong_chain"]) {
+  test(`does not move a member to the staker of an identity that is ${verdict}`, async (context) => {
+    const own = createIdentity(3, { staker: "0xbb", validity: { sequence: 1 } });
+    const other = createIdentity(3, { staker: "0xee", validity: { sequence: 2 }, verdict });
+    assert.deepEqual(await electRoster(context, [own, "0xbb"], [other, "0xee", true]), MEMBERS);
+  });
+}
