@@ -1,5 +1,6 @@
 /** Parsers of command-line values. Each failure is a usage error that names the option. */
 import { readFileSync } from "node:fs";
+import { getSystemErrorMap } from "node:util";
 import { InvalidArgumentError, Option } from "commander";
 import { type Address, isAddress } from "viem";
 import { Endpoint } from "./endpoint.ts";
@@ -52,17 +53,34 @@ export function createIntegerParser(min: number, max: number): (text: string) =>
   };
 }
 
-/** `parseContent` receives the file's text, without a byte order mark or outer white space. */
+/**
+ * `parseContent` receives the file's text, without a byte order mark or outer white space. No error
+ * may quote that text or the path: by mistake, either can be a secret.
+ */
 export function createFileParser<Value>(
   parseContent: (text: string) => Value,
 ): (path: string) => Value {
   return (path) => {
     try {
-      return parseContent(readFileSync(path, "utf8").trim());
+      return parseContent(readTextFile(path).trim());
     } catch (error) {
       throw new InvalidArgumentError((error as Error).message);
     }
   };
+}
+
+function readTextFile(path: string): string {
+  let content: Buffer;
+  try {
+    content = readFileSync(path);
+  } catch (error) {
+    const { code, errno = 0 } = error as NodeJS.ErrnoException;
+    throw new Error(`Cannot read the file: ${getSystemErrorMap().get(errno)?.[1] ?? code}.`);
+  }
+  if (["fffe", "feff"].includes(content.toString("hex", 0, 2))) {
+    throw new Error("The file is encoded as UTF-16, expected UTF-8.");
+  }
+  return content.toString();
 }
 
 export const readTokenFile = createFileParser((token): string => {

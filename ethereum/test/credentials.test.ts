@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import { Endpoint } from "../src/endpoint.ts";
@@ -89,4 +90,49 @@ test("redacts a truncated key, a key in a host name and a short password, and no
     redactSecrets(`eth_call to ${hostKey}.rpc.invalid/eth/v2/AbCdEfGhI... with password th`),
     "eth_call to [redacted].rpc.invalid/eth/v2/[redacted]... with password [redacted]",
   );
+});
+
+test("redacts a credential in each escaped form, also inside JSON", () => {
+  const formatHex = (character: string, length: number): string =>
+    character.charCodeAt(0).toString(16).padStart(length, "0");
+  const escapeJson = (text: string): string => JSON.stringify(text).slice(1, -1);
+  const encoders: ((text: string) => string)[] = [
+    (text) => text,
+    (text) => escapeJson(text).replaceAll("/", "\\/"),
+    encodeURIComponent,
+    (text) => encodeURIComponent(encodeURIComponent(text)),
+    (text) => new URLSearchParams({ "": text }).toString().slice(1),
+    (text) => text.replace(/\W/g, (character) => `\\u${formatHex(character, 4)}`),
+    (text) => text.replace(/\W/g, (character) => `&#x${formatHex(character, 2)};`),
+    (text) => text.replace(/\W/g, (character) => `&#${character.charCodeAt(0)};`),
+    (text) => text.replaceAll("&", "&amp;").replaceAll('"', "&quot;"),
+    (text) => Buffer.from(text).toString("latin1"),
+  ];
+  for (const password of ['k7!Rq2x"Wm9$tZ', "Rq2x+k7/Wm9==", "Rq2x\\&€ Wm9", 'k7"Wm9']) {
+    new Endpoint(`http://bob:${encodeURIComponent(password)}@rpc.invalid`);
+    for (const encodeText of encoders) {
+      const text = encodeText(`denied bob:${password}, retry`);
+      for (const quotation of [text, escapeJson(text)]) {
+        assert.match(redactSecrets(quotation), /^denied.*bob.*\[redacted\].*retry$/, quotation);
+        assert.doesNotMatch(redactSecrets(quotation), /k7|Rq2x|Wm9/, quotation);
+      }
+    }
+  }
+});
+
+test("an error about a file names the cause, and quotes neither its path nor its content", async (context) => {
+  const secret = "Zq81Xw7+Vt63/kLm9PaYt0==";
+  const utf16File = writeTemporaryFile(context, "");
+  writeFileSync(utf16File, `\ufeff${secret}`, "utf16le");
+  for (const [command, options, expectedCause] of [
+    ["adapter", { "chain-token-file": secret }, /no such file/],
+    ["relayer", { "proof-token-file": secret }, /no such file/],
+    ["deploy", { anchor: writeTemporaryFile(context, secret) }, /not JSON/],
+    ["deploy", { anchor: utf16File }, /UTF-16/],
+  ] as const) {
+    const child = new ServiceProcess(context, command, options);
+    assert.equal(await child.waitForExitCode(), 2);
+    assert.doesNotMatch(child.output, /Zq81|Vt63/);
+    assert.match(child.output, expectedCause);
+  }
 });

@@ -1,8 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { encodeConstructorArguments, TrustAnchor } from "pelagic-client";
+import {
+  encodeCertificateArguments,
+  encodeConstructorArguments,
+  TrustAnchor,
+} from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
-import { parseGwei, zeroHash } from "viem";
+import { encodePacked, keccak256, parseGwei, zeroHash } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { sendJson } from "../../clients/test-support/mock-server.ts";
@@ -185,6 +189,49 @@ test("reports a light client with another trust anchor", async (context) => {
   const anchor = writeTemporaryFile(context, JSON.stringify(new TestChain(2).anchor));
   const relayer = startRelayer({ "light-client": await deployContract({ anchor }) });
   assert.match(await relayer.waitForProblem("anchor_mismatch"), /InvalidSignature/);
+});
+
+async function assertProofMismatch(
+  relayer: ServiceProcess,
+  expectedMessage: RegExp,
+): Promise<void> {
+  const init = { method: "PUT", headers: { authorization: `Bearer ${TOKEN}` } };
+  const response = await relayer.sendRequest("/v1/proofs/5", init);
+  const { error } = await response.json();
+  assert.deepEqual([response.status, error?.code], [503, "anchor_mismatch"]);
+  assert.match(error.message, expectedMessage);
+}
+
+test("reports another anchor's light client that already has the chain's height", async (context) => {
+  const { client, contract, deployContract, startRelayer } = await createRelayerFixture(context);
+  const otherChain = new TestChain(2);
+  const address = await deployContract({
+    anchor: writeTemporaryFile(context, JSON.stringify(otherChain.anchor)),
+  });
+  const args = encodeCertificateArguments(otherChain.getEncoded(5));
+  const hash = await client.writeContract({
+    ...contract,
+    address,
+    functionName: "submitCertificate",
+    args,
+  });
+  await client.waitForTransactionReceipt({ hash });
+  const relayer = startRelayer({
+    "light-client": address,
+    "proof-token-file": writeTemporaryFile(context, TOKEN),
+  });
+  await assertProofMismatch(relayer, /InvalidSignature/);
+  await relayer.waitForProblem("anchor_mismatch");
+});
+
+test("confirms no proof of a height at which the contract has another block", async (context) => {
+  const { client, contract, startRelayer } = await createRelayerFixture(context);
+  // The storage slot of `blockHashes[5]`.
+  const index = keccak256(encodePacked(["uint256", "uint256"], [5n, 1n]));
+  await client.setStorageAt({ address: contract.address, index, value: `0x${"ab".repeat(32)}` });
+  await client.mine({ blocks: 1 });
+  const relayer = startRelayer({ "proof-token-file": writeTemporaryFile(context, TOKEN) });
+  await assertProofMismatch(relayer, /has block 0x(ab){32} at height 5/);
 });
 
 test("exits with 2 and names an invalid option, without printing a key", async (context) => {

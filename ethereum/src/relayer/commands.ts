@@ -85,9 +85,8 @@ export function addRelayerCommand(program: Command): void {
 }
 
 function addDestinationOptions(command: Command): Command {
-  const readAnchorFile = createFileParser((text) => new TrustAnchor(text));
   return command
-    .requiredOption("--anchor <FILE>", "the trust anchor", readAnchorFile)
+    .requiredOption("--anchor <FILE>", "the trust anchor", createFileParser(parseAnchor))
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of the light client's chain"))
     .addOption(createRpcTimeoutOption())
     .requiredOption(
@@ -124,6 +123,16 @@ function createSender(rpc: PublicClient, options: DestinationOptions): Transacti
 /** `text` has one URL, or several that white space separates. */
 function appendRelayUrls(text: string, relays: Endpoint[] = []): Endpoint[] {
   return [...relays, ...text.trim().split(/\s+/).map(parseHttpUrl)];
+}
+
+function parseAnchor(text: string): TrustAnchor {
+  try {
+    JSON.parse(text);
+  } catch {
+    // The parser's message quotes the text.
+    throw new Error("The file is not JSON, expected the content of anchor.json.");
+  }
+  return new TrustAnchor(text);
 }
 
 function parsePrivateKey(text: string): LocalAccount {

@@ -12,7 +12,7 @@ import {
   type PublicClient,
 } from "viem";
 import { Problem } from "../problem.ts";
-import type { TransactionSender } from "./transaction-sender.ts";
+import type { AccountState, TransactionSender } from "./transaction-sender.ts";
 
 const { abi } = PelagicLightClient;
 
@@ -21,6 +21,7 @@ export class LightClient {
   readonly #address: Address;
   readonly #sender: TransactionSender;
   readonly #runExclusively = pLimit(1);
+  #isAnchorChecked = false;
 
   constructor(rpc: PublicClient, address: Address, sender: TransactionSender) {
     this.#rpc = rpc;
@@ -33,27 +34,58 @@ export class LightClient {
     return this.#rpc.readContract({ abi, address: this.#address, functionName: "latestHeight" });
   }
 
-  /** Returns once the height is recorded, with the result of `TransactionSender.applyOperation`. */
-  recordCertificate({ height, encoded }: FinalCertificate): Promise<Hash | null> {
+  /** Throws `anchor_mismatch` unless the contract, whose anchor is immutable, accepts a certificate. */
+  async checkAnchor({ height, encoded }: FinalCertificate): Promise<void> {
+    if (this.#isAnchorChecked) return;
+    const args = encodeCertificateArguments(encoded);
+    await this.#rpc
+      .readContract({ abi, address: this.#address, functionName: "verifyCertificate", args })
+      .catch((error: unknown) => this.#throwRejection(error, height));
+    this.#isAnchorChecked = true;
+  }
+
+  /** Returns once the block is recorded, with the result of `TransactionSender.applyOperation`. */
+  recordCertificate(certificate: FinalCertificate): Promise<Hash | null> {
     return this.#runExclusively(async () => {
-      const address = this.#address;
-      const query = { abi, address, functionName: "isCertified", args: [height] } as const;
-      const args = encodeCertificateArguments(encoded);
+      await this.checkAnchor(certificate);
+      const args = encodeCertificateArguments(certificate.encoded);
       const call = { abi, functionName: "submitCertificate", args } as const;
       try {
         return await this.#sender.applyOperation({
-          call: { to: address, data: encodeFunctionData(call) },
-          isApplied: ({ blockNumber }) => this.#rpc.readContract({ ...query, blockNumber }),
+          call: { to: this.#address, data: encodeFunctionData(call) },
+          isApplied: (state) => this.#isRecorded(certificate, state),
         });
       } catch (error) {
-        const cause = error instanceof BaseError && getContractError(error, call).cause;
-        if (!(cause instanceof ContractFunctionRevertedError && cause.data)) throw error;
-        throw new Problem(
-          "anchor_mismatch",
-          `contract ${address} rejects the valid certificate of height ${height} with ` +
-            `${cause.data.errorName}; check that it was deployed with this trust anchor`,
-        );
+        const decoded = error instanceof BaseError ? getContractError(error, call) : error;
+        return this.#throwRejection(decoded, certificate.height);
       }
     });
+  }
+
+  /** Throws `anchor_mismatch` if the contract has another block at `height`. */
+  async #isRecorded(
+    { height, blockHash }: FinalCertificate,
+    { blockNumber }: AccountState,
+  ): Promise<boolean> {
+    const query = { abi, address: this.#address, args: [height], blockNumber } as const;
+    if (!(await this.#rpc.readContract({ ...query, functionName: "isCertified" }))) return false;
+    const recordedHash = await this.#rpc.readContract({ ...query, functionName: "blockHashes" });
+    if (recordedHash === `0x${blockHash}`) return true;
+    throw new Problem(
+      "anchor_mismatch",
+      `contract ${this.#address} has block ${recordedHash} at height ${height}, and the certified ` +
+        `block is 0x${blockHash}; the group key has signed both`,
+    );
+  }
+
+  /** Throws `anchor_mismatch` if `error` is one of the contract's errors, and otherwise `error`. */
+  #throwRejection(error: unknown, height: bigint): never {
+    const cause = error instanceof BaseError && error.cause;
+    if (!(cause instanceof ContractFunctionRevertedError && cause.data)) throw error;
+    throw new Problem(
+      "anchor_mismatch",
+      `contract ${this.#address} rejects the valid certificate of height ${height} with ` +
+        `${cause.data.errorName}; check that it was deployed with this trust anchor`,
+    );
   }
 }

@@ -45,6 +45,9 @@ export async function runRelayer(lightClient: LightClient, options: RelayerOptio
   void service.repeatTask("updates", 0, async () => {
     const contractHeight = await lightClient.getLatestHeight();
     contractGauge.set(Number(contractHeight));
+    // A contract with another anchor can be ahead of this chain, and then needs no update.
+    const newest = follower.getNewest();
+    if (newest) await lightClient.checkAnchor(newest);
     const delayMs = nextUpdateTimeMs - performance.now();
     if (delayMs > 0) return setTimeout(Math.min(delayMs, CONTRACT_POLL_INTERVAL_MS));
     const certificate = await follower.waitForSuccessor(contractHeight, CONTRACT_POLL_INTERVAL_MS);
