@@ -56,6 +56,8 @@ export class PelagicClient {
   readonly #freshness: Freshness | undefined;
   readonly #pageSource = new PreferredSource();
   #highWaterMark = -1n;
+  /** The highest height that this client has stored. One that it has only loaded may not be durable. */
+  #durableHeight = -1n;
   #highestVerified: FinalCertificate | undefined;
 
   constructor(options: ClientOptions) {
@@ -324,8 +326,12 @@ export class PelagicClient {
   async #raiseHighWaterMark(certificate: FinalCertificate | undefined): Promise<void> {
     if (!certificate) return;
     const { height } = certificate;
-    if (height > this.#highWaterMark)
-      await this.#store?.raiseHeight(this.anchor.fingerprint, height);
+    if (height > this.#durableHeight) {
+      let mark = this.#highWaterMark;
+      if (height > mark) mark = height;
+      await this.#store?.raiseHeight(this.anchor.fingerprint, mark);
+      if (mark > this.#durableHeight) this.#durableHeight = mark;
+    }
     if (height > this.#highWaterMark) this.#highWaterMark = height;
     if (height > (this.#highestVerified?.height ?? -1n)) this.#highestVerified = certificate;
   }

@@ -1,4 +1,5 @@
 /** The client's endpoints, with their settings and their record of invalid answers. */
+import { fetchResponse } from "#fetch";
 import { parseBaseUrl } from "./base-url.ts";
 import { parseMilliseconds } from "./encoding.ts";
 import { type EndpointFailure, EndpointsError, PelagicError } from "./errors.ts";
@@ -52,7 +53,7 @@ export class EndpointSet {
       endpoint,
       authorization: this.#authorizations.get(endpoint),
       signal,
-      fetch: this.#options.fetch ?? fetch,
+      fetch: this.#options.fetch ?? fetchResponse,
       timeoutMs: this.timeoutMs,
     };
   }

@@ -1,0 +1,60 @@
+/**
+ * The default of the `fetch` option in Node.js. The global `fetch` there decompresses a response
+ * without a limit, even after an abort, and in 24.18 it crashes when a paused response is closed.
+ */
+import { get as getHttp, type IncomingMessage } from "node:http";
+import { get as getHttps } from "node:https";
+
+const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
+const NULL_BODY_STATUSES = [204, 205, 304];
+
+/** Sends `GET url` with `headers` and `signal`. It neither decompresses nor follows a redirect. */
+export const fetchResponse: typeof fetch = async (url, options) => {
+  const message = await sendRequest(new URL(String(url)), options);
+  try {
+    const { statusCode: status = 0, headers } = message;
+    const encoding = headers["content-encoding"] || "identity";
+    if (REDIRECT_STATUSES.includes(status)) throw new Error("unexpected redirect");
+    if (encoding.toLowerCase() !== "identity")
+      throw new Error("the response has a Content-Encoding, although Accept-Encoding is identity");
+    return new Response(NULL_BODY_STATUSES.includes(status) ? null : createBody(message), {
+      status,
+      headers: Object.entries(headers).map(([name, value]): [string, string] => [name, `${value}`]),
+    });
+  } catch (error) {
+    message.destroy();
+    throw error;
+  }
+};
+
+function sendRequest(url: URL, { headers, signal }: RequestInit = {}): Promise<IncomingMessage> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const request = (url.protocol === "https:" ? getHttps : getHttp)(url, {
+      headers: {
+        "user-agent": "pelagic-client",
+        ...Object.fromEntries(new Headers(headers)),
+        "accept-encoding": "identity",
+      },
+    });
+    const abortRequest = (): void => void request.destroy();
+    signal?.addEventListener("abort", abortRequest);
+    request.on("response", resolve).on("error", reject);
+    request.on("close", () => {
+      signal?.removeEventListener("abort", abortRequest);
+      reject(new Error("the connection closed without a response"));
+    });
+  });
+}
+
+function createBody(message: IncomingMessage): ReadableStream<Uint8Array> {
+  const chunks = message[Symbol.asyncIterator]();
+  return new ReadableStream({
+    async pull(controller) {
+      const { done, value } = await chunks.next();
+      if (done) controller.close();
+      else controller.enqueue(value);
+    },
+    cancel: () => void message.destroy(),
+  });
+}

@@ -1,0 +1,36 @@
+/** The default transport in Node.js. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { gzipSync } from "node:zlib";
+import { createChainHandler } from "../../test-support/mock-server.ts";
+import { chain, startClient } from "./support.ts";
+
+test("decompresses no response", async (context) => {
+  const body = gzipSync(gzipSync(JSON.stringify({ encoded: chain.getEncoded(3) })));
+  const { client } = await startClient(context, [
+    (_, response) => response.writeHead(200, { "content-encoding": "gzip, gzip" }).end(body),
+  ]);
+  await assert.rejects(client.getCertificate(3), /has a Content-Encoding/);
+});
+
+test("rejects a switch of protocols", async (context) => {
+  const head = "HTTP/1.1 101 Switching Protocols\r\nconnection: upgrade\r\nupgrade: other\r\n\r\n";
+  const { client, codes } = await startClient(context, [
+    (_, response) => response.socket?.write(head),
+  ]);
+  await assert.rejects(client.getLatest(), { code: "endpoints_failed" });
+  assert.deepEqual(codes, ["request_failed"]);
+});
+
+test("reuses one connection, without the global fetch", async (context) => {
+  const { mock } = context.mock.method(globalThis, "fetch");
+  const sockets = new Set();
+  const { client } = await startClient(context, [
+    (url, response) => {
+      sockets.add(response.socket);
+      createChainHandler(chain, 3)(url, response);
+    },
+  ]);
+  for (const height of [1, 2, 3]) await client.getCertificate(height);
+  assert.deepEqual([sockets.size, mock.callCount()], [1, 0]);
+});
