@@ -53,19 +53,15 @@ impl Client {
         self.high_water_mark.get_height()
     }
 
-    /// Returns the highest certificate among the endpoints. Its height is never below the high-water mark.
+    /// Returns the highest certificate among the endpoints. Its height is never below the high-water mark at the
+    /// start of the call, nor below one that this client has returned since.
     pub async fn get_latest(&self) -> Result<FinalCertificate, ClientError> {
-        let mut sufficient_height = None;
-        loop {
-            let certificate = self.query_latest(sufficient_height).await??;
-            self.raise_high_water_mark(certificate.body.height).await?;
-            // A concurrent call may have returned a higher height since this one began.
-            sufficient_height = self.high_water_mark.reload_height()?;
-            if sufficient_height == Some(certificate.body.height) {
-                self.check_age(&certificate)?;
-                return Ok(certificate);
-            }
-        }
+        let certificate = self.query_latest(None).await??;
+        self.raise_high_water_mark(&certificate).await?;
+        // A concurrent call may have returned a higher height since this one began.
+        let certificate = self.high_water_mark.get_durable_certificate().unwrap_or(certificate);
+        self.check_age(&certificate)?;
+        Ok(certificate)
     }
 
     /// Returns the certificate at `height`, or `None` if no endpoint has it as final yet.
@@ -75,8 +71,8 @@ impl Client {
             self.endpoints.select_answer(HeightQuery { context: self.create_context()?, height }).await
         };
         let certificate = self.query_with_freshness(query_height, Option::is_none).await?;
-        if certificate.is_some() {
-            self.raise_high_water_mark(height).await?;
+        if let Some(certificate) = &certificate {
+            self.raise_high_water_mark(certificate).await?;
         }
         Ok(certificate)
     }
@@ -102,7 +98,7 @@ impl Client {
             certificates.extend(page);
         }
         if let Some(certificate) = certificates.last() {
-            self.raise_high_water_mark(certificate.body.height).await?;
+            self.raise_high_water_mark(certificate).await?;
         }
         Ok(certificates)
     }
@@ -115,7 +111,7 @@ impl Client {
         let outcome =
             self.query_with_freshness(query_round, |outcome| *outcome == RoundOutcome::Pending).await?;
         if let RoundOutcome::Certified(certificate) = &outcome {
-            self.raise_high_water_mark(certificate.body.height).await?;
+            self.raise_high_water_mark(certificate).await?;
         }
         Ok(outcome)
     }
@@ -146,15 +142,18 @@ impl Client {
         }
     }
 
-    pub(crate) async fn raise_high_water_mark(&self, height: u64) -> Result<(), ClientError> {
-        let mark = Arc::clone(&self.high_water_mark);
-        if mark.get_height() >= Some(height) {
+    pub(crate) async fn raise_high_water_mark(
+        &self,
+        certificate: &FinalCertificate,
+    ) -> Result<(), ClientError> {
+        if self.high_water_mark.is_durable(certificate.body.height) {
             return Ok(());
         }
+        let (mark, certificate) = (Arc::clone(&self.high_water_mark), certificate.clone());
         if !mark.is_persistent() {
-            return mark.raise_height(height);
+            return mark.raise_height(certificate);
         }
-        tokio::task::spawn_blocking(move || mark.raise_height(height))
+        tokio::task::spawn_blocking(move || mark.raise_height(certificate))
             .await
             .expect("the write does not panic")
     }

@@ -16,10 +16,12 @@ use serde::Deserialize;
 
 use crate::base_url::BaseUrl;
 use crate::connector::{Connector, create_connector};
-use crate::{EndpointError, InvalidEndpoint};
+use crate::{EndpointError, InvalidEndpoint, estimate_decoded_size};
 
 /// Holds any page of certificates, and any epoch document.
 const MAX_RESPONSE_SIZE: usize = 4 << 20;
+/// Holds the decoded epoch document of 1,000 members.
+const MAX_DECODED_SIZE: usize = 16 << 20;
 const MAX_ERROR_SIZE: usize = 4096;
 /// The number of bytes that restart the timeout of a download. A trickle of fewer does not hold it open.
 const PROGRESS_SIZE: usize = 4096;
@@ -75,7 +77,20 @@ impl Endpoint {
         path: &str,
         timeout: Duration,
     ) -> Result<serde_json::Value, EndpointError> {
+        self.fetch_json_with_limit(path, timeout, MAX_DECODED_SIZE).await
+    }
+
+    /// Like [`Self::fetch_json`], but refuses a document whose [`estimate_decoded_size`] exceeds `limit`.
+    pub async fn fetch_json_with_limit(
+        &self,
+        path: &str,
+        timeout: Duration,
+        limit: usize,
+    ) -> Result<serde_json::Value, EndpointError> {
         let body = self.download_body(path, "application/json", timeout).await?;
+        if estimate_decoded_size(&body) > limit {
+            return Err(EndpointError::TooLarge { limit });
+        }
         serde_json::from_slice(&body).map_err(EndpointError::from_malformed)
     }
 

@@ -1,16 +1,21 @@
 //! The highest height that the client has returned (Q2), optionally kept in a file.
+//!
+//! The stored mark is the highest height in any *slot*: the file itself, and `FILE.slot-1`, `FILE.slot-2` and so on.
+//! A writer raises the first slot whose lock is free, so a suspended process blocks no other. No slot is removed.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
-use pelagic_certificate::{TrustAnchor, decode_text, encode_hex};
+use pelagic_certificate::{FinalCertificate, TrustAnchor, decode_text, encode_hex};
 use serde::{Deserialize, Serialize};
 
 use crate::ClientError;
 
 const FORMAT_VERSION: u32 = 1;
+/// The limit of Linux on one path.
+const MAX_SYMLINK_COUNT: usize = 40;
 
 #[derive(Serialize, Deserialize)]
 struct MarkDocument {
@@ -23,18 +28,37 @@ struct MarkDocument {
 pub(crate) struct HighWaterMark {
     anchor: TrustAnchor,
     path: Option<PathBuf>,
+    /// The highest height raised or read. One that was only read may not be durable.
     height: Mutex<Option<u64>>,
+    /// The highest certificate whose height this process has made durable.
+    durable_certificate: Mutex<Option<FinalCertificate>>,
+    /// One client occupies at most one slot.
+    write_lock: Mutex<()>,
 }
 
 impl HighWaterMark {
     pub(crate) fn open(path: Option<PathBuf>, anchor: &TrustAnchor) -> Result<Self, ClientError> {
-        let mark = Self { anchor: anchor.clone(), path, height: Mutex::new(None) };
+        let mark = Self {
+            anchor: anchor.clone(),
+            path,
+            height: Mutex::default(),
+            durable_certificate: Mutex::default(),
+            write_lock: Mutex::default(),
+        };
         mark.reload_height()?;
         Ok(mark)
     }
 
     pub(crate) fn get_height(&self) -> Option<u64> {
-        *self.height.lock().expect("no holder of the lock panics")
+        *lock_mutex(&self.height)
+    }
+
+    pub(crate) fn get_durable_certificate(&self) -> Option<FinalCertificate> {
+        lock_mutex(&self.durable_certificate).clone()
+    }
+
+    pub(crate) fn is_durable(&self, height: u64) -> bool {
+        lock_mutex(&self.durable_certificate).as_ref().is_some_and(|durable| durable.body.height >= height)
     }
 
     pub(crate) fn is_persistent(&self) -> bool {
@@ -43,19 +67,23 @@ impl HighWaterMark {
 
     /// Returns the mark, including what other processes that share the file have stored.
     pub(crate) fn reload_height(&self) -> Result<Option<u64>, ClientError> {
-        let stored_height = self.access_file(|path| self.read_height(path))?;
+        let stored_height = self.access_file(|path| self.read_slots(path))?;
         Ok(self.merge_height(stored_height.flatten()))
     }
 
-    /// Raises the mark to `height`, durably. It blocks on `fsync` if the mark has a file.
-    pub(crate) fn raise_height(&self, height: u64) -> Result<(), ClientError> {
-        self.access_file(|path| self.store_height(path, height))?;
-        self.merge_height(Some(height));
+    /// Raises the mark to the height of `certificate`, durably. It blocks on `fsync` if the mark has a file.
+    pub(crate) fn raise_height(&self, certificate: FinalCertificate) -> Result<(), ClientError> {
+        let (_write_guard, height) = (lock_mutex(&self.write_lock), certificate.body.height);
+        if !self.is_durable(height) {
+            self.access_file(|path| self.store_height(path, height))?;
+            self.merge_height(Some(height));
+            *lock_mutex(&self.durable_certificate) = Some(certificate);
+        }
         Ok(())
     }
 
     fn merge_height(&self, height: Option<u64>) -> Option<u64> {
-        let mut current_height = self.height.lock().expect("no holder of the lock panics");
+        let mut current_height = lock_mutex(&self.height);
         *current_height = height.max(*current_height);
         *current_height
     }
@@ -64,7 +92,7 @@ impl HighWaterMark {
         let Some(path) = &self.path else { return Ok(None) };
         let build_error =
             |error: io::Error| ClientError::HighWaterMark { path: path.clone(), message: error.to_string() };
-        access(path).map(Some).map_err(build_error)
+        resolve_symlinks(path).and_then(|path| access(&path)).map(Some).map_err(build_error)
     }
 
     fn build_document(&self, height: u64) -> MarkDocument {
@@ -93,16 +121,62 @@ impl HighWaterMark {
         Ok(Some(stored.height))
     }
 
+    fn read_slots(&self, path: &Path) -> io::Result<Option<u64>> {
+        let extra_slots = (1..).map(|index| build_slot_path(path, index));
+        extra_slots
+            .take_while(|slot_path| slot_path.exists() || build_lock_path(slot_path).exists())
+            .try_fold(self.read_height(path)?, |height, slot_path| {
+                Ok(height.max(self.read_height(&slot_path)?))
+            })
+    }
+
     fn store_height(&self, path: &Path, height: u64) -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().ok_or_else(|| io::Error::other("the path names no file"))?;
-        fs::create_dir_all(directory)?;
-        // The lock orders the processes that share the file, so that none lowers the mark.
-        let lock_file = File::create(path.with_added_extension("lock"))?;
-        lock_file.lock()?;
-        if self.read_height(&path)? >= Some(height) {
-            return Ok(());
+        let directory = pelagic_files::get_parent_directory(path);
+        // The first write syncs the directory's own entry too, which its creator may not have done.
+        if self.get_durable_certificate().is_none() || !directory.is_dir() {
+            pelagic_files::create_directory(directory)?;
         }
-        Ok(pelagic_files::replace_file(&path, &serde_json::to_vec(&self.build_document(height))?)?)
+        let (slot_path, _lock_file) = acquire_slot(path)?;
+        // A higher stored height is written again: its writer may have ended before its `fsync` succeeded.
+        let height = self.read_height(&slot_path)?.map_or(height, |stored_height| stored_height.max(height));
+        Ok(pelagic_files::replace_file(&slot_path, &serde_json::to_vec(&self.build_document(height))?)?)
+    }
+}
+
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
+}
+
+/// Returns the file that `path` names, which may not exist yet. A rename would replace the link itself.
+fn resolve_symlinks(path: &Path) -> io::Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..=MAX_SYMLINK_COUNT {
+        if !path.is_symlink() {
+            return Ok(path);
+        }
+        path = pelagic_files::get_parent_directory(&path).join(fs::read_link(&path)?);
+    }
+    Err(io::Error::other(format!("the path has more than {MAX_SYMLINK_COUNT} symbolic links")))
+}
+
+fn build_slot_path(path: &Path, index: usize) -> PathBuf {
+    if index == 0 { path.to_owned() } else { path.with_added_extension(format!("slot-{index}")) }
+}
+
+fn build_lock_path(slot_path: &Path) -> PathBuf {
+    slot_path.with_added_extension("lock")
+}
+
+/// Returns the first slot of `path` that no other writer holds, and its lock.
+fn acquire_slot(path: &Path) -> io::Result<(PathBuf, File)> {
+    let mut index = 0;
+    loop {
+        let slot_path = build_slot_path(path, index);
+        let lock_file = File::create(build_lock_path(&slot_path))?;
+        match lock_file.try_lock() {
+            Ok(()) => return Ok((slot_path, lock_file)),
+            Err(TryLockError::WouldBlock) => index += 1,
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
     }
 }

@@ -46,14 +46,14 @@ impl Watcher {
     /// certificate. After it, or [`ClientError::TooOld`], the next call continues from the same height.
     pub async fn next_certificate(&mut self) -> Result<FinalCertificate, ClientError> {
         self.wait_for_certificates().await?;
-        self.client.raise_high_water_mark(self.verified[0].body.height).await?;
+        self.client.raise_high_water_mark(&self.verified[0]).await?;
         Ok(self.verified.pop_front().expect("`wait_for_certificates` succeeded"))
     }
 
     /// Like [`Self::next_certificate`], but returns a batch that has arrived: at least one certificate.
     pub async fn next_certificates(&mut self) -> Result<Vec<FinalCertificate>, ClientError> {
         self.wait_for_certificates().await?;
-        self.client.raise_high_water_mark(self.verified[self.verified.len() - 1].body.height).await?;
+        self.client.raise_high_water_mark(&self.verified[self.verified.len() - 1]).await?;
         Ok(self.verified.drain(..).collect())
     }
 

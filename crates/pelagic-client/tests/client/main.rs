@@ -2,6 +2,7 @@
 
 mod credentials;
 mod freshness;
+mod high_water_mark;
 mod redundancy;
 mod slow_link;
 
@@ -282,4 +283,12 @@ fn parses_endpoint_urls() {
     }
     assert_eq!("https://localhost".parse::<Endpoint>().is_ok(), cfg!(feature = "https"));
     assert!(matches!(create_client_with(&[], ClientOptions::default()), Err(ClientError::NoEndpoints)));
+}
+
+#[tokio::test]
+async fn refuses_a_document_that_is_far_larger_when_decoded() {
+    let server =
+        MockServer::start(|_| MockResponse::from_body(format!("[{}0]", "{\"\":0},".repeat(100_000))));
+    let result = server.url.parse::<Endpoint>().unwrap().fetch_json("/", TIMEOUT).await;
+    assert_eq!(result.err(), Some(EndpointError::TooLarge { limit: 16 << 20 }));
 }
