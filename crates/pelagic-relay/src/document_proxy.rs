@@ -1,6 +1,7 @@
 //! Fetches documents that only nodes have, from whichever upstream is fastest.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -22,7 +23,8 @@ pub(crate) enum ProxyError {
     Unavailable,
 }
 
-type CacheEntry = (Instant, Result<Value, ProxyError>);
+/// The document is JSON text, which is many times smaller than its `Value`.
+type CacheEntry = (Instant, Result<Arc<str>, ProxyError>);
 
 pub(crate) struct DocumentProxy {
     /// The error code with which an upstream denies that a document exists.
@@ -61,17 +63,19 @@ impl DocumentProxy {
             return result;
         }
         let result = self.fetch_document(&mut preference, path, upstreams, is_valid).await;
+        let text = result.as_ref().map(|document| document.to_string().into()).map_err(Clone::clone);
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_DOCUMENTS {
             cache.clear();
         }
-        cache.insert(path.to_owned(), (Instant::now(), result.clone()));
+        cache.insert(path.to_owned(), (Instant::now(), text));
         result
     }
 
     fn find_cached(&self, path: &str) -> Option<Result<Value, ProxyError>> {
-        let cache = self.cache.lock();
-        cache.get(path).filter(|(time, _)| time.elapsed() < CACHE_LIFETIME).map(|(_, result)| result.clone())
+        let (_, result) =
+            self.cache.lock().get(path).filter(|(time, _)| time.elapsed() < CACHE_LIFETIME)?.clone();
+        Some(result.and_then(|text| serde_json::from_str(&text).map_err(|_| ProxyError::Unavailable)))
     }
 
     async fn fetch_document(

@@ -69,7 +69,7 @@ impl Host for RelayHost {
             "has_share": false,
             "connected_peers": snapshot.count_connected_upstreams(),
             "missing_height_count": self.history.count_missing_heights(),
-            "upstream_age_ms": snapshot.get_upstream_age(now).as_nanos().div_ceil(1_000_000),
+            "upstream_age_ms": snapshot.get_live_time().map(|time| (now - time).as_nanos().div_ceil(1_000_000)),
             "problems": problems,
             "recent_ceremonies": [],
         });

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pelagic_client::Endpoint;
 
 use crate::progress::Progress;
-use crate::upstream_status::UpstreamStatus;
+use crate::upstream_status::{MAX_STATUS_SIZE, UpstreamStatus};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -15,7 +15,8 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
     let mut was_live = false;
     loop {
         let request_time = Instant::now();
-        let document = endpoint.fetch_json("/v1/status", STATUS_TIMEOUT).await.ok();
+        let document =
+            endpoint.fetch_json_with_limit("/v1/status", STATUS_TIMEOUT, MAX_STATUS_SIZE).await.ok();
         progress.record_status(index, document.as_ref().map(UpstreamStatus::new), request_time);
         let is_live = progress.get_snapshot().is_live(index, Instant::now());
         let has_stopped = was_live && !is_live;

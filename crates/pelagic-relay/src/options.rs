@@ -18,7 +18,14 @@ const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 #[derive(Clone, Debug, clap::Args)]
 pub struct RelayOptions {
     /// A node or relay to follow; repeat it for redundancy
-    #[arg(long = "upstream", value_name = "URL", required = true)]
+    #[arg(
+        long = "upstream",
+        value_name = "URL",
+        env = "PELAGIC_UPSTREAM",
+        hide_env_values = true,
+        value_delimiter = ',',
+        required = true
+    )]
     pub upstreams: Vec<Endpoint>,
 
     /// The address of the client API, such as 127.0.0.1:8080

@@ -34,12 +34,16 @@ pub(crate) struct Snapshot {
 #[derive(Clone, Default)]
 struct Upstream {
     connection: Connection,
-    /// The highest verified height that it has delivered.
+    /// The highest verified height that it has reported or delivered.
     height: Option<u64>,
     /// The last time at which it was known to follow the chain.
     live_time: Option<Instant>,
     /// Its answer to the last status request.
     status: Option<Arc<UpstreamStatus>>,
+    /// The time at which it followed the chain according to `status`.
+    status_time: Option<Instant>,
+    /// Whether it has reported its latest height since the start.
+    has_reported: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -73,13 +77,9 @@ impl Progress {
     /// Returns whether the relay has caught up, which then stays true.
     pub(crate) fn poll_catch_up(&self) -> bool {
         let mut snapshot = self.0.lock();
-        let has_all_reports =
-            snapshot.upstreams.iter().all(|upstream| upstream.connection != Connection::Unknown);
         if !snapshot.has_caught_up
             && snapshot.final_height >= snapshot.reported_height
-            && snapshot
-                .report_time
-                .is_some_and(|time| has_all_reports || time.elapsed() >= DEFAULT_GRACE_PERIOD)
+            && snapshot.has_sufficient_reports()
         {
             snapshot.has_caught_up = true;
             tracing::info!(final_height = snapshot.final_height, "relay has caught up");
@@ -96,6 +96,10 @@ impl Progress {
             snapshot.report_time.get_or_insert_with(Instant::now);
         }
         snapshot.upstreams[index].connection = Connection::Connected;
+        // Its first report may be old, so the delivery of that height does not show that it follows the chain.
+        if !std::mem::replace(&mut snapshot.upstreams[index].has_reported, true) {
+            snapshot.upstreams[index].height = height;
+        }
         snapshot.report_time.is_some()
     }
 
@@ -118,6 +122,7 @@ impl Progress {
             snapshot.final_height = Some(height);
             snapshot.last_advance_time = Instant::now();
         }
+        snapshot.apply_statuses();
     }
 
     /// Records that upstream `index` has delivered `height`.
@@ -133,8 +138,9 @@ impl Progress {
     pub(crate) fn record_status(&self, index: usize, status: Option<UpstreamStatus>, request_time: Instant) {
         let mut snapshot = self.0.lock();
         let age = status.as_ref().and_then(|status| status.upstream_age);
-        snapshot.record_live_time(index, age.and_then(|age| request_time.checked_sub(age)));
+        snapshot.upstreams[index].status_time = age.and_then(|age| request_time.checked_sub(age));
         snapshot.upstreams[index].status = status.map(Arc::new);
+        snapshot.apply_statuses();
     }
 }
 
@@ -157,15 +163,22 @@ impl Snapshot {
         (0..self.upstreams.len()).filter(|&index| self.is_live(index, now)).count()
     }
 
-    /// Returns the status of the first live upstream that has one.
+    /// Returns the status of the first live upstream that has one to forward.
     pub(crate) fn find_live_status(&self, now: Instant) -> Option<&UpstreamStatus> {
-        let mut live_indices = (0..self.upstreams.len()).filter(|&index| self.is_live(index, now));
-        live_indices.find_map(|index| self.upstreams[index].status.as_deref())
+        let live_indices = (0..self.upstreams.len()).filter(|&index| self.is_live(index, now));
+        live_indices
+            .filter_map(|index| self.upstreams[index].status.as_deref())
+            .find(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty())
     }
 
-    /// Returns the time since any upstream was known to follow the chain, or since the start.
+    /// Returns the last time at which any upstream was known to follow the chain.
+    pub(crate) fn get_live_time(&self) -> Option<Instant> {
+        self.upstreams.iter().filter_map(|upstream| upstream.live_time).max()
+    }
+
+    /// Returns the time since any upstream was known to follow the chain, but at most the age of the final height.
     pub(crate) fn get_upstream_age(&self, now: Instant) -> Duration {
-        now - self.upstreams.iter().filter_map(|upstream| upstream.live_time).max().unwrap_or(self.start_time)
+        now - self.get_live_time().map_or(self.last_advance_time, |time| time.max(self.last_advance_time))
     }
 
     /// Returns the time since the final height advanced, or since the start.
@@ -176,6 +189,34 @@ impl Snapshot {
     fn is_current(&self, index: usize) -> bool {
         let min_height = self.final_height.map(|height| height.saturating_sub(MAX_CURRENT_LAG));
         self.is_connected(index) && self.upstreams[index].height >= min_height
+    }
+
+    /// Returns whether the reports since the start cover any height that an earlier process served (U2). The history
+    /// cannot tell: it may have been deleted, or restored from a backup.
+    fn has_sufficient_reports(&self) -> bool {
+        let Some(report_time) = self.report_time else { return false };
+        let is_following = |upstream: &Upstream| {
+            upstream.live_time >= Some(self.start_time) && self.holds_status_height(upstream)
+        };
+        let has_all_results =
+            self.upstreams.iter().all(|upstream| upstream.connection != Connection::Unknown);
+        self.upstreams.iter().all(|upstream| upstream.has_reported)
+            || (self.upstreams.iter().any(is_following)
+                && (has_all_results || report_time.elapsed() >= DEFAULT_GRACE_PERIOD))
+    }
+
+    fn holds_status_height(&self, upstream: &Upstream) -> bool {
+        upstream.status.as_ref().and_then(|status| status.final_height) <= self.final_height
+    }
+
+    /// Counts each status whose height the relay holds. Behind a load balancer, the status and the stream of one
+    /// upstream can come from different servers.
+    fn apply_statuses(&mut self) {
+        for index in 0..self.upstreams.len() {
+            if self.holds_status_height(&self.upstreams[index]) {
+                self.record_live_time(index, self.upstreams[index].status_time);
+            }
+        }
     }
 
     fn record_live_time(&mut self, index: usize, time: Option<Instant>) {

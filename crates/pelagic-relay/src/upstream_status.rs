@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pelagic_client::estimate_decoded_size;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -20,6 +21,8 @@ const FORWARDED_FIELDS: [&str; 12] = [
     "collector_index",
     "collector_indices",
 ];
+/// The limit on the decoded size of a status. A relay forwards at most half of it, so that its own status fits too.
+pub(crate) const MAX_STATUS_SIZE: usize = 12 << 20;
 /// Bounds the time by which an upstream can delay the alert for a stale relay. It covers two Ethereum epochs.
 const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(900);
 /// The problem of a relay with no live upstream.
@@ -41,6 +44,7 @@ pub(crate) struct UpstreamStatus {
     /// How long ago the upstream was, or had heard from, an active validator. Relays pass on the age, and
     /// not a flag, so that those in a cycle cannot keep each other live.
     pub(crate) upstream_age: Option<Duration>,
+    pub(crate) final_height: Option<u64>,
     pub(crate) forwarded_fields: Map<String, Value>,
     pub(crate) forwarded_problems: Vec<Problem>,
 }
@@ -60,10 +64,15 @@ impl UpstreamStatus {
             let is_behind = problems.iter().any(|problem| problem.code == BEHIND);
             (document["state"] == "active" && !is_behind).then_some(Duration::ZERO)
         };
+        let final_height = document["final_height"].as_u64();
+        if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
+            return Self { upstream_age, final_height, ..Self::default() };
+        }
         problems.retain(|problem| FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
         let copy_field = |field: &str| Some((field.to_owned(), document.get(field)?.clone()));
         Self {
             upstream_age,
+            final_height,
             forwarded_fields: FORWARDED_FIELDS.into_iter().filter_map(copy_field).collect(),
             forwarded_problems: problems,
         }

@@ -167,3 +167,32 @@ fn catch_up_on_a_slow_link_downloads_about_one_copy() {
 fn backfill_on_a_slow_link_downloads_about_one_copy() {
     assert_about_one_copy(10_000);
 }
+
+#[test]
+fn empty_relay_withholds_the_latest_height_of_a_stale_upstream_while_another_is_down() {
+    let (stale, validator) = start_validator(json!({"role": "relay", "upstream_age_ms": 60_000}));
+    let (stopped, directory) =
+        (MockServer::start(|_| MockResponse::from_status(502, b"")), TempDir::new().unwrap());
+    let relay = RunningRelay::start(&directory, &[&stopped.url, &stale.url]);
+    wait_until(|| relay.fetch_path("/v1/certificates/3").status == 200);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 5);
+    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+    relay.fetch_path("/v1/certificates/4").assert_error(503, "catching_up");
+    *validator.0.lock().unwrap() = json!({"role": "relay", "upstream_age_ms": 100});
+    wait_until(|| relay.fetch_latest_height() == 3);
+}
+
+#[test]
+fn forwards_a_large_status_and_no_oversized_one() {
+    let disqualification = json!({"dealer": 399, "complainer": 398, "reason": "invalid_sub_share"});
+    let ceremony =
+        json!({"dealers": Vec::from_iter(0..400), "disqualifications": vec![disqualification; 133]});
+    let expected = json!(vec![ceremony; 17]);
+    let nested = (0..100).fold(json!(0), |value, _| json!({"": value}));
+    let upstreams = [json!(vec![&nested; 200]), json!(vec![&nested; 100]), expected.clone()]
+        .map(|ceremonies| start_validator(json!({"state": "active", "recent_ceremonies": ceremonies})).0);
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start_ready(&directory, &upstreams.each_ref().map(|origin| &*origin.url));
+    wait_until(|| relay.fetch_path("/v1/status").parse_json()["final_age_ms"].as_u64() > Some(1500));
+    wait_until(|| relay.fetch_path("/v1/status").parse_json()["recent_ceremonies"] == expected);
+}

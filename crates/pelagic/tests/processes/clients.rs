@@ -106,6 +106,16 @@ fn commands_authenticate_and_show_no_credentials() {
 }
 
 #[test]
+fn relay_takes_its_upstreams_from_the_environment() {
+    let workspace = Workspace::new();
+    let (_, origin) = start_origin(&workspace, 3);
+    let mut command =
+        workspace.build_command("relay --anchor anchor.json --data-directory relay --listen 127.0.0.1:0");
+    command.env("PELAGIC_UPSTREAM", format!("{0},{0}", origin.url));
+    Process::spawn(command, &workspace.join("log")).wait_for_output("relay has caught up");
+}
+
+#[test]
 #[cfg(feature = "https")]
 fn commands_name_an_empty_root_store() {
     let workspace = Workspace::new();
