@@ -1,1 +1,35 @@
 //! A validator is ready only while the committee can rely on it.
+
+use std::fs;
+
+use crate::diagnostics::assert_problem;
+use crate::support::network::Network;
+
+const JOINER: usize = 4;
+
+/// Returns four members at final height 1, and a joiner that has member 1 as its seed and is not running.
+fn start_network() -> Network {
+    let network = Network::start(4);
+    network.finalize_height(1);
+    let seed = network.nodes[1].load_config().peer_listen.to_string();
+    network.nodes[JOINER].edit_config(|config| config.seeds = vec![seed]);
+    network
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn joiner_is_ready_only_with_an_initial_key_which_keygen_writes_beside_identity_file() {
+    let mut network = start_network();
+    let identity_path = network.workspace.join("identity.json");
+    fs::rename(network.locate_file(JOINER, "identity.json"), &identity_path).unwrap();
+    fs::remove_file(network.locate_file(JOINER, "initial-key.json")).unwrap();
+    network.nodes[JOINER].edit_config(|config| config.identity_file = identity_path);
+    network.start_nodes([JOINER]);
+    assert_problem(&network.nodes[JOINER], "no_key");
+
+    network.kill_nodes([JOINER]);
+    network.renew_identity(JOINER, "--identity-file identity.json");
+    network.start_nodes([JOINER]);
+    network.nodes[JOINER].wait_until_ready();
+    assert_eq!(network.list_files(JOINER, "secrets", "initial-").len(), 1);
+}
