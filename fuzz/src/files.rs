@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use pelagic_certificate::{VERSION, compute_final_size};
+use pelagic_certificate::{Certificate, compute_final_size};
 use pelagic_history::History;
 use pelagic_node::StoppedNode;
 
@@ -49,10 +49,12 @@ pub fn check_journal(input: &[u8]) {
         Some(encode_payload(node.get_journal_records()))
     });
     assert_eq!(intact_payload, torn_payload);
-    assert!(intact_payload.map_or(!payload.is_empty(), |decoded| decoded == payload));
+    let is_padding = |suffix: &[u8]| suffix.is_empty() || suffix.starts_with(&[0xff; 4]);
+    let is_whole = |decoded: Vec<u8>| payload.strip_prefix(&decoded[..]).is_some_and(is_padding);
+    assert!(intact_payload.map_or(!payload.is_empty(), is_whole));
 }
 
-/// With any checkpoint and record file, a history serves exactly the records whose checksums are valid.
+/// With any checkpoint and record file, a history serves exactly the records whose checksums and signatures are valid.
 pub fn check_history(input: &[u8]) {
     let Some((ranges, records)) = split_input(input) else { return };
     let (anchor, directory) = (TRACE.anchor.as_ref().unwrap(), tempfile::tempdir().unwrap());
@@ -66,7 +68,10 @@ pub fn check_history(input: &[u8]) {
         let (encoded, checksum) = record.split_at(size);
         let expected =
             crc32fast::hash(&[anchor.to_json().as_bytes(), &height.to_be_bytes(), encoded].concat());
-        let is_intact = encoded[0] == VERSION && checksum == expected.to_be_bytes();
+        let is_intact = checksum == expected.to_be_bytes()
+            && Certificate::decode(encoded)
+                .and_then(|certificate| certificate.verify_final(anchor))
+                .is_ok_and(|certificate| certificate.body.height == height);
         assert_eq!(
             history.read_range(height, 3).unwrap().first().map(Vec::as_slice),
             is_intact.then_some(encoded)

@@ -1,44 +1,23 @@
 //! The checkpoint file: big-endian `(first, last)` height pairs, then their CRC-32.
 
-use std::fs;
-use std::io::ErrorKind;
-use std::ops::RangeInclusive;
 use std::path::Path;
 
 use pelagic_files::replace_file;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::error::IoContext;
+use crate::directory::read_file;
 
 const FILE_NAME: &str = "ranges-v1.bin";
 
-/// Returns the checkpointed ranges, given the `extent` of the record file.
-pub(crate) fn load_checkpoint(
-    directory: &Path,
-    extent: Option<&RangeInclusive<u64>>,
-) -> Result<RangeInclusiveSet<u64>, HistoryError> {
-    let mut ranges = read_checkpoint(directory)?;
-    // The record file was truncated or deleted. Once it grew again, these ranges would cover its holes.
-    if ranges.last().map(RangeInclusive::end) > extent.map(RangeInclusive::end) {
-        tracing::warn!(directory = %directory.display(), "history has lost checkpointed heights");
-        ranges.clear();
-        write_checkpoint(directory, &ranges)?;
-    }
-    Ok(ranges)
-}
-
 /// Returns the checkpointed ranges. An absent or corrupt checkpoint has none.
-fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>, HistoryError> {
+pub(crate) fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>, HistoryError> {
     let path = directory.join(FILE_NAME);
-    match fs::read(&path) {
-        Ok(contents) => Ok(decode_ranges(&contents).unwrap_or_else(|| {
-            tracing::warn!(path = %path.display(), "checkpoint is corrupt; scanning every record");
-            RangeInclusiveSet::new()
-        })),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(RangeInclusiveSet::new()),
-        Err(error) => Err(error).add_context("read", &path),
-    }
+    let Some(contents) = read_file(&path)? else { return Ok(RangeInclusiveSet::new()) };
+    Ok(decode_ranges(&contents).unwrap_or_else(|| {
+        tracing::warn!(path = %path.display(), "checkpoint is corrupt; scanning every record");
+        RangeInclusiveSet::new()
+    }))
 }
 
 /// Replaces the checkpoint. Every height in `ranges` must be durable.

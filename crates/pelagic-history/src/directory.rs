@@ -1,20 +1,27 @@
-//! Creates and locks the history directory, and binds it to one trust anchor.
+//! Locks the history directory, and binds it to one trust anchor.
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::Path;
 
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{create_directory, replace_file};
+use pelagic_files::{is_unreadable, replace_file};
 
 use crate::HistoryError;
 use crate::error::IoContext;
+use crate::records::RecordFile;
 
 const ANCHOR_FILE_NAME: &str = "anchor.json";
 
+/// Whether a history may change its files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
 /// Returns a handle to `directory` that holds its exclusive lock until dropped.
 pub(crate) fn lock_directory(directory: &Path) -> Result<File, HistoryError> {
-    create_directory(directory)?;
     let handle = File::open(directory).add_context("open", directory)?;
     match handle.try_lock() {
         Ok(()) => Ok(handle),
@@ -23,23 +30,51 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File, HistoryError> {
     }
 }
 
-/// Records `anchor` in a new directory, or checks it against the one recorded.
-pub(crate) fn bind_anchor(directory: &Path, anchor: &TrustAnchor) -> Result<(), HistoryError> {
-    let path = directory.join(ANCHOR_FILE_NAME);
-    match fs::read(&path) {
-        Ok(contents) if contents == anchor.to_json().as_bytes() => Ok(()),
-        Ok(_) => Err(HistoryError::AnchorMismatch { path }),
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            Ok(replace_file(&path, anchor.to_json().as_bytes())?)
+/// Checks `anchor` against the one recorded, and records it if that is missing or corrupt.
+pub(crate) fn bind_anchor(
+    directory: &Path,
+    anchor: &TrustAnchor,
+    records: Option<&RecordFile>,
+    access: Access,
+) -> Result<(), HistoryError> {
+    let (path, expected) = (directory.join(ANCHOR_FILE_NAME), anchor.to_json());
+    if let Some(contents) = read_file(&path)? {
+        if contents == expected.as_bytes() {
+            return Ok(());
         }
-        Err(error) => Err(error).add_context("read", &path),
+        // The checksum of a record covers its anchor.
+        let is_corrupt = match records {
+            Some(records) => records.has_valid_tail()?,
+            None => TrustAnchor::parse(&contents).is_err(),
+        };
+        if !is_corrupt {
+            return Err(HistoryError::AnchorMismatch { path });
+        }
+        tracing::warn!(path = %path.display(), "the history's copy of the trust anchor is corrupt");
+    }
+    if access == Access::ReadWrite {
+        replace_file(&path, expected.as_bytes())?;
+    }
+    Ok(())
+}
+
+/// Returns the contents of `path`, unless it is missing. Those of an unreadable file are empty.
+pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>, HistoryError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if is_unreadable(&error) => Ok(Some(Vec::new())),
+        result => result.map(Some).add_context("read", path),
     }
 }
 
-/// Makes the entries of `directory`, and its own entry in its parent, durable.
-pub(crate) fn sync_directory(directory: &Path) -> Result<(), HistoryError> {
-    for path in [directory, &directory.join("..")] {
-        File::open(path).and_then(|handle| handle.sync_all()).add_context("fsync", path)?;
-    }
-    Ok(())
+/// Opens `path` with `access`. A writer creates it if it is missing.
+pub(crate) fn open_file(path: &Path, access: Access) -> Result<File, HistoryError> {
+    let is_writable = access == Access::ReadWrite;
+    File::options()
+        .read(true)
+        .write(is_writable)
+        .create(is_writable)
+        .truncate(false)
+        .open(path)
+        .add_context("open", path)
 }

@@ -28,6 +28,9 @@ pub enum HistoryError {
     /// A height has no offset in the record file.
     #[error("height {height} is outside the range that the record file can address")]
     HeightOutOfRange { height: u64 },
+    /// The history was opened only for reading.
+    #[error("history directory {directory} was opened read-only")]
+    ReadOnly { directory: PathBuf },
     /// An earlier `fsync` failed, so unsynced records may be lost.
     #[error("an earlier fsync in {directory} failed; the history must be reopened")]
     SyncFailed { directory: PathBuf },

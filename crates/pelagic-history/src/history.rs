@@ -1,5 +1,7 @@
 //! Tracks which heights are stored and which are durable.
 
+mod damage;
+
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -7,26 +9,32 @@ use std::sync::OnceLock;
 
 use parking_lot::{Mutex, RwLock};
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
+use pelagic_files::create_directory;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::checkpoint::{load_checkpoint, write_checkpoint};
-use crate::directory::{bind_anchor, lock_directory, sync_directory};
-use crate::records::{Caller, RecordFile};
+use crate::checkpoint::write_checkpoint;
+use crate::digests::DigestFile;
+use crate::directory::{Access, lock_directory};
+use crate::records::{Caller, Certificates, RecordFile};
+use crate::recovery::Recovery;
+use crate::snapshot::{Snapshot, SnapshotWriter};
 
 /// A sync writes a checkpoint once this many heights are outside the last one.
 const CHECKPOINT_INTERVAL: u64 = 8192;
 
-/// A chain's final certificates. Readers never wait for a write or an `fsync`.
+/// A chain's final certificates. Only a reader that finds a corrupt record waits for a write or an `fsync`.
 pub struct History {
     directory: PathBuf,
     anchor: TrustAnchor,
     /// Created by the first insertion, which reveals the certificate size.
     records: OnceLock<RecordFile>,
+    /// Absent if the history is read-only.
+    digests: Option<DigestFile>,
     index: RwLock<Index>,
     write_lock: Mutex<()>,
-    /// Serializes the syncs of each [`Caller`], and holds whether it has synced the directory entries.
-    sync_locks: [Mutex<bool>; 2],
+    /// Serializes the syncs of each [`Caller`].
+    sync_locks: [Mutex<SnapshotWriter>; 2],
     checkpoint_lock: Mutex<()>,
     _directory_lock: File,
 }
@@ -36,6 +44,11 @@ struct Index {
     stored: RangeInclusiveSet<u64>,
     /// Heights that no completed sync covers.
     unsynced: RangeInclusiveSet<u64>,
+    /// Heights that any sync has covered, including those that were damaged since.
+    acknowledged: RangeInclusiveSet<u64>,
+    /// Corrupt heights whose removal no completed sync has recorded. Their neighbors may have no second copy.
+    discarded: RangeInclusiveSet<u64>,
+    snapshot_sequence: u64,
     heights_since_checkpoint: u64,
     corrupt_record_count: u64,
     has_sync_failed: bool,
@@ -52,31 +65,40 @@ impl Index {
 impl History {
     /// Opens or creates the history in `directory`, and locks it against other processes.
     pub fn open(directory: impl AsRef<Path>, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
-        let directory = directory.as_ref();
+        create_directory(directory.as_ref())?;
+        Self::open_with_access(directory.as_ref(), anchor, Access::ReadWrite)
+    }
+
+    /// Like [`Self::open`], but changes and repairs no file. Reads verify only checksums, so the caller must verify the
+    /// signatures. Insertions fail.
+    pub fn open_read_only(directory: impl AsRef<Path>, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
+        Self::open_with_access(directory.as_ref(), anchor, Access::ReadOnly)
+    }
+
+    fn open_with_access(
+        directory: &Path,
+        anchor: &TrustAnchor,
+        access: Access,
+    ) -> Result<Self, HistoryError> {
         let directory_lock = lock_directory(directory)?;
-        bind_anchor(directory, anchor)?;
-        let records = RecordFile::find(directory, anchor)?;
-        let mut index = Index::default();
-        let extent = records.as_ref().map(RecordFile::get_extent).transpose()?.flatten();
-        let checkpoint = load_checkpoint(directory, extent.as_ref())?;
-        if let (Some(records), Some(extent)) = (&records, extent) {
-            index.stored.insert(extent.clone());
-            for gap in checkpoint.gaps(&extent) {
-                index.stored.remove(gap.clone());
-                // The previous process may have left these records in the page cache only.
-                for range in records.find_valid_runs(gap)? {
-                    records.rewrite_records(&range)?;
-                    index.add_range(range);
-                }
-            }
-        }
+        let Recovery { records, digests, snapshot, scanned, .. } =
+            Recovery::recover_files(directory, anchor, access)?;
+        let mut index = Index {
+            stored: snapshot.durable,
+            acknowledged: snapshot.acknowledged,
+            snapshot_sequence: snapshot.sequence,
+            ..Index::default()
+        };
+        // They count as unsynced, so that the next sync can checkpoint them.
+        scanned.into_iter().for_each(|range| index.add_range(range));
         Ok(Self {
             directory: directory.to_owned(),
             anchor: anchor.clone(),
             records: records.map(OnceLock::from).unwrap_or_default(),
+            digests,
             index: RwLock::new(index),
             write_lock: Mutex::new(()),
-            sync_locks: Default::default(),
+            sync_locks: [Caller::Reader, Caller::Writer].map(SnapshotWriter::new).map(Mutex::new),
             checkpoint_lock: Mutex::new(()),
             _directory_lock: directory_lock,
         })
@@ -91,6 +113,7 @@ impl History {
     pub fn insert(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
         let _write_guard = self.write_lock.lock();
         self.check_sync_state()?;
+        let digests = self.get_digests()?;
         for run in
             certificates.chunk_by(|lower, upper| lower.body.height.checked_add(1) == Some(upper.body.height))
         {
@@ -98,8 +121,17 @@ impl History {
             let heights = run[0].body.height..=run[run.len() - 1].body.height;
             let gaps: Vec<_> = self.index.read().stored.gaps(&heights).collect();
             for gap in gaps {
+                if self.index.read().discarded.overlaps(&gap) {
+                    // H5
+                    self.sync_as(Caller::Writer)?;
+                }
                 let missing = run.iter().filter(|certificate| gap.contains(&certificate.body.height));
-                records.write_records(*gap.start(), missing.map(|certificate| certificate.encode()))?;
+                let missing = Vec::from_iter(missing.map(|certificate| certificate.encode()));
+                let was_readable = records.write_records(*gap.start(), &missing)?;
+                digests.write_digests(*gap.start(), &missing)?;
+                if !was_readable {
+                    self.remove_corrupt_records(records, gap.clone(), &Certificates::new())?;
+                }
                 self.index.write().add_range(gap);
             }
         }
@@ -113,34 +145,54 @@ impl History {
         self.sync_as(Caller::Reader)
     }
 
-    /// Like [`Self::sync`], but never waits for a caller of that function, which may have a low priority.
+    /// Like [`Self::sync`], but waits for a caller of that function, which may have a low priority, only after
+    /// corruption.
     pub fn sync_as_writer(&self) -> Result<(), HistoryError> {
         self.sync_as(Caller::Writer)
     }
 
     fn sync_as(&self, caller: Caller) -> Result<(), HistoryError> {
-        let mut is_directory_synced = self.sync_locks[caller as usize].lock();
+        let mut snapshot_writer = self.sync_locks[caller as usize].lock();
         self.check_sync_state()?;
+        // The checkpoint must not cover a discarded height.
+        let has_discards = !self.index.read().discarded.is_empty();
+        let checkpoint_guard = has_discards.then(|| self.checkpoint_lock.lock());
         let mut index = self.index.write();
-        if index.unsynced.is_empty() {
+        if index.unsynced.is_empty() && index.discarded.is_empty() {
             return Ok(());
         }
         let (covered_ranges, corrupt_record_count) = (index.unsynced.clone(), index.corrupt_record_count);
-        let checkpoint_guard =
-            self.checkpoint_lock.try_lock().filter(|_| index.heights_since_checkpoint >= CHECKPOINT_INTERVAL);
-        let checkpoint = checkpoint_guard.is_some().then(|| {
-            index.heights_since_checkpoint = 0;
-            index.stored.clone()
+        let checkpoint_guard = checkpoint_guard.or_else(|| {
+            self.checkpoint_lock.try_lock().filter(|_| index.heights_since_checkpoint >= CHECKPOINT_INTERVAL)
         });
+        if checkpoint_guard.is_some() {
+            index.heights_since_checkpoint = 0;
+        }
+        index.snapshot_sequence += 1;
+        let snapshot = Snapshot {
+            sequence: index.snapshot_sequence,
+            durable: index.stored.clone(),
+            acknowledged: &index.acknowledged | &index.stored,
+            copies: Certificates::new(),
+        };
+        let durable = snapshot.durable.clone();
         drop(index);
-        let result = self.sync_files(caller, &mut is_directory_synced, checkpoint);
+        let mut result = self.sync_files(caller, &mut snapshot_writer, snapshot, has_discards);
+        if checkpoint_guard.is_some() {
+            result = result.and_then(|()| write_checkpoint(&self.directory, &durable));
+        }
         let mut index = self.index.write();
         index.has_sync_failed |= result.is_err();
+        result?;
+        index.acknowledged.extend(durable);
         // A record that was found corrupt meanwhile may have been written again after the `fsync`.
-        if result.is_ok() && index.corrupt_record_count == corrupt_record_count {
+        if index.corrupt_record_count == corrupt_record_count {
             covered_ranges.into_iter().for_each(|range| index.unsynced.remove(range));
+            if has_discards {
+                index.discarded.clear();
+            }
         }
-        result
+        Ok(())
     }
 
     /// Returns whether a stored height among `heights` could still be lost by power loss.
@@ -160,26 +212,33 @@ impl History {
         &self,
         from: u64,
         limit: usize,
-        mut visit: impl FnMut(&[u8]),
+        visit: impl FnMut(&[u8]),
     ) -> Result<usize, HistoryError> {
         let (Some(range), Some(records), 1..) = (self.find_range(from), self.records.get(), limit) else {
             return Ok(0);
         };
         let last = from.saturating_add(limit as u64 - 1).min(*range.end());
-        let mut visited_count = 0;
-        let mut corrupt_heights = Vec::new();
-        records.read_records(from..=last, |height, certificate| match certificate {
-            Ok(certificate) if corrupt_heights.is_empty() => {
-                visit(certificate);
-                visited_count += 1;
-            }
+        let certificate_size = records.get_certificate_size();
+        let mut prefix = Vec::with_capacity((from..=last).count() * certificate_size);
+        let mut has_wrong_checksum = false;
+        records.read_records(from..=last, |_, certificate| match certificate {
+            Ok(certificate) if !has_wrong_checksum => prefix.extend_from_slice(certificate),
             Ok(_) => {}
-            Err(_) => corrupt_heights.push(height),
+            Err(_) => has_wrong_checksum = true,
         })?;
-        for height in corrupt_heights {
-            self.discard_corrupt_record(records, height)?;
+        let certificates = Vec::from_iter(prefix.chunks_exact(certificate_size));
+        let invalid_indices = match &self.digests {
+            Some(digests) => digests.find_invalid_indices(from, &certificates)?,
+            None => Vec::new(),
+        };
+        if has_wrong_checksum || !invalid_indices.is_empty() {
+            let rejected =
+                invalid_indices.iter().map(|&index| (from + index as u64, certificates[index].to_vec()));
+            self.discard_corrupt_records(records, from..=last, &rejected.collect())?;
         }
-        Ok(visited_count)
+        let valid_count = invalid_indices.first().copied().unwrap_or(certificates.len());
+        certificates.into_iter().take(valid_count).for_each(visit);
+        Ok(valid_count)
     }
 
     /// Returns the certificate at `height`, unless it is missing.
@@ -216,28 +275,14 @@ impl History {
         self.index.read().stored.last().map(|range| *range.end())
     }
 
+    /// Returns the highest height that any sync has covered. Neither corruption nor a restart lowers it.
+    pub fn get_highest_synced_height(&self) -> Option<u64> {
+        self.index.read().acknowledged.last().map(|range| *range.end())
+    }
+
     /// Returns how many stored heights reads have found corrupt since the history was opened.
     pub fn get_corrupt_record_count(&self) -> u64 {
         self.index.read().corrupt_record_count
-    }
-
-    /// Reads the whole file, and returns the heights whose records are invalid, other than those that
-    /// were never written or that power loss left incomplete. Insertions wait for it.
-    pub fn find_damaged_heights(&self) -> Result<Vec<u64>, HistoryError> {
-        let _write_guard = self.write_lock.lock();
-        let mut heights = Vec::new();
-        if let Some(records) = self.records.get()
-            && let Some(extent) = records.get_extent()?
-        {
-            records.scan_records(extent, |height, certificate| {
-                if certificate.is_err_and(|record| {
-                    self.find_range(height).is_some() || !records.is_unwritten(height, record)
-                }) {
-                    heights.push(height);
-                }
-            })?;
-        }
-        Ok(heights)
     }
 
     /// Returns the H4 error if an `fsync` has failed, on any thread.
@@ -253,36 +298,35 @@ impl History {
         if let Some(records) = self.records.get() {
             return Ok(records);
         }
-        let records = RecordFile::open(&self.directory, &self.anchor, certificate.encode().len())?;
+        let records =
+            RecordFile::open(&self.directory, &self.anchor, certificate.encode().len(), Access::ReadWrite)?;
         Ok(self.records.get_or_init(|| records))
+    }
+
+    pub(crate) fn get_records(&self) -> Option<&RecordFile> {
+        self.records.get()
+    }
+
+    fn get_digests(&self) -> Result<&DigestFile, HistoryError> {
+        self.digests.as_ref().ok_or_else(|| HistoryError::ReadOnly { directory: self.directory.clone() })
     }
 
     fn sync_files(
         &self,
         caller: Caller,
-        is_directory_synced: &mut bool,
-        checkpoint: Option<RangeInclusiveSet<u64>>,
+        snapshot_writer: &mut SnapshotWriter,
+        mut snapshot: Snapshot,
+        has_discards: bool,
     ) -> Result<(), HistoryError> {
-        self.records.get().expect("unsynced heights imply a record file").sync_data(caller)?;
-        if !*is_directory_synced {
-            sync_directory(&self.directory)?;
-            *is_directory_synced = true;
+        let (digests, records) =
+            (self.get_digests()?, self.records.get().expect("heights imply a record file"));
+        records.sync_data(caller)?;
+        records.check_link()?;
+        if has_discards {
+            digests.sync_data()?;
         }
-        checkpoint.map_or(Ok(()), |ranges| write_checkpoint(&self.directory, &ranges))
-    }
-
-    fn discard_corrupt_record(&self, records: &RecordFile, height: u64) -> Result<(), HistoryError> {
-        // Another thread may have discarded and rewritten the record since the caller read it.
-        let _write_guard = self.write_lock.lock();
-        let mut is_corrupt = false;
-        records.read_records(height..=height, |_, certificate| is_corrupt = certificate.is_err())?;
-        if is_corrupt && self.find_range(height).is_some() {
-            tracing::warn!(height, "history record is corrupt; the height is now missing");
-            let mut index = self.index.write();
-            index.stored.remove(height..=height);
-            index.corrupt_record_count += 1;
-        }
-        Ok(())
+        snapshot.copies = records.read_boundaries(&snapshot.durable)?;
+        snapshot_writer.write_snapshot(&self.directory, &self.anchor, &snapshot)
     }
 }
 

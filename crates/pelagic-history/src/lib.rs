@@ -5,23 +5,30 @@
 //!
 //! # Invariants
 //! - H1: a stored height is never replaced, unless its record is corrupt.
-//! - H2: a record that fails its checksum is never returned; its height becomes missing.
+//! - H2: a record that is unreadable, or fails its checksum or signatures, is never returned; its height becomes
+//!   missing, durably.
 //! - H3: every height inserted before [`History::sync`] was called survives power loss once it returns.
 //! - H4: after a failed `fsync`, every write and sync fails.
+//! - H5: a block of the record file is written only while each synced record in it has a second durable copy.
 //!
 //! # Recovery
-//! The checkpoint lists ranges that were durable when it was written. [`History::open`] reads it,
-//! and scans only the allocated parts of the file outside those ranges, whose records it writes again.
+//! The checkpoint lists ranges that were durable when it was written. [`History::open`] restores damaged records from
+//! their second copies, and scans only the allocated parts of the file outside the checkpoint.
 //! Power loss can leave any subset of the unsynced records; the others are missing.
 //! A lost checkpoint only lengthens the scan.
 
 mod checkpoint;
+mod digests;
 mod directory;
 mod error;
 mod history;
 mod records;
+mod recovery;
 mod rounds;
+mod scrub;
+mod snapshot;
 
 pub use error::HistoryError;
 pub use history::History;
 pub use rounds::RoundLocation;
+pub use scrub::Scrubber;

@@ -3,24 +3,33 @@
 //! The format version and the certificate size are in the name, so there is no header to lose. The
 //! checksum covers the trust anchor and the height, so a misplaced record is invalid too.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, TrustAnchor, VERSION, compute_final_size};
+use pelagic_files::{BLOCK_SIZE, check_link, read_readable_blocks, write_over_unreadable_blocks};
+use rangemap::RangeInclusiveSet;
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;
 
 use crate::HistoryError;
+use crate::directory::{Access, open_file};
 use crate::error::IoContext;
 
 const CHECKSUM_SIZE: usize = 4;
-/// The unit that a disk writes atomically. No record is longer.
+/// The bytes of a certificate that hold its height.
+const HEIGHT_FIELD: std::ops::Range<usize> = 9..17;
+/// The smallest unit that a disk writes. No record is longer.
 const SECTOR_SIZE: u64 = 512;
 const SCAN_BATCH_SIZE: u64 = 256;
+const TAIL_SIZE: u64 = 1 << 16;
 const CERTIFICATE_SIZES: RangeInclusive<usize> =
     compute_final_size(MIN_COMMITTEE_SIZE)..=compute_final_size(MAX_COMMITTEE_SIZE);
+
+/// Encoded certificates by height.
+pub(crate) type Certificates = BTreeMap<u64, Vec<u8>>;
 
 /// Who requests a sync. Neither waits for the other, because readers may run at a low priority.
 #[derive(Clone, Copy)]
@@ -42,7 +51,11 @@ pub(crate) struct RecordFile {
 
 impl RecordFile {
     /// Opens the record file of `directory`, if it has one.
-    pub(crate) fn find(directory: &Path, anchor: &TrustAnchor) -> Result<Option<Self>, HistoryError> {
+    pub(crate) fn find(
+        directory: &Path,
+        anchor: &TrustAnchor,
+        access: Access,
+    ) -> Result<Option<Self>, HistoryError> {
         let mut records = None;
         for entry in fs::read_dir(directory).add_context("list", directory)? {
             let entry = entry.add_context("list", directory)?;
@@ -53,7 +66,7 @@ impl RecordFile {
             let size = suffix.strip_prefix("v1-").and_then(|rest| rest.strip_suffix(".bin")?.parse().ok());
             match size {
                 Some(size) if CERTIFICATE_SIZES.contains(&size) && records.is_none() => {
-                    records = Some(Self::open(directory, anchor, size)?);
+                    records = Some(Self::open(directory, anchor, size, access)?);
                 }
                 _ => return Err(HistoryError::UnsupportedFormat { path: entry.path() }),
             }
@@ -66,17 +79,10 @@ impl RecordFile {
         directory: &Path,
         anchor: &TrustAnchor,
         certificate_size: usize,
+        access: Access,
     ) -> Result<Self, HistoryError> {
         let path = directory.join(format!("certificates-v1-{certificate_size}.bin"));
-        let open_file = || {
-            File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(&path)
-                .add_context("open", &path)
-        };
+        let open_file = || open_file(&path, access);
         Ok(Self {
             file: open_file()?,
             sync_handles: [open_file()?, open_file()?],
@@ -87,23 +93,24 @@ impl RecordFile {
         })
     }
 
-    /// Writes `certificates` at consecutive heights from `first_height`, with one system call.
-    pub(crate) fn write_records(
+    /// Writes `certificates` at consecutive heights from `first_height`, with one write.
+    /// Returns `false` if it replaced an unreadable block, whose other records are lost.
+    pub(crate) fn write_records<'a>(
         &self,
         first_height: u64,
-        certificates: impl Iterator<Item = Vec<u8>>,
-    ) -> Result<(), HistoryError> {
+        certificates: impl IntoIterator<Item = &'a Vec<u8>>,
+    ) -> Result<bool, HistoryError> {
         let offset = self.compute_offset(first_height)?;
         let mut buffer = Vec::new();
-        for (certificate, height) in certificates.zip(first_height..=u64::MAX) {
+        for (certificate, height) in certificates.into_iter().zip(first_height..=u64::MAX) {
             let (size, expected) = (certificate.len(), self.certificate_size);
             if size != expected {
                 return Err(HistoryError::SizeMismatch { height, size, expected });
             }
-            buffer.extend_from_slice(&certificate);
-            buffer.extend(self.compute_checksum(height, &certificate));
+            buffer.extend_from_slice(certificate);
+            buffer.extend(self.compute_checksum(height, certificate));
         }
-        self.file.write_all_at(&buffer, offset).add_context("write", &self.path)
+        write_over_unreadable_blocks(&self.file, &buffer, offset).add_context("write", &self.path)
     }
 
     /// Calls `visit` with each of `heights` and its certificate or, if that is invalid, its raw record.
@@ -114,19 +121,12 @@ impl RecordFile {
     ) -> Result<(), HistoryError> {
         let offset = self.compute_offset(*heights.start())?;
         let mut buffer = vec![0; (heights.end() - heights.start() + 1) as usize * self.get_record_size()];
-        let mut filled = 0;
-        // Bytes past the end of the file stay zero, like a hole.
-        while filled < buffer.len() {
-            let result = self.file.read_at(&mut buffer[filled..], offset + filled as u64);
-            match result.add_context("read", &self.path)? {
-                0 => break,
-                byte_count => filled += byte_count,
-            }
-        }
+        read_readable_blocks(&self.file, &mut buffer, offset).add_context("read", &self.path)?;
         for (record, height) in buffer.chunks_exact(self.get_record_size()).zip(heights) {
             let (certificate, checksum) = record.split_at(self.certificate_size);
-            let is_valid =
-                certificate[0] == VERSION && checksum == self.compute_checksum(height, certificate);
+            let is_valid = certificate[0] == VERSION
+                && certificate[HEIGHT_FIELD] == height.to_be_bytes()
+                && checksum == self.compute_checksum(height, certificate);
             visit(height, is_valid.then_some(certificate).ok_or(record));
         }
         Ok(())
@@ -146,17 +146,69 @@ impl RecordFile {
         Ok(runs)
     }
 
-    /// Writes the valid records of `heights` again. After a failed `fsync`, Linux keeps the pages readable but marks
-    /// them clean, so no later `fsync` would write them.
-    pub(crate) fn rewrite_records(&self, heights: &RangeInclusive<u64>) -> Result<(), HistoryError> {
-        for first in heights.clone().step_by(SCAN_BATCH_SIZE as usize) {
-            let record_count = SCAN_BATCH_SIZE.min(heights.end() - first + 1) as usize;
-            let (offset, mut buffer) =
-                (self.compute_offset(first)?, vec![0; record_count * self.get_record_size()]);
-            self.file.read_exact_at(&mut buffer, offset).add_context("read", &self.path)?;
-            self.file.write_all_at(&buffer, offset).add_context("write", &self.path)?;
+    /// Returns the valid certificates among `ranges`.
+    pub(crate) fn read_certificates(
+        &self,
+        ranges: impl IntoIterator<Item = RangeInclusive<u64>>,
+    ) -> Result<Certificates, HistoryError> {
+        let mut certificates = Certificates::new();
+        for heights in ranges.into_iter().filter(|heights| !heights.is_empty()) {
+            self.read_records(heights, |height, certificate| {
+                certificates.extend(certificate.ok().map(|certificate| (height, certificate.to_vec())));
+            })?;
         }
+        Ok(certificates)
+    }
+
+    /// Returns the certificates of `stored` that share a block with another height, whose insertion can tear them (H5).
+    pub(crate) fn read_boundaries(
+        &self,
+        stored: &RangeInclusiveSet<u64>,
+    ) -> Result<Certificates, HistoryError> {
+        let mut ranges = Vec::new();
+        for (first, last) in stored.iter().cloned().map(RangeInclusive::into_inner) {
+            if first > self.first_height {
+                ranges.push(first..=last.min(*self.extend_to_blocks(first - 1..=first - 1).end()));
+            }
+            ranges.push(first.max(*self.extend_to_blocks(last + 1..=last + 1).start())..=last);
+        }
+        self.read_certificates(ranges)
+    }
+
+    /// Returns the heights whose records share a block with one of `heights`.
+    pub(crate) fn extend_to_blocks(&self, heights: RangeInclusive<u64>) -> RangeInclusive<u64> {
+        let (record_size, block_size) = (self.get_record_size() as u64, BLOCK_SIZE as u64);
+        let start_offset = (heights.start() - self.first_height) * record_size;
+        let end_offset = (heights.end() - self.first_height + 1) * record_size;
+        self.compute_height(start_offset - start_offset % block_size)
+            ..=self.compute_height(end_offset.next_multiple_of(block_size) - 1)
+    }
+
+    /// Returns whether one of the last records is valid. They are more than a power loss can drop.
+    pub(crate) fn has_valid_tail(&self) -> Result<bool, HistoryError> {
+        let Some((first, last)) = self.get_extent()?.map(RangeInclusive::into_inner) else {
+            return Ok(false);
+        };
+        Ok(!self.find_valid_runs(first.max(last.saturating_sub(TAIL_SIZE))..=last)?.is_empty())
+    }
+
+    /// Makes the next read of `heights` reach the disk, unless they are unsynced.
+    #[cfg_attr(not(target_os = "linux"), allow(unused))]
+    pub(crate) fn evict_cached_records(&self, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
+        let (first, last) = self.extend_to_blocks(heights).into_inner();
+        let offset = self.compute_offset(first)?;
+        let size = std::num::NonZero::new(self.compute_offset(last + 1)? - offset);
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, offset, size, rustix::fs::Advice::DontNeed);
         Ok(())
+    }
+
+    pub(crate) fn check_link(&self) -> Result<(), HistoryError> {
+        Ok(check_link(&self.file, &self.path)?)
+    }
+
+    pub(crate) fn get_certificate_size(&self) -> usize {
+        self.certificate_size
     }
 
     /// Returns whether power loss can explain the invalid `record`: its part of some sector is all zeros.

@@ -93,9 +93,9 @@ fn survives_loss_of_any_unsynced_pages() {
     let (synced_count, written_count) = (9000, 9060);
     let synced_size = synced_count * RECORD_SIZE;
     let pages: Vec<_> = (synced_size / PAGE_SIZE..=written_count * RECORD_SIZE / PAGE_SIZE).collect();
-    let fixture = Fixture::new();
-    fixture.open_with_ranges(&[(1, synced_count)]).sync().unwrap();
     for lost_mask in 0..1u32 << pages.len() {
+        let fixture = Fixture::new();
+        fixture.open_with_ranges(&[(1, synced_count)]).sync().unwrap();
         drop(fixture.open_with_ranges(&[(synced_count + 1, written_count)]));
         let mut lost_heights = BTreeSet::new();
         for (_, page) in pages.iter().enumerate().filter(|(index, _)| lost_mask >> index & 1 == 1) {
@@ -110,9 +110,10 @@ fn survives_loss_of_any_unsynced_pages() {
         let missing: BTreeSet<_> = history.get_gaps(written_count).into_iter().flatten().collect();
         assert!(history.find_damaged_heights().unwrap().is_empty());
         assert_eq!(missing, lost_heights, "H3, lost_mask {lost_mask:b}");
+        drop(history);
+        let history = fixture.open_with_ranges(&[(synced_count + 1, written_count)]);
+        assert_eq!(history.read_range(1, usize::MAX).unwrap(), fixture.encode_range(1, written_count));
     }
-    let history = fixture.open_with_ranges(&[(synced_count + 1, written_count)]);
-    assert_eq!(history.read_range(1, usize::MAX).unwrap(), fixture.encode_range(1, written_count));
 }
 
 #[test]
@@ -124,7 +125,7 @@ fn reports_damage_outside_the_checkpoint() {
     }
     let history = fixture.open_history();
     assert_eq!(history.get_ranges(), [1..=1, 3..=5]);
-    assert_eq!(history.find_damaged_heights().unwrap(), [2, 900]);
+    assert_eq!(history.find_damaged_heights().unwrap(), [2..=2, 900..=900]);
 }
 
 #[test]
@@ -156,12 +157,14 @@ fn recovers_from_damaged_checkpoint_and_truncated_or_deleted_records() {
     }
     fs::write(&checkpoint_path, &checkpoint).unwrap();
     fixture.open_records().set_len(100 * RECORD_SIZE + 7).unwrap();
-    assert_eq!(fixture.open_with_ranges(&[(500, 500)]).get_ranges(), [1..=100, 500..=500]);
-    assert_eq!(fixture.open_history().get_ranges(), [1..=100, 500..=500]);
+    // The records that share a block with a missing height have second copies.
+    let expected = [1..=100, 500..=500, 8988..=9000];
+    assert_eq!(fixture.open_with_ranges(&[(500, 500)]).get_ranges(), expected);
+    assert_eq!(fixture.open_history().get_ranges(), expected);
     fs::write(&checkpoint_path, &checkpoint).unwrap();
     fs::remove_file(fixture.get_records_path()).unwrap();
     drop(fixture.open_with_ranges(&[(500, 500)]));
-    assert_eq!(fixture.open_history().get_ranges(), [500..=500]);
+    assert_eq!(fixture.open_history().get_ranges(), [93..=100, 500..=500, 8988..=9000]);
 }
 
 #[test]
@@ -234,10 +237,14 @@ fn serves_readers_during_concurrent_writes_and_syncs() {
 }
 
 #[test]
-fn rewrites_records_past_the_checkpoint_when_opened() {
+fn rewrites_only_unsynced_records_when_opened() {
     let fixture = Fixture::new();
-    for (last_height, expects_rewrite) in [(8192, false), (8224, true)] {
-        fixture.open_with_ranges(&[(1, last_height)]).sync().unwrap();
+    for (last_height, expects_rewrite) in [(8192, false), (8224, false), (8256, true)] {
+        let history = fixture.open_with_ranges(&[(1, last_height)]);
+        if !expects_rewrite {
+            history.sync().unwrap();
+        }
+        drop(history);
         fixture.open_records().set_modified(std::time::UNIX_EPOCH).unwrap();
         let history = fixture.open_history();
         let modified = fixture.open_records().metadata().unwrap().modified().unwrap();

@@ -115,12 +115,7 @@ fn audit_node<'a>(
     let (mut final_count, mut acknowledged_count) = (0u64, 0u64);
     let ranges = node.get_history().map(History::get_ranges).unwrap_or_default();
     if let Some(history) = node.get_history() {
-        if let damaged_heights @ [first_height, ..] = &history.find_damaged_heights()?[..] {
-            bail!(
-                "the history has {} corrupt records, the first at height {first_height}",
-                damaged_heights.len()
-            );
-        }
+        check_records(history)?;
         let stored_heights =
             ranges.iter().flat_map(|range| split_range(range, BATCH_SIZE * PARALLEL_BATCH_COUNT));
         for heights in stored_heights {
@@ -151,6 +146,17 @@ fn audit_node<'a>(
         summary += &format!(" up to height {last_height}, with {missing_count} heights missing");
     }
     Ok(summary + &format!(", and {acknowledged_count} acknowledged certificates without a receipt"))
+}
+
+/// Fails if a record is damaged, and then makes the next start fetch it again.
+fn check_records(history: &History) -> Result<()> {
+    let damaged_ranges = history.find_damaged_heights()?;
+    let Some(first_height) = damaged_ranges.first().map(RangeInclusive::start) else { return Ok(()) };
+    if let Err(error) = history.record_damaged_heights(&damaged_ranges) {
+        tracing::warn!(%error, "cannot record the damage, so the node finds it only when it reads those records");
+    }
+    let record_count: u64 = damaged_ranges.iter().map(|range| range.end() - range.start() + 1).sum();
+    bail!("the history has {record_count} corrupt records, the first at height {first_height}")
 }
 
 pub fn split_range(

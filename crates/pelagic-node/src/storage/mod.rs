@@ -40,7 +40,7 @@ use crate::files::{
 };
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
 const FORMAT_FILE: &str = "format.json";
 const ANCHOR_FILE: &str = "anchor.json";
@@ -277,7 +277,8 @@ impl StoppedNode {
         if let Some(anchor) = directory.read_anchor()?
             && data_directory.join(HISTORY_DIRECTORY).exists()
         {
-            directory.bind_anchor(&anchor)?;
+            let history = History::open_read_only(data_directory.join(HISTORY_DIRECTORY), &anchor)?;
+            directory.history.get_or_init(|| Arc::new(history));
         }
         Ok(Self { journal_records: Journal::read_records(data_directory)?, genesis_hash, directory })
     }

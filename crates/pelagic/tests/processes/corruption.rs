@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use pelagic_node::files::BLOCK_SIZE;
 use serde_json::json;
 
 use crate::support::network::{Network, derive_main_block};
@@ -35,7 +36,13 @@ impl Damage {
 
     fn apply_to_file(self, path: &Path) {
         let mut content = fs::read(path).unwrap();
-        let last_offset = content.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        let find_last_offset = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0);
+        let mut last_offset = find_last_offset(&content).unwrap_or(0);
+        if path.ends_with("journal-0") || path.ends_with("journal-1") {
+            // The last block in use is the terminator, which follows the last commit.
+            last_offset =
+                find_last_offset(&content[..last_offset - last_offset % BLOCK_SIZE]).unwrap_or(last_offset);
+        }
         match self {
             Self::FlipMiddleByte => content[last_offset / 2] ^= 0x80,
             Self::FlipLastNonzeroByte => content[last_offset] ^= 0x80,

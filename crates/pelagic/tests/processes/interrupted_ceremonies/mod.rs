@@ -1,4 +1,4 @@
-//! Networks of versions 0.1 and 0.2 that were killed in each phase of a ceremony.
+//! Networks of earlier versions that were killed in each phase of a ceremony.
 
 mod snapshots;
 mod writer;

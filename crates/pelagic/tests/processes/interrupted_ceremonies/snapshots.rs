@@ -1,4 +1,4 @@
-//! The states in which a network of version 0.1 or 0.2 was killed, as conditions on its disks.
+//! The states in which a network of an earlier version was killed, as conditions on its disks.
 
 use std::collections::BTreeMap;
 use std::iter::repeat;
@@ -23,8 +23,10 @@ pub const JOINER: usize = MEMBER_COUNT;
 pub const FAULTY_MEMBER: usize = 3;
 /// The archives' genesis files name the peer ports from here.
 const BASE_PORT: u16 = 3701;
+/// The build with wire version 4 and data directory version 3. It calls itself 0.2.0.
+pub const PRERELEASE_VERSION: &str = "0.3.0-pre";
 
-/// A snapshot's index determines its ports, so new ones go last.
+/// A snapshot's index determines its ports, so new ones go last. The block has ports for 19 snapshots.
 const SNAPSHOTS_0_1: [(&str, Scenario, Step, Agreement); 16] = [
     ("genesis-open", Genesis, Open, Decided(4)),
     ("genesis-qualify", Genesis, Qualify, Decided(3)),
@@ -139,6 +141,7 @@ impl Snapshot {
     pub fn iterate_all() -> impl Iterator<Item = Self> {
         let ports = (BASE_PORT..).step_by(MEMBER_COUNT + 1);
         let snapshots = repeat("0.1.0").zip(SNAPSHOTS_0_1).chain(repeat("0.2.0").zip(SNAPSHOTS_0_2));
+        let snapshots = snapshots.chain([(PRERELEASE_VERSION, SNAPSHOTS_0_2[1])]);
         snapshots.zip(ports).map(|((version, (name, scenario, step, agreement)), peer_port)| Self {
             version,
             name,

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use super::snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, Scenario, Snapshot};
+use super::snapshots::{
+    DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, PRERELEASE_VERSION, Scenario, Snapshot,
+};
 use super::{AUDIT_FILE, audit_member, read_disks};
 use crate::support::TIMEOUT;
 use crate::support::network::{Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
@@ -84,8 +86,12 @@ fn write_missing_archives() {
     let binary = std::env::var("PELAGIC_RELEASE_BINARY").expect("PELAGIC_RELEASE_BINARY is not set");
     let _ports = Snapshot::reserve_ports();
     let version = String::from_utf8(Command::new(&binary).arg("--version").output().unwrap().stdout).unwrap();
-    let snapshots = Snapshot::iterate_all()
-        .filter(|snapshot| version.split_whitespace().nth(1) == Some(snapshot.version));
+    let version = if version.contains("(wire version 4)") {
+        Some(PRERELEASE_VERSION)
+    } else {
+        version.split_whitespace().nth(1)
+    };
+    let snapshots = Snapshot::iterate_all().filter(|snapshot| version == Some(snapshot.version));
     for snapshot in snapshots.filter(|snapshot| !snapshot.locate_archive().exists()) {
         let network = (0..MAX_ATTEMPT_COUNT).find_map(|_| capture_snapshot(&binary, &snapshot));
         let network = network.unwrap_or_else(|| panic!("no attempt reached the state {}", snapshot.name));

@@ -1,0 +1,166 @@
+//! Finds the stored heights when a history is opened, and completes what a crash interrupted.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use pelagic_certificate::TrustAnchor;
+use rangemap::RangeInclusiveSet;
+
+use crate::HistoryError;
+use crate::checkpoint::{read_checkpoint, write_checkpoint};
+use crate::digests::DigestFile;
+use crate::directory::{Access, bind_anchor};
+use crate::records::{Caller, Certificates, RecordFile};
+use crate::snapshot::Snapshot;
+
+/// The most records that are held in memory at once.
+const BATCH_SIZE: usize = 16_384;
+
+/// The files of a locked history directory.
+pub(crate) struct Recovery<'a> {
+    directory: &'a Path,
+    anchor: &'a TrustAnchor,
+    pub(crate) records: Option<RecordFile>,
+    /// Absent with [`Access::ReadOnly`].
+    pub(crate) digests: Option<DigestFile>,
+    /// Its `durable` heights are the stored ones.
+    pub(crate) snapshot: Snapshot,
+    /// The stored heights outside the checkpoint.
+    pub(crate) scanned: RangeInclusiveSet<u64>,
+}
+
+impl<'a> Recovery<'a> {
+    pub(crate) fn recover_files(
+        directory: &'a Path,
+        anchor: &'a TrustAnchor,
+        access: Access,
+    ) -> Result<Self, HistoryError> {
+        let is_writable = access == Access::ReadWrite;
+        let records = RecordFile::find(directory, anchor, access)?;
+        bind_anchor(directory, anchor, records.as_ref(), access)?;
+        let mut recovery = Self {
+            directory,
+            anchor,
+            records,
+            digests: is_writable.then(|| DigestFile::open(directory, anchor)).transpose()?,
+            snapshot: Snapshot::read_from(directory, anchor)?,
+            scanned: RangeInclusiveSet::new(),
+        };
+        let mut checkpoint = read_checkpoint(directory)?;
+        recovery.snapshot.acknowledged.extend(checkpoint.iter().cloned());
+        // The record file was truncated or deleted. Once it grew again, these ranges would cover its holes.
+        if checkpoint.last().map(RangeInclusive::end)
+            > recovery.get_extent()?.as_ref().map(RangeInclusive::end)
+        {
+            tracing::warn!(directory = %directory.display(), "history has lost checkpointed heights");
+            checkpoint.clear();
+            if is_writable {
+                write_checkpoint(directory, &checkpoint)?;
+            }
+        }
+        if is_writable {
+            recovery.restore_copies()?;
+        }
+        let stored = recovery.scan_records(&checkpoint)?;
+        if is_writable {
+            recovery.sync_records(stored)?;
+        } else {
+            recovery.snapshot.durable = stored;
+        }
+        Ok(recovery)
+    }
+
+    fn get_extent(&self) -> Result<Option<RangeInclusive<u64>>, HistoryError> {
+        Ok(self.records.as_ref().map(RecordFile::get_extent).transpose()?.flatten())
+    }
+
+    /// Writes the second copy of each invalid record back.
+    fn restore_copies(&mut self) -> Result<(), HistoryError> {
+        if let (None, Some(certificate)) = (&self.records, self.snapshot.copies.values().next()) {
+            self.records =
+                Some(RecordFile::open(self.directory, self.anchor, certificate.len(), Access::ReadWrite)?);
+        }
+        let Some(records) = &self.records else { return Ok(()) };
+        let intact = records.read_certificates(list_ranges(&self.snapshot.copies))?;
+        let mut damaged = self.snapshot.copies.clone();
+        damaged.retain(|height, _| !intact.contains_key(height));
+        let Some(first_height) = damaged.keys().next() else { return Ok(()) };
+        tracing::warn!(
+            first_height,
+            record_count = damaged.len(),
+            "restoring damaged history records from their copies"
+        );
+        self.rewrite_records(records, &damaged)
+    }
+
+    /// Returns the stored heights.
+    fn scan_records(
+        &mut self,
+        checkpoint: &RangeInclusiveSet<u64>,
+    ) -> Result<RangeInclusiveSet<u64>, HistoryError> {
+        let (Some(records), Some(extent)) = (&self.records, self.get_extent()?) else {
+            return Ok(RangeInclusiveSet::new());
+        };
+        let mut stored = RangeInclusiveSet::from_iter([extent.clone()]);
+        for gap in checkpoint.gaps(&extent) {
+            stored.remove(gap.clone());
+            self.scanned.extend(records.find_valid_runs(gap)?);
+        }
+        if let Some(digests) = &self.digests {
+            for batch in self.scanned.clone().into_iter().flat_map(split_range) {
+                let rejections = digests.list_rejections(batch)?.into_iter().map(|height| height..=height);
+                for (height, certificate) in records.read_certificates(rejections)? {
+                    // A power loss may have dropped the digest of a record that was fetched again.
+                    if !digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
+                        self.scanned.remove(height..=height);
+                    }
+                }
+            }
+        }
+        stored.extend(self.scanned.iter().cloned());
+        Ok(stored)
+    }
+
+    /// Makes `stored` durable, with the copies that H5 requires before the next insertion.
+    fn sync_records(&mut self, stored: RangeInclusiveSet<u64>) -> Result<(), HistoryError> {
+        if let Some(records) = &self.records {
+            // The previous process may have left these records in the page cache only. They are written again, because
+            // after a failed `fsync`, Linux keeps the pages readable but marks them clean.
+            let unsynced = self.scanned.iter().flat_map(|range| self.snapshot.durable.gaps(range));
+            for batch in unsynced.flat_map(split_range) {
+                self.rewrite_records(records, &records.read_certificates([batch])?)?;
+            }
+            self.snapshot.copies = records.read_boundaries(&stored)?;
+        }
+        self.snapshot.sequence += 1;
+        self.snapshot.acknowledged.extend(stored.iter().cloned());
+        self.snapshot.durable = stored;
+        self.snapshot.write_atomically(self.directory, self.anchor)
+    }
+
+    /// Durably writes `certificates`, after a copy of every record in their blocks (H5).
+    fn rewrite_records(&self, records: &RecordFile, certificates: &Certificates) -> Result<(), HistoryError> {
+        let ranges = list_ranges(certificates);
+        let mut snapshot = self.snapshot.clone();
+        snapshot.copies.extend(
+            records.read_certificates(ranges.iter().map(|range| records.extend_to_blocks(range.clone())))?,
+        );
+        snapshot.write_atomically(self.directory, self.anchor)?;
+        for range in ranges {
+            records.write_records(
+                *range.start(),
+                certificates.range(range).map(|(_, certificate)| certificate),
+            )?;
+        }
+        records.sync_data(Caller::Writer)
+    }
+}
+
+fn list_ranges(certificates: &Certificates) -> RangeInclusiveSet<u64> {
+    certificates.keys().map(|&height| height..=height).collect()
+}
+
+fn split_range(range: RangeInclusive<u64>) -> impl Iterator<Item = RangeInclusive<u64>> {
+    let last = *range.end();
+    range.step_by(BATCH_SIZE).map(move |first| first..=last.min(first.saturating_add(BATCH_SIZE as u64 - 1)))
+}

@@ -1,0 +1,127 @@
+//! The files `synced-0.bin` to `synced-3.bin`: a big-endian CRC-32, then a [`Snapshot`] in Borsh.
+//!
+//! Each sync overwrites one of them after it has synced the record file. Each [`Caller`] alternates between two, so a
+//! torn write leaves the snapshot of its preceding sync. Opening replaces the first one atomically.
+
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use borsh::BorshDeserialize;
+use pelagic_certificate::TrustAnchor;
+use pelagic_files::{BLOCK_SIZE, replace_file, sync_directory};
+use rangemap::RangeInclusiveSet;
+
+use crate::HistoryError;
+use crate::directory::{Access, open_file, read_file};
+use crate::error::IoContext;
+use crate::records::{Caller, Certificates};
+
+const FILE_COUNT: usize = 4;
+
+type Bounds = Vec<(u64, u64)>;
+
+/// The state of a history at one sync.
+#[derive(Clone, Default)]
+pub(crate) struct Snapshot {
+    /// Increases with each snapshot.
+    pub(crate) sequence: u64,
+    /// The heights whose records are durable.
+    pub(crate) durable: RangeInclusiveSet<u64>,
+    /// The heights that this or any earlier sync covered. One that is not stored was damaged.
+    pub(crate) acknowledged: RangeInclusiveSet<u64>,
+    /// The second copies that H5 requires.
+    pub(crate) copies: Certificates,
+}
+
+impl Snapshot {
+    /// Returns the newest valid snapshot in `directory`, with the copies of all valid ones.
+    pub(crate) fn read_from(directory: &Path, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
+        let mut snapshots = Vec::new();
+        for index in 0..FILE_COUNT {
+            let contents = read_file(&get_path(directory, index))?;
+            snapshots.extend(contents.and_then(|contents| Self::decode(&contents, anchor)));
+        }
+        snapshots.sort_by_key(|snapshot| snapshot.sequence);
+        let copies = snapshots.iter_mut().flat_map(|snapshot| std::mem::take(&mut snapshot.copies)).collect();
+        Ok(Self { copies, ..snapshots.pop().unwrap_or_default() })
+    }
+
+    /// Stores the snapshot durably, without relying on any other file, which a killed process may not have synced.
+    pub(crate) fn write_atomically(
+        &self,
+        directory: &Path,
+        anchor: &TrustAnchor,
+    ) -> Result<(), HistoryError> {
+        Ok(replace_file(&get_path(directory, 0), &self.encode(anchor))?)
+    }
+
+    fn encode(&self, anchor: &TrustAnchor) -> Vec<u8> {
+        let [durable, acknowledged] = [&self.durable, &self.acknowledged]
+            .map(|ranges| Bounds::from_iter(ranges.iter().cloned().map(RangeInclusive::into_inner)));
+        let payload = borsh::to_vec(&(self.sequence, durable, acknowledged, &self.copies))
+            .expect("serialization into a vector is infallible");
+        [&compute_checksum(anchor, &payload)[..], &payload].concat()
+    }
+
+    /// Ignores the bytes after the snapshot, which a longer one has left.
+    fn decode(contents: &[u8], anchor: &TrustAnchor) -> Option<Self> {
+        let (checksum, payload) = contents.split_first_chunk()?;
+        let mut remainder = payload;
+        let (sequence, durable, acknowledged, copies) = BorshDeserialize::deserialize(&mut remainder).ok()?;
+        if compute_checksum(anchor, &payload[..payload.len() - remainder.len()]) != *checksum {
+            return None;
+        }
+        let decode_ranges = |bounds: Bounds| {
+            bounds.into_iter().map(|(first, last)| (first <= last).then_some(first..=last)).collect()
+        };
+        let [durable, acknowledged]: [Option<_>; 2] = [durable, acknowledged].map(decode_ranges);
+        Some(Self { sequence, durable: durable?, acknowledged: acknowledged?, copies })
+    }
+}
+
+/// Writes the snapshots of one [`Caller`].
+pub(crate) struct SnapshotWriter {
+    next_index: usize,
+    is_directory_synced: bool,
+}
+
+impl SnapshotWriter {
+    pub(crate) fn new(caller: Caller) -> Self {
+        Self { next_index: 2 * caller as usize + 1, is_directory_synced: false }
+    }
+
+    /// Makes `snapshot` and the entries of `directory` durable.
+    pub(crate) fn write_snapshot(
+        &mut self,
+        directory: &Path,
+        anchor: &TrustAnchor,
+        snapshot: &Snapshot,
+    ) -> Result<(), HistoryError> {
+        let path = get_path(directory, self.next_index);
+        self.is_directory_synced &= path.exists();
+        // Whole blocks replace unreadable ones.
+        let mut contents = snapshot.encode(anchor);
+        contents.resize(contents.len().next_multiple_of(BLOCK_SIZE), 0);
+        let mut file = open_file(&path, Access::ReadWrite)?;
+        file.write_all(&contents).add_context("write", &path)?;
+        file.sync_data().add_context("fsync", &path)?;
+        drop(file);
+        if !self.is_directory_synced {
+            sync_directory(directory)?;
+        }
+        (self.next_index, self.is_directory_synced) = (self.next_index ^ 1, true);
+        Ok(())
+    }
+}
+
+fn get_path(directory: &Path, index: usize) -> PathBuf {
+    directory.join(format!("synced-{index}.bin"))
+}
+
+fn compute_checksum(anchor: &TrustAnchor, payload: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(anchor.to_json().as_bytes());
+    hasher.update(payload);
+    hasher.finalize().to_be_bytes()
+}

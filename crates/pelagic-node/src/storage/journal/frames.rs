@@ -1,0 +1,89 @@
+//! The encoding of the journal's files. Integers are little-endian.
+//!
+//! | field of a frame | bytes |
+//! | --- | --- |
+//! | generation | 8 |
+//! | payload size | 4 |
+//! | CRC-32 of the frame's offset, the two fields above and the payload | 4 |
+//! | payload | |
+//!
+//! The payload of a commit is each record as a 4-byte size and its bytes, then [`PADDING_MARKER`] and zeros up to a
+//! block boundary. Data directories before version 4 have no padding and no terminator.
+
+use crate::files::BLOCK_SIZE;
+
+pub(super) const HEADER_SIZE: usize = 16;
+/// The generation of a terminator: an empty frame which proves that no commit has started at its offset.
+pub(super) const TERMINATOR_GENERATION: u64 = 0;
+const PADDING_MARKER: [u8; 4] = [0xff; 4];
+
+/// Returns whole blocks.
+pub(super) fn encode_commit(generation: u64, offset: usize, records: &[Vec<u8>]) -> Vec<u8> {
+    let mut payload = Vec::with_capacity(BLOCK_SIZE);
+    for record in records {
+        payload.extend_from_slice(&(record.len() as u32).to_le_bytes());
+        payload.extend_from_slice(record);
+    }
+    payload.extend_from_slice(&PADDING_MARKER);
+    payload.resize((HEADER_SIZE + payload.len()).next_multiple_of(BLOCK_SIZE) - HEADER_SIZE, 0);
+    encode_frame(generation, offset, &payload)
+}
+
+pub(super) fn encode_terminator(offset: usize) -> Vec<u8> {
+    encode_frame(TERMINATOR_GENERATION, offset, &[])
+}
+
+/// Returns one block: a frame of `generation` whose payload ends with `end_offset`.
+pub(super) fn encode_end_position(generation: u64, end_offset: usize) -> Vec<u8> {
+    let padding = [0; BLOCK_SIZE - HEADER_SIZE - size_of::<u64>()];
+    encode_frame(generation, 0, &[&padding[..], &(end_offset as u64).to_le_bytes()].concat())
+}
+
+/// Returns the generation and the end offset, if `content` is valid.
+pub(super) fn decode_end_position(content: &[u8]) -> Option<(u64, u64)> {
+    let (generation, payload) = decode_frame(content, 0)?;
+    payload.last_chunk().map(|offset| (generation, u64::from_le_bytes(*offset)))
+}
+
+pub(super) fn encode_frame(generation: u64, offset: usize, payload: &[u8]) -> Vec<u8> {
+    let payload_size = (payload.len() as u32).to_le_bytes();
+    let mut frame = [&generation.to_le_bytes()[..], &payload_size, &[0; 4], payload].concat();
+    let checksum = compute_checksum(&frame, offset);
+    frame[HEADER_SIZE - 4..HEADER_SIZE].copy_from_slice(&checksum);
+    frame
+}
+
+/// Returns the generation and payload of the frame at `offset`, if it is valid.
+pub(super) fn decode_frame(content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
+    let (generation, remainder) = content.get(offset..)?.split_first_chunk()?;
+    let (payload_size, remainder) = remainder.split_first_chunk()?;
+    let (checksum, remainder) = remainder.split_first_chunk()?;
+    let payload = remainder.get(..u32::from_le_bytes(*payload_size) as usize)?;
+    let frame = &content[offset..offset + HEADER_SIZE + payload.len()];
+    (compute_checksum(frame, offset) == *checksum).then_some((u64::from_le_bytes(*generation), payload))
+}
+
+pub(super) fn contains_frame(content: &[u8], generation: u64, start_offset: usize) -> bool {
+    (start_offset..content.len()).any(|offset| {
+        content[offset..].starts_with(&generation.to_le_bytes()) && decode_frame(content, offset).is_some()
+    })
+}
+
+/// Appends the records of `payload` to `records`. Returns whether padding follows them.
+pub(super) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<bool> {
+    while !payload.is_empty() && !payload.starts_with(&PADDING_MARKER) {
+        let (size, remainder) = payload.split_first_chunk()?;
+        let (record, remainder) = remainder.split_at_checked(u32::from_le_bytes(*size) as usize)?;
+        records.push(record.to_vec());
+        payload = remainder;
+    }
+    Some(!payload.is_empty())
+}
+
+fn compute_checksum(frame: &[u8], offset: usize) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&(offset as u64).to_le_bytes());
+    hasher.update(&frame[..HEADER_SIZE - 4]);
+    hasher.update(&frame[HEADER_SIZE..]);
+    hasher.finalize().to_le_bytes()
+}
