@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -74,6 +75,14 @@ pub fn write_over_unreadable_blocks(file: &impl FileExt, content: &[u8], offset:
     Ok(is_readable)
 }
 
+/// Makes the next read of the whole blocks in `range` of `file` reach the disk, unless they are unsynced.
+#[cfg_attr(not(target_os = "linux"), allow(unused))]
+pub fn evict_cached_blocks(file: &File, range: Range<u64>) {
+    let size = std::num::NonZero::new(range.end - range.start);
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, range.start, size, rustix::fs::Advice::DontNeed);
+}
+
 /// Fails unless `path` still names the open `file`. Otherwise no later process would read what is synced to it.
 pub fn check_link(file: &File, path: &Path) -> Result<(), FileError> {
     let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
@@ -87,7 +96,6 @@ pub fn check_link(file: &File, path: &Path) -> Result<(), FileError> {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
-    use std::ops::Range;
 
     use super::*;
 

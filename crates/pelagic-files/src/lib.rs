@@ -10,7 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 #[cfg(unix)]
-pub use damage::{BLOCK_SIZE, check_link, is_unreadable, read_readable_blocks, write_over_unreadable_blocks};
+pub use damage::{
+    BLOCK_SIZE, check_link, evict_cached_blocks, is_unreadable, read_readable_blocks,
+    write_over_unreadable_blocks,
+};
 
 /// A large file is synced in chunks, so that it never fills the disk's queue ahead of the journal.
 const SYNC_INTERVAL_BYTES: usize = 512 << 10;

@@ -16,7 +16,7 @@ use crate::HistoryError;
 use crate::checkpoint::write_checkpoint;
 use crate::digests::DigestFile;
 use crate::directory::{Access, lock_directory};
-use crate::records::{Caller, Certificates, RecordFile};
+use crate::records::{Caller, Certificates, RecordFile, list_record_files};
 use crate::recovery::Recovery;
 use crate::snapshot::{Snapshot, SnapshotWriter};
 
@@ -102,6 +102,11 @@ impl History {
             checkpoint_lock: Mutex::new(()),
             _directory_lock: directory_lock,
         })
+    }
+
+    /// Returns whether `directory` has a record file, of any chain.
+    pub fn has_records(directory: &Path) -> Result<bool, HistoryError> {
+        Ok(!list_record_files(directory)?.is_empty())
     }
 
     /// Returns the trust anchor of the stored chain.

@@ -9,7 +9,9 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, TrustAnchor, VERSION, compute_final_size};
-use pelagic_files::{BLOCK_SIZE, check_link, read_readable_blocks, write_over_unreadable_blocks};
+use pelagic_files::{
+    BLOCK_SIZE, check_link, evict_cached_blocks, read_readable_blocks, write_over_unreadable_blocks,
+};
 use rangemap::RangeInclusiveSet;
 use rustix::fs::SeekFrom;
 use rustix::io::Errno;
@@ -57,18 +59,13 @@ impl RecordFile {
         access: Access,
     ) -> Result<Option<Self>, HistoryError> {
         let mut records = None;
-        for entry in fs::read_dir(directory).add_context("list", directory)? {
-            let entry = entry.add_context("list", directory)?;
-            let name = entry.file_name();
-            let Some(suffix) = name.to_str().and_then(|name| name.strip_prefix("certificates-")) else {
-                continue;
-            };
+        for (path, suffix) in list_record_files(directory)? {
             let size = suffix.strip_prefix("v1-").and_then(|rest| rest.strip_suffix(".bin")?.parse().ok());
             match size {
                 Some(size) if CERTIFICATE_SIZES.contains(&size) && records.is_none() => {
                     records = Some(Self::open(directory, anchor, size, access)?);
                 }
-                _ => return Err(HistoryError::UnsupportedFormat { path: entry.path() }),
+                _ => return Err(HistoryError::UnsupportedFormat { path }),
             }
         }
         Ok(records)
@@ -193,13 +190,9 @@ impl RecordFile {
     }
 
     /// Makes the next read of `heights` reach the disk, unless they are unsynced.
-    #[cfg_attr(not(target_os = "linux"), allow(unused))]
     pub(crate) fn evict_cached_records(&self, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
         let (first, last) = self.extend_to_blocks(heights).into_inner();
-        let offset = self.compute_offset(first)?;
-        let size = std::num::NonZero::new(self.compute_offset(last + 1)? - offset);
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&self.file, offset, size, rustix::fs::Advice::DontNeed);
+        evict_cached_blocks(&self.file, self.compute_offset(first)?..self.compute_offset(last + 1)?);
         Ok(())
     }
 
@@ -272,4 +265,16 @@ impl RecordFile {
         hasher.update(certificate);
         hasher.finalize().to_be_bytes()
     }
+}
+
+/// Returns the path of each record file of any version, with the part of its name after `certificates-`.
+pub(crate) fn list_record_files(directory: &Path) -> Result<Vec<(PathBuf, String)>, HistoryError> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        let entry = entry.add_context("list", directory)?;
+        let name = entry.file_name();
+        let suffix = name.to_str().and_then(|name| name.strip_prefix("certificates-"));
+        files.extend(suffix.map(|suffix| (entry.path(), suffix.to_owned())));
+    }
+    Ok(files)
 }

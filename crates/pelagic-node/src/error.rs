@@ -31,6 +31,13 @@ pub enum NodeError {
     NotDataDirectory { path: PathBuf },
     #[error("data_directory {} was created with another {source_name}", path.display())]
     ForeignDirectory { path: PathBuf, source_name: &'static str },
+    #[error("{} is corrupt, or data_directory {} was created with another {source_name}", file.display(), path.display())]
+    CorruptOrForeign { file: PathBuf, path: PathBuf, source_name: &'static str },
+    #[error(
+        "the journal has a final certificate, but no copy of the trust anchor is left; restore anchor_file {} from another validator or the chain's published anchor",
+        path.display()
+    )]
+    MissingAnchor { path: PathBuf },
     #[error(
         "{} is on {file_system}, so a reboot or a new container would lose this validator's share and votes; move data_directory to a disk or volume. Only for a network whose group key may be lost, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1",
         path.display()

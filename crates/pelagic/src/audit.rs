@@ -13,7 +13,7 @@ use pelagic_certificate::{
 use pelagic_history::History;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::{StoppedNode, create_random_generator};
-use pelagic_protocol::read_journal_certificates;
+use pelagic_protocol::{EvidenceId, list_evidence, read_journal_certificates};
 use rayon::prelude::*;
 
 use crate::exit::{UsageContext, UsageError};
@@ -53,7 +53,8 @@ impl<'a> ChainChecker<'a> {
             let height = body.height;
             if height == last_body.height {
                 ensure!(
-                    body.block_hash == last_body.block_hash,
+                    (body.block_hash, body.parent_hash, body.round)
+                        == (last_body.block_hash, last_body.parent_hash, last_body.round),
                     "height {height} has certificates for two blocks"
                 );
             } else if height - 1 == last_body.height {
@@ -83,14 +84,22 @@ pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
     if !directory.is_dir() {
         return Err(UsageError(format!("{} is not a directory", directory.display())).into());
     }
-    let node = StoppedNode::open(directory)?;
+    let node = StoppedNode::open_with_anchor(directory, pinned_anchor.as_ref())?;
     let mut output = BufWriter::new(stdout().lock());
     let summary = match pinned_anchor.as_ref().or(node.get_anchor()) {
         Some(anchor) => audit_node(&node, anchor, arguments.list.then_some(&mut output))?,
-        None => "no certificates: the genesis ceremony has not finished".into(),
+        None => "no certificates: the data directory has no history".into(),
     };
+    output.flush()?;
+    // Only this evidence holds the second certificate.
+    for id in list_evidence(node.get_store())? {
+        if let EvidenceId::Conflict { height } = id {
+            bail!(
+                "the node has conflicting certificates at height {height}; `pelagic evidence {id}` prints them"
+            );
+        }
+    }
     if arguments.list {
-        output.flush()?;
         eprintln!("{summary}");
     } else {
         writeln!(output, "{summary}")?;

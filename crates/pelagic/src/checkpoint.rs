@@ -85,7 +85,7 @@ pub fn run_checkpoint(arguments: &CheckpointArguments) -> Result<()> {
     let anchor = read_anchor_file(&history_directory.join("anchor.json"))
         .context("--data-directory has no history")
         .mark_usage_error()?;
-    let history = History::open(history_directory, &anchor)?;
+    let history = History::open_read_only(history_directory, &anchor)?;
     let (last_height, last_block_hash) = (arguments.last_height, Bytes(arguments.last_block_hash));
     check_history(&history, last_height, last_block_hash)?;
 

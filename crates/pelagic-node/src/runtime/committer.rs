@@ -32,6 +32,10 @@ impl Committer {
         Ok(write.sequence)
     }
 
+    pub(crate) fn repair_journal(&self) -> Result<(), NodeError> {
+        Ok(Journal::repair_files(&self.journal)?)
+    }
+
     pub(crate) fn sync_history(&self) -> Result<(), NodeError> {
         Ok(self.directory.get_history().map_or(Ok(()), |history| history.sync_as_writer())?)
     }

@@ -6,5 +6,6 @@ pub(crate) mod driver;
 pub(crate) mod duplicates;
 pub(crate) mod peer_checks;
 pub(crate) mod relays;
+pub(crate) mod scrub;
 pub(crate) mod threads;
 pub(crate) mod upgrade;

@@ -1,18 +1,17 @@
 //! A directory of named files, each followed by the CRC-32 of its name and content.
 
 use std::borrow::Cow;
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read, SeekFrom};
+use std::fs::{self, File};
+use std::io::{Read, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
 use pelagic_protocol::types::store::locate_range;
-use zeroize::Zeroizing;
+use zeroize::Zeroize;
 
 use crate::files::{
     FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, replace_files, sync_directory,
-    sync_file, sync_parent_directory,
 };
 
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
@@ -31,16 +30,23 @@ impl BlobDirectory {
         &self.directory
     }
 
-    /// Returns the content of `name`, or `None` if it does not exist.
+    /// Returns the content of `name`, or `None` if it does not exist. An unreadable file is invalid.
     pub(crate) fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
         let path = self.get_path(name);
-        let Some(mut content) = allow_missing(read_file(&path))? else { return Ok(None) };
+        let Some(mut content) = allow_missing(read_file(&path)).map_err(FileError::classify_read_error)?
+        else {
+            return Ok(None);
+        };
         match content.split_last_chunk() {
             Some((body, checksum)) if compute_checksum(name, body) == *checksum => {
                 content.truncate(body.len());
                 Ok(Some(content))
             }
-            _ => Err(create_checksum_error(&path)),
+            _ => {
+                // It may be most of a secret.
+                content.zeroize();
+                Err(create_checksum_error(&path))
+            }
         }
     }
 
@@ -52,7 +58,9 @@ impl BlobDirectory {
         size: usize,
     ) -> Result<Option<Vec<u8>>, FileError> {
         let path = self.get_path(name);
-        let Some(file) = allow_missing(File::open(&path).add_context("read", &path))? else {
+        let Some(file) = allow_missing(File::open(&path).add_context("read", &path))
+            .map_err(FileError::classify_read_error)?
+        else {
             return Ok(None);
         };
         let content_size =
@@ -60,7 +68,9 @@ impl BlobDirectory {
         let offset = locate_range(content_size, start, size)
             .ok_or_else(|| FileError::invalid(&path, format!("it lacks {size} bytes at {start:?}")))?;
         let mut content = vec![0; size];
-        file.read_exact_at(&mut content, offset).add_context("read", &path)?;
+        file.read_exact_at(&mut content, offset)
+            .add_context("read", &path)
+            .map_err(FileError::classify_read_error)?;
         Ok(Some(content))
     }
 
@@ -88,25 +98,6 @@ impl BlobDirectory {
         self.list_files(|name| name.starts_with(prefix) && is_valid_name(name))
     }
 
-    /// Like [`Self::write_blob`], and overwrites the content that it replaces.
-    pub(super) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        let path = self.get_path(name);
-        let replaced_file = allow_missing(open_for_overwriting(&path))?;
-        self.write_blob(name, content)?;
-        replaced_file.map_or(Ok(()), |file| overwrite_file(file, &path))
-    }
-
-    /// Durably overwrites and deletes `name`, if it exists.
-    pub(super) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
-        erase_file(&self.get_path(name))
-    }
-
-    /// Returns whether `name` holds only zeros, which is what an interrupted erasure leaves.
-    pub(super) fn is_overwritten(&self, name: &str) -> Result<bool, FileError> {
-        let content = Zeroizing::new(read_file(&self.get_path(name))?);
-        Ok(!content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0)
-    }
-
     /// Calls `remove_file` for the temporary files of interrupted writes, and syncs the renames of a killed process.
     pub(super) fn recover_directory(
         &self,
@@ -127,7 +118,7 @@ impl BlobDirectory {
         Ok(names)
     }
 
-    fn get_path(&self, name: &str) -> PathBuf {
+    pub(super) fn get_path(&self, name: &str) -> PathBuf {
         assert!(is_valid_name(name), "blob name {name:?} does not match [a-z0-9-]+");
         self.directory.join(name)
     }
@@ -168,7 +159,7 @@ fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
 }
 
 /// Reads `path` without reallocation, which would leave copies of a secret in freed memory.
-fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
+pub(super) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
     let mut file = File::open(path).add_context("read", path)?;
     let size = file.metadata().add_context("read", path)?.len();
     if size > MAX_BLOB_SIZE {
@@ -177,21 +168,4 @@ fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
     let mut content = vec![0; size as usize];
     file.read_exact(&mut content).add_context("read", path)?;
     Ok(content)
-}
-
-fn open_for_overwriting(path: &Path) -> Result<File, FileError> {
-    OpenOptions::new().write(true).open(path).add_context("open", path)
-}
-
-fn overwrite_file(mut file: File, path: &Path) -> Result<(), FileError> {
-    let size = file.metadata().add_context("read", path)?.len();
-    io::copy(&mut io::repeat(0).take(size), &mut file).add_context("overwrite", path)?;
-    sync_file(&file, path, File::sync_data)
-}
-
-pub(super) fn erase_file(path: &Path) -> Result<(), FileError> {
-    let Some(file) = allow_missing(open_for_overwriting(path))? else { return Ok(()) };
-    overwrite_file(file, path)?;
-    fs::remove_file(path).add_context("delete", path)?;
-    sync_parent_directory(path)
 }

@@ -14,11 +14,12 @@ use pelagic_protocol::{
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use super::blobs::{BlobDirectory, erase_file};
+use super::blobs::BlobDirectory;
+use super::secrets::{erase_file, erase_temporary_file};
 use crate::NodeError;
 use crate::files::{
-    FileError, IoContext, allow_missing, create_secret_file, get_parent_directory, read_secret_json_file,
-    read_text_file,
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_secret_file, get_parent_directory,
+    read_secret_json_file, read_text_file,
 };
 
 const FILE_STEM: &str = "initial-key";
@@ -78,6 +79,9 @@ pub fn find_sealed_epoch(data_directory: &Path) -> Result<Option<u64>, FileError
 
 /// Moves the initial keys beside `identity_path` into `store`.
 pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), NodeError> {
+    for path in list_files(identity_path, &format!(".json{TEMPORARY_SUFFIX}"))? {
+        erase_temporary_file(&path)?;
+    }
     for path in list_key_files(identity_path)? {
         if let Some((key, validity)) = read_key(&path)? {
             let name = SecretName::from_initial_key(&key, validity).to_string();
@@ -90,9 +94,13 @@ pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore)
 
 /// Returns the paths of the initial keys beside `identity_path`.
 pub(super) fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileError> {
+    list_files(identity_path, ".json")
+}
+
+fn list_files(identity_path: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
     let directory = get_parent_directory(identity_path);
     let is_key_file = |name: &str| {
-        let suffix = name.strip_prefix(FILE_STEM).and_then(|name| name.strip_suffix(".json"));
+        let suffix = name.strip_prefix(FILE_STEM).and_then(|name| name.strip_suffix(extension));
         suffix.is_some_and(|suffix| suffix.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()))
     };
     let mut paths = Vec::new();
@@ -106,10 +114,10 @@ pub(super) fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileE
     Ok(paths)
 }
 
-/// Returns `None` if the file holds the zeros of an interrupted erasure.
+/// Returns `None` if the file is empty, as an interrupted `pelagic keygen` leaves it before it publishes the key.
 fn read_key(path: &Path) -> Result<Option<(DecryptionKey, Option<Validity>)>, FileError> {
-    let text = read_text_file(path)?;
-    if text.bytes().all(|byte| byte == 0) {
+    if read_text_file(path)?.is_empty() {
+        tracing::warn!(path = %path.display(), "deleting an empty initial key file");
         return Ok(None);
     }
     let file: InitialKeyFile = read_secret_json_file(path, "the initial key that `pelagic keygen` writes")?;

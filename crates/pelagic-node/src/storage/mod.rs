@@ -2,7 +2,7 @@
 //!
 //! | path | content |
 //! | --- | --- |
-//! | `format.json` | the format version of everything below, and whose directory it is; written last |
+//! | `format.json`, `format-copy.json` | the version of everything below, and whose directory it is; written last |
 //! | `journal-0`, `journal-1`, `journal-end` | the signing state; see [`journal`] |
 //! | `blobs/`, `secrets/` | the files of the protocol's [`Store`] |
 //! | `rosters/` | the rosters that the chain node has submitted |
@@ -11,12 +11,16 @@
 //!
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 
+mod anchors;
 mod blobs;
 pub mod files;
+mod format;
 pub mod identity_file;
 pub mod initial_key;
 mod journal;
 pub(crate) mod protection;
+mod secrets;
+mod stopped_node;
 mod upgrade_record;
 
 use std::fs::{File, TryLockError};
@@ -26,49 +30,27 @@ use std::sync::{Arc, OnceLock};
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
-use pelagic_protocol::{Hash, PeerId, SecretStore, Store};
-use serde::{Deserialize, Serialize};
+use pelagic_protocol::{Hash, SecretStore, Store};
 use zeroize::Zeroizing;
 
 pub(crate) use self::blobs::BlobDirectory;
+pub(crate) use self::format::Owner;
+use self::format::{Format, get_format_path};
 pub(crate) use self::journal::Journal;
+use self::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_file};
+pub use self::stopped_node::StoppedNode;
 pub(crate) use self::upgrade_record::UpgradeRecord;
 use crate::NodeError;
-use crate::files::{
-    FileError, IoContext, allow_missing, delete_file, read_anchor_file, read_json_file, replace_file,
-    sync_directory, write_anchor_file,
-};
+use crate::files::{FileError, IoContext, check_link, delete_file, sync_directory};
 
-/// The version that this release writes. It opens every lower one, and marks the directory with this one first.
-const FORMAT_VERSION: u32 = 4;
-const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");
-const FORMAT_FILE: &str = "format.json";
-const ANCHOR_FILE: &str = "anchor.json";
 const HISTORY_DIRECTORY: &str = "history";
-
-/// The validator to which a data directory belongs.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Owner {
-    pub(crate) genesis_hash: Hash,
-    pub(crate) transport_key: PeerId,
-}
-
-#[derive(Serialize, Deserialize)]
-struct FormatFile {
-    version: u32,
-    /// The release that wrote this file. Version 1 lacks it.
-    software_version: Option<String>,
-    /// Absent from the type of other versions, whose number must still be readable.
-    #[serde(flatten)]
-    owner: Option<Owner>,
-}
 
 /// A locked data directory.
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    _lock: File,
+    lock: File,
     blobs: BlobDirectory,
-    secrets: BlobDirectory,
+    secrets: SecretDirectory,
     pub(crate) rosters: BlobDirectory,
     history: OnceLock<Arc<History>>,
 }
@@ -77,29 +59,37 @@ impl DataDirectory {
     /// Opens or initializes the data directory of `owner`, and completes interrupted operations.
     pub(crate) fn open(path: &Path, owner: Owner) -> Result<Self, NodeError> {
         let directory = Self::lock(path)?;
-        let create_error = |source_name| NodeError::ForeignDirectory { path: path.to_owned(), source_name };
-        match directory.read_format()? {
-            None => directory.create_files(owner)?,
-            Some((_, stored)) if stored.genesis_hash != owner.genesis_hash => {
-                return Err(create_error("genesis_file"));
-            }
-            Some((_, stored)) if stored.transport_key != owner.transport_key => {
-                return Err(create_error("identity_file"));
-            }
-            Some(_) => {}
+        let format = Format::read_from(path)?;
+        format.iter().try_for_each(|format| format.check_owner(path, owner))?;
+        // An operator removes this file to permit an empty journal.
+        if !get_format_path(path).exists() {
+            Journal::create_files(path, crate::create_random_generator().generate_u64())?;
+        }
+        if !format.is_some_and(|format| format.is_outdated()) {
+            directory.write_format(owner)?;
         }
         directory.recover_files()?;
         Ok(directory)
     }
 
-    /// Returns whether a preceding release can still open the directory, which [`Self::write_format`] ends.
+    /// Returns whether a preceding release can still open the directory, which [`Self::convert_format`] ends.
     pub(crate) fn has_outdated_format(&self) -> Result<bool, FileError> {
-        Ok(self.read_format()?.is_some_and(|(version, _)| version < FORMAT_VERSION))
+        Ok(Format::read_from(&self.path)?.is_some_and(|format| format.is_outdated()))
+    }
+
+    /// Converts a directory with an outdated format. [`Self::open_journal`] then converts the journal.
+    pub(crate) fn convert_format(&self, owner: Owner, identity_path: &Path) -> Result<(), FileError> {
+        let secrets = &self.secrets.files;
+        let paths = secrets.list_blobs("")?.into_iter().map(|name| secrets.get_path(&name));
+        paths
+            .chain(initial_key::list_key_files(identity_path)?)
+            .try_for_each(|path| complete_legacy_erasure(&path))?;
+        self.write_format(owner)
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.
     pub(crate) fn find_genesis_hash(path: &Path) -> Option<Hash> {
-        Some(read_json_file::<FormatFile>(&path.join(FORMAT_FILE)).ok()?.owner?.genesis_hash)
+        Some(Format::read_from(path).ok()??.owner.genesis_hash)
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -117,23 +107,23 @@ impl DataDirectory {
 
     /// Returns the directory's copy of the trust anchor.
     pub(crate) fn read_anchor(&self) -> Result<Option<TrustAnchor>, FileError> {
-        allow_missing(read_anchor_file(&self.path.join(ANCHOR_FILE)))
+        anchors::read_anchor(&self.path)
     }
 
     /// Stores a copy of `anchor`, or checks the existing one, and opens the history.
     pub(crate) fn bind_anchor(&self, anchor: &TrustAnchor) -> Result<&Arc<History>, NodeError> {
-        match self.read_anchor()? {
-            None => write_anchor_file(&self.path.join(ANCHOR_FILE), anchor)?,
-            Some(stored) if stored == *anchor => {}
-            Some(_) => {
-                return Err(NodeError::ForeignDirectory {
-                    path: self.path.clone(),
-                    source_name: "anchor_file",
-                });
-            }
-        }
-        let history = History::open(self.path.join(HISTORY_DIRECTORY), anchor)?;
+        let history = anchors::open_history(&self.path, anchor)?;
         Ok(self.history.get_or_init(|| Arc::new(history)))
+    }
+
+    /// Restores the subdirectories, the secrets and the format files of a running node, if they are missing or corrupt.
+    pub(crate) fn repair_files(&self, owner: Owner) -> Result<(), FileError> {
+        check_link(&self.lock, &self.path)?;
+        if self.create_subdirectories()? {
+            sync_directory(&self.path)?;
+        }
+        self.secrets.repair_secrets()?;
+        self.write_format(owner)
     }
 
     fn lock(path: &Path) -> Result<Self, NodeError> {
@@ -143,62 +133,34 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => return Err(NodeError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", path)?,
         }
-        let [blobs, secrets, rosters] =
-            ["blobs", "secrets", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
-        Ok(Self { path: path.to_owned(), _lock: lock, blobs, secrets, rosters, history: OnceLock::new() })
+        let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
+        let secrets = SecretDirectory::new(path.join("secrets"));
+        Ok(Self { path: path.to_owned(), lock, blobs, secrets, rosters, history: OnceLock::new() })
     }
 
-    /// Returns the format version and the owner.
-    fn read_format(&self) -> Result<Option<(u32, Owner)>, FileError> {
-        let path = self.path.join(FORMAT_FILE);
-        let Some(FormatFile { version, software_version, owner }) = allow_missing(read_json_file(&path))?
-        else {
-            return Ok(None);
-        };
-        if !(1..=FORMAT_VERSION).contains(&version) {
-            let writer = software_version.as_deref().unwrap_or("of an unknown release");
-            let reason = format!(
-                "pelagic {writer} wrote format version {version}, but pelagic {SOFTWARE_VERSION} reads only \
-                 versions 1 to {FORMAT_VERSION}; run the newer release"
-            );
-            return Err(FileError::invalid(&path, reason));
-        }
-        let owner = owner.ok_or_else(|| {
-            FileError::invalid(&path, "genesis_hash or transport_key is missing or malformed")
-        })?;
-        Ok(Some((version, owner)))
+    /// Marks the directory with this release's version. It must precede every write that a preceding one cannot read.
+    fn write_format(&self, owner: Owner) -> Result<(), FileError> {
+        format::write_format(&self.path, owner)
     }
 
-    fn create_files(&self, owner: Owner) -> Result<(), FileError> {
-        Journal::create_files(&self.path, crate::create_random_generator().generate_u64())?;
-        self.write_format(owner)
-    }
-
-    /// Marks the directory with [`FORMAT_VERSION`]. It must precede every write that a preceding release cannot read.
-    pub(crate) fn write_format(&self, owner: Owner) -> Result<(), FileError> {
-        let format = FormatFile {
-            version: FORMAT_VERSION,
-            software_version: Some(SOFTWARE_VERSION.into()),
-            owner: Some(owner),
-        };
-        replace_file(&self.path.join(FORMAT_FILE), &serde_json::to_vec(&format).expect("strings serialize"))
+    /// Returns whether one was missing.
+    fn create_subdirectories(&self) -> Result<bool, FileError> {
+        let mut paths =
+            [&self.blobs, &self.secrets.files, &self.rosters].map(BlobDirectory::get_directory).to_vec();
+        paths.retain(|path| !path.is_dir());
+        paths
+            .iter()
+            .try_for_each(|path| std::fs::create_dir(path).add_context("create the directory", path))?;
+        Ok(!paths.is_empty())
     }
 
     fn recover_files(&self) -> Result<(), FileError> {
-        for directory in [&self.blobs, &self.secrets, &self.rosters].map(BlobDirectory::get_directory) {
-            std::fs::create_dir_all(directory).add_context("create the directory", directory)?;
-        }
+        self.create_subdirectories()?;
         // This also covers the entries that a killed process created or renamed.
         sync_directory(&self.path)?;
         self.blobs.recover_directory(delete_file)?;
         self.rosters.recover_directory(delete_file)?;
-        self.secrets.recover_directory(blobs::erase_file)?;
-        for name in self.secrets.list_blobs("")? {
-            if self.secrets.is_overwritten(&name)? {
-                self.secrets.erase_secret(&name)?;
-            }
-        }
-        Ok(())
+        self.secrets.files.recover_directory(erase_temporary_file)
     }
 }
 
@@ -235,20 +197,7 @@ impl Store for DataDirectory {
 
 impl SecretStore for DataDirectory {
     fn read_secrets(&self) -> io::Result<Vec<(String, Zeroizing<Vec<u8>>)>> {
-        let mut secrets = Vec::new();
-        for name in self.secrets.list_blobs("")? {
-            if !self.secrets.is_overwritten(&name)? {
-                let content = self.secrets.read_blob(&name).map_err(|error| match error {
-                    FileError::Invalid { path, reason } => FileError::invalid(
-                        &path,
-                        format!("{reason}; move only this file out of the data directory, and restart"),
-                    ),
-                    error => error,
-                })?;
-                secrets.extend(content.map(|content| (name, Zeroizing::new(content))));
-            }
-        }
-        Ok(secrets)
+        Ok(self.secrets.read_secrets()?)
     }
 
     fn write_secret(&self, name: &str, contents: &[u8]) -> io::Result<()> {
@@ -257,54 +206,5 @@ impl SecretStore for DataDirectory {
 
     fn erase_secret(&self, name: &str) -> io::Result<()> {
         Ok(self.secrets.erase_secret(name)?)
-    }
-}
-
-/// The data directory of a node that is not running, locked so that the node cannot start.
-pub struct StoppedNode {
-    directory: DataDirectory,
-    genesis_hash: Hash,
-    journal_records: Vec<Vec<u8>>,
-}
-
-impl StoppedNode {
-    /// Opens `data_directory` and verifies the checksums of its journal.
-    pub fn open(data_directory: &Path) -> Result<Self, NodeError> {
-        let directory = DataDirectory::lock(data_directory)?;
-        let Some((_, Owner { genesis_hash, .. })) = directory.read_format()? else {
-            return Err(NodeError::NotDataDirectory { path: data_directory.to_owned() });
-        };
-        if let Some(anchor) = directory.read_anchor()?
-            && data_directory.join(HISTORY_DIRECTORY).exists()
-        {
-            let history = History::open_read_only(data_directory.join(HISTORY_DIRECTORY), &anchor)?;
-            directory.history.get_or_init(|| Arc::new(history));
-        }
-        Ok(Self { journal_records: Journal::read_records(data_directory)?, genesis_hash, directory })
-    }
-
-    /// Returns the trust anchor, unless the node stopped before the group key existed.
-    pub fn get_anchor(&self) -> Option<&TrustAnchor> {
-        self.get_history().map(History::get_anchor)
-    }
-
-    /// Returns the history, unless the node stopped before the group key existed.
-    pub fn get_history(&self) -> Option<&History> {
-        self.directory.get_history().map(Arc::as_ref)
-    }
-
-    /// Returns the durable journal records, in order.
-    pub fn get_journal_records(&self) -> &[Vec<u8>] {
-        &self.journal_records
-    }
-
-    /// Returns the hash of the chain's genesis.
-    pub fn get_genesis_hash(&self) -> Hash {
-        self.genesis_hash
-    }
-
-    /// Returns the node's blobs and secrets.
-    pub fn get_store(&self) -> &dyn SecretStore {
-        &self.directory
     }
 }

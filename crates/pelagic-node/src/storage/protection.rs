@@ -1,6 +1,7 @@
 //! Keeps secrets from other users, from storage that a restart discards, and from backups.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
@@ -8,7 +9,7 @@ use std::time::SystemTime;
 use rustix::fs::FsWord;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{FileError, IoContext, allow_missing, encode_json, read_json_file};
+use crate::files::{FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, encode_json, read_json_file};
 use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
 
@@ -35,6 +36,12 @@ struct Origin {
     created_at: Option<SystemTime>,
 }
 
+impl From<fs::Metadata> for Origin {
+    fn from(metadata: fs::Metadata) -> Self {
+        Self { inode: metadata.ino(), created_at: metadata.created().ok() }
+    }
+}
+
 /// Refuses secrets that other users can access, and marks the open data directory against backups.
 pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     let name_key = NodeError::attribute_to_key;
@@ -52,14 +59,14 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     for (name, content) in EXCLUSION_MARKERS {
         write_if_changed(&config.data_directory.join(name), content.as_bytes())?;
     }
-    if update_origin(&config.data_directory.join(ORIGIN_FILE))? {
+    if is_copy(&config.data_directory.join(ORIGIN_FILE)) {
         tracing::warn!(
             path = %config.data_directory.display(),
             "data_directory was copied or restored from a backup; destroy every other copy, because this node cannot \
              erase the shares in them"
         );
     }
-    Ok(())
+    Ok(update_origin(&config.data_directory)?)
 }
 
 /// Fails if `path` is a regular file that gives its group or others more access than `max_mode` does.
@@ -78,14 +85,21 @@ fn check_mode(path: &Path, max_mode: u32) -> Result<(), FileError> {
     Ok(())
 }
 
-/// Makes the file at `path` describe itself. Returns whether it described another file.
-fn update_origin(path: &Path) -> Result<bool, FileError> {
-    let file = fs::OpenOptions::new().append(true).create(true).open(path);
-    let metadata = file.and_then(|file| file.metadata()).add_context("create", path)?;
-    let actual = Origin { inode: metadata.ino(), created_at: metadata.created().ok() };
-    let is_copy = read_json_file::<Origin>(path).is_ok_and(|recorded| recorded != actual);
-    write_if_changed(path, &encode_json(&actual))?;
-    Ok(is_copy)
+/// Returns whether the file at `path` describes another file than itself.
+fn is_copy(path: &Path) -> bool {
+    let origins = read_json_file::<Origin>(path).ok().zip(fs::metadata(path).ok().map(Origin::from));
+    origins.is_some_and(|(recorded, actual)| recorded != actual)
+}
+
+/// Replaces the [`ORIGIN_FILE`] by a new file that describes itself. Every earlier backup then differs from it, even one
+/// that is restored in place. It needs no sync, because an incomplete file describes nothing.
+pub(crate) fn update_origin(data_directory: &Path) -> Result<(), FileError> {
+    let [path, temporary_path] =
+        ["", TEMPORARY_SUFFIX].map(|suffix| data_directory.join(format!("{ORIGIN_FILE}{suffix}")));
+    let result = fs::File::create(&temporary_path)
+        .and_then(|mut file| file.write_all(&encode_json(&Origin::from(file.metadata()?))));
+    result.add_context("write", &temporary_path)?;
+    fs::rename(temporary_path, &path).add_context("replace", &path)
 }
 
 /// Writes in place and without a sync, because the next start repairs the file.

@@ -46,7 +46,9 @@ impl UpgradeRecord {
             }
             Ok(record)
         };
-        match allow_missing(read_json_file(&path).and_then(check_height)) {
+        match allow_missing(
+            read_json_file(&path).map_err(FileError::classify_read_error).and_then(check_height),
+        ) {
             Err(error @ FileError::Invalid { .. }) => {
                 tracing::warn!(%error, "ignoring the corrupt record of the last upgrade");
                 Ok(None)

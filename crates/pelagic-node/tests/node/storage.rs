@@ -1,5 +1,6 @@
 //! The data directory across crashes, torn writes and corruption.
 
+mod metadata;
 mod secrets;
 
 use std::fs;
@@ -148,7 +149,7 @@ fn overwrites_secrets_and_completes_interrupted_erasures() {
     node.get_store().erase_secret("erased").unwrap();
     node.get_store().write_secret("replaced", &[6; 32]).unwrap();
     fs::rename(secrets.join("unfinished"), secrets.join("unfinished.tmp")).unwrap();
-    fs::write(secrets.join("overwritten"), [0; 36]).unwrap();
+    fs::write(secrets.join("overwritten.tmp"), [0; 36]).unwrap();
     drop(node);
 
     let check_secrets = |store: &dyn pelagic_protocol::SecretStore| {
@@ -290,4 +291,15 @@ fn reports_a_checksum_mismatch_as_invalid_data() {
         assert_eq!(error.kind(), std::io::ErrorKind::InvalidData);
         assert!(!error.to_string().contains("delete"), "{error}");
     }
+}
+
+#[test]
+fn recreates_deleted_subdirectories() {
+    let network = Network::create();
+    let config = &network.members[0].config;
+    drop(ScriptedNode::start(config));
+    let paths = ["blobs", "rosters", "secrets"].map(|name| config.data_directory.join(name));
+    paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    drop(ScriptedNode::start(config));
+    assert!(paths.iter().all(|path| path.is_dir()));
 }

@@ -59,6 +59,23 @@ fn backups_can_skip_the_data_directory_and_a_restored_one_causes_a_warning() {
     run_tar("--extract --file backup.tar");
     assert_eq!(count_warnings_of_next_start(&mut network), 1);
     assert_eq!(count_warnings_of_next_start(&mut network), 0);
+
+    // `cp` overwrites files in place, which keeps their inodes and birth times.
+    let copy_files = |paths: [&str; 2]| {
+        assert!(
+            Command::new("cp")
+                .arg("--archive")
+                .args(paths)
+                .current_dir(&directory)
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    copy_files(["validator-0/data", "backup"]);
+    assert_eq!(count_warnings_of_next_start(&mut network), 0);
+    copy_files(["backup/.", "validator-0/data"]);
+    assert_eq!(count_warnings_of_next_start(&mut network), 1);
 }
 
 #[test]

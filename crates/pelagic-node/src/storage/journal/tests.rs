@@ -250,3 +250,23 @@ fn converts_an_unpadded_journal_and_never_resumes_it() {
         Journal::read_records(directory.path()).unwrap_err().to_string().contains("journal-1 is invalid")
     );
 }
+
+#[test]
+fn repair_rewrites_only_a_damaged_journal() {
+    let (directory, _) = create_journal(&COMMITS);
+    let journal = parking_lot::Mutex::new(Journal::open(directory.path()).unwrap().0);
+    journal.lock().commit_records(&[vec![7; INITIAL_FILE_SIZE]], false).unwrap();
+    let (generation, expected) =
+        (journal.lock().generation, Journal::read_records(directory.path()).unwrap());
+    fs::remove_file(directory.path().join(END_FILE)).unwrap();
+    Journal::repair_files(&journal).unwrap();
+    assert!(directory.path().join(END_FILE).exists() && journal.lock().generation == generation);
+    for damage_file in
+        [|path: &Path| patch_file(path, b"corrupt", 5000), |path: &Path| fs::write(path, "").unwrap()]
+    {
+        damage_file(&journal.lock().get_file().0);
+        assert!(Journal::read_records(directory.path()).is_err());
+        Journal::repair_files(&journal).unwrap();
+        assert!(Journal::read_records(directory.path()).unwrap() == expected);
+    }
+}

@@ -6,6 +6,7 @@ use pelagic_node::NodeConfig;
 use pelagic_node::files::{create_secret_file, read_anchor_file, read_genesis_file};
 use serde_json::json;
 
+use super::metadata::downgrade_format;
 use crate::support::{Network, ScriptedNode};
 
 const SECRET: &str = "5ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2e75ec2";
@@ -73,4 +74,26 @@ fn errors_about_a_misplaced_url_omit_its_password() {
         let message = NodeConfig::load(&path).unwrap_err().to_string();
         assert!(message.contains(key) && !message.contains("hunter2"), "{message}");
     }
+}
+
+#[test]
+fn zeroed_secret_is_corrupt_unless_an_earlier_release_was_erasing_it() {
+    let network = Network::create();
+    let config = &network.members[0].config;
+    drop(ScriptedNode::start(config));
+    let paths = [
+        config.identity_file.with_file_name("initial-key.json"),
+        config.data_directory.join("secrets/share-1"),
+    ];
+    for path in &paths {
+        create_secret_file(path, &[0; 36]).unwrap();
+        let message = ScriptedNode::expect_start_error(config);
+        assert!(message.contains(&format!("{} is invalid", path.display())), "{message}");
+        fs::remove_file(path).unwrap();
+    }
+    downgrade_format(&config.data_directory);
+    let renamed_path = paths[0].with_extension("json.tmp");
+    paths.iter().chain([&renamed_path]).for_each(|path| create_secret_file(path, &[0; 36]).unwrap());
+    drop(ScriptedNode::start(config));
+    assert!(!paths.iter().chain([&renamed_path]).any(|path| path.exists()));
 }

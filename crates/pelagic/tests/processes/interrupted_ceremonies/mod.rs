@@ -6,11 +6,14 @@ mod writer;
 use std::{fs, thread};
 
 use pelagic_protocol::types::entry::Entry;
-use snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, Snapshot};
+use rustix::process::Signal;
+use snapshots::{DiskState, FAULTY_MEMBER, JOINER, MEMBER_COUNT, PRERELEASE_VERSION, Snapshot};
 
 use crate::stored_data::unpack_archive;
 use crate::support::devnet::format_audit_line;
-use crate::support::network::{DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
+use crate::support::network::{
+    CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET,
+};
 use crate::support::{TIMEOUT, wait_until};
 
 /// What `pelagic audit --list` of that version printed, in each member's directory.
@@ -110,5 +113,31 @@ fn resumes_with_the_same_key_and_history_and_completes_two_handoffs() {
                 builder.spawn_scoped(scope, || resume_snapshot(snapshot)).unwrap();
             }
         });
+    }
+}
+
+#[test]
+fn converts_data_directory_version_3_only_once_the_upgrade_height_is_final() {
+    let _ports = Snapshot::reserve_ports();
+    let snapshot = Snapshot::iterate_all().find(|snapshot| snapshot.version == PRERELEASE_VERSION).unwrap();
+    let network = Network::open(unpack_archive(&snapshot.locate_archive()), MEMBER_COUNT, snapshot.peer_port);
+    let node = &network.nodes[0];
+    let read_files = || {
+        ["format.json", "journal-0", "journal-1"]
+            .map(|name| fs::read(node.data_directory.join(name)).unwrap())
+    };
+    let (old_files, old_audit) = (read_files(), audit_member(&network, 0));
+    for (upgrade_height, message, is_converted) in
+        [(EPOCH_LENGTH, "upgrade_unconfirmed", false), (1, "the validator started", true)]
+    {
+        node.edit_config(|config| {
+            (config.upgrade_height, config.upgrade_binary) =
+                (Some(upgrade_height), Some(CURRENT_BINARY.into()));
+        });
+        let mut process = node.restart();
+        process.wait_for_output(message);
+        assert!(process.stop(Signal::TERM).success());
+        assert!(read_files().iter().zip(&old_files).all(|(new, old)| (new != old) == is_converted));
+        assert_eq!(audit_member(&network, 0), old_audit);
     }
 }

@@ -1,0 +1,61 @@
+//! The two copies of the trust anchor in a data directory: its own, and that of its history.
+
+use std::path::{Path, PathBuf};
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_history::History;
+
+use super::HISTORY_DIRECTORY;
+use crate::NodeError;
+use crate::files::{FileError, allow_missing, read_anchor_file, write_anchor_file};
+
+const ANCHOR_FILE: &str = "anchor.json";
+
+/// Returns an intact copy, if `directory` has one.
+pub(super) fn read_anchor(directory: &Path) -> Result<Option<TrustAnchor>, FileError> {
+    Ok(match read_copies(directory)? {
+        // A history opens with another anchor than its copy only if the checksums of its records confirm it.
+        [Some(own), Some(other)] if own != other => {
+            let is_confirmed = History::open_read_only(directory.join(HISTORY_DIRECTORY), &own).is_ok();
+            Some(if is_confirmed { own } else { other })
+        }
+        [own, other] => own.or(other),
+    })
+}
+
+/// Opens the history of `directory` with `anchor`, and replaces each copy that is missing or corrupt.
+pub(super) fn open_history(directory: &Path, anchor: &TrustAnchor) -> Result<History, NodeError> {
+    let ([own, other], [file, _]) = (read_copies(directory)?, locate_copies(directory));
+    if own.as_ref().is_some_and(|own| own != anchor) {
+        let (path, source_name) = (directory.to_owned(), "anchor_file");
+        if own == other {
+            return Err(NodeError::ForeignDirectory { path, source_name });
+        } else if other.as_ref() != Some(anchor) {
+            return Err(NodeError::CorruptOrForeign { file, path, source_name });
+        }
+        tracing::warn!(path = %file.display(), "replacing a corrupt copy of the trust anchor");
+    }
+    let history = History::open(directory.join(HISTORY_DIRECTORY), anchor)?;
+    if own.as_ref() != Some(anchor) {
+        write_anchor_file(&file, anchor)?;
+    }
+    Ok(history)
+}
+
+fn locate_copies(directory: &Path) -> [PathBuf; 2] {
+    [directory.join(ANCHOR_FILE), directory.join(HISTORY_DIRECTORY).join(ANCHOR_FILE)]
+}
+
+/// Returns `None` for a copy that is missing or malformed.
+fn read_copies(directory: &Path) -> Result<[Option<TrustAnchor>; 2], FileError> {
+    let [own, other] = locate_copies(directory).map(|path| {
+        match allow_missing(read_anchor_file(&path).map_err(FileError::classify_read_error)) {
+            Err(error @ FileError::Invalid { .. }) => {
+                tracing::warn!(%error, "ignoring a corrupt copy of the trust anchor");
+                Ok(None)
+            }
+            result => result,
+        }
+    });
+    Ok([own?, other?])
+}

@@ -1,0 +1,125 @@
+//! The directory of secrets, and their erasure.
+//!
+//! A secret gets a temporary name before it is overwritten. So zeros under its own name are corruption, and not an
+//! interrupted erasure.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::blobs::{BlobDirectory, read_file};
+use crate::files::{
+    BLOCK_SIZE, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, evict_cached_blocks, sync_file,
+    sync_parent_directory,
+};
+
+type Secret = Zeroizing<Vec<u8>>;
+
+pub(super) struct SecretDirectory {
+    pub(super) files: BlobDirectory,
+    /// The content of each file, from which [`Self::repair_secrets`] restores it. The lock serializes all access, so
+    /// that no repair follows an erasure.
+    copies: Mutex<BTreeMap<String, Secret>>,
+}
+
+impl SecretDirectory {
+    pub(super) fn new(directory: PathBuf) -> Self {
+        Self { files: BlobDirectory::new(directory), copies: Mutex::default() }
+    }
+
+    pub(super) fn read_secrets(&self) -> Result<Vec<(String, Secret)>, FileError> {
+        let mut copies = self.copies.lock();
+        for name in self.files.list_blobs("")? {
+            let content = self.files.read_blob(&name).map_err(|error| match error {
+                FileError::Invalid { path, reason } => FileError::invalid(
+                    &path,
+                    format!("{reason}; move only this file out of the data directory, and restart"),
+                ),
+                error => error,
+            })?;
+            copies.extend(content.map(|content| (name, Zeroizing::new(content))));
+        }
+        Ok(copies.clone().into_iter().collect())
+    }
+
+    pub(super) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        let mut copies = self.copies.lock();
+        copies.insert(name.into(), Zeroizing::new(content.to_vec()));
+        self.replace_file(name, content)
+    }
+
+    /// Durably overwrites and deletes `name`, if it exists.
+    pub(super) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+        let mut copies = self.copies.lock();
+        copies.remove(name);
+        erase_file(&self.files.get_path(name))
+    }
+
+    /// Writes each secret again whose file on the disk is missing or corrupt.
+    pub(super) fn repair_secrets(&self) -> Result<(), FileError> {
+        for (name, expected) in self.copies.lock().iter() {
+            let path = self.files.get_path(name);
+            File::open(&path).iter().for_each(|file| evict_cached_blocks(file, 0..BLOCK_SIZE as u64));
+            let stored = match self.files.read_blob(name) {
+                Err(FileError::Invalid { .. }) => None,
+                result => result?.map(Zeroizing::new),
+            };
+            if !stored.is_some_and(|stored| stored.ct_eq(expected).into()) {
+                tracing::warn!(path = %path.display(), "a secret is missing or corrupt; restoring it from memory");
+                self.replace_file(name, expected)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`BlobDirectory::write_blob`], and overwrites the content that it replaces.
+    fn replace_file(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        let path = self.files.get_path(name);
+        let replaced_file = allow_missing(open_for_overwriting(&path))?;
+        self.files.write_blob(name, content)?;
+        replaced_file.map_or(Ok(()), |file| overwrite_file(file, &path))
+    }
+}
+
+/// Durably overwrites and deletes `path`, if it exists.
+pub(super) fn erase_file(path: &Path) -> Result<(), FileError> {
+    let mut temporary_path = path.to_owned();
+    temporary_path.as_mut_os_string().push(TEMPORARY_SUFFIX);
+    if allow_missing(fs::rename(path, &temporary_path).add_context("rename", path))?.is_some() {
+        sync_parent_directory(path)?;
+    }
+    erase_temporary_file(&temporary_path)
+}
+
+/// Like [`erase_file`], for a file that every start erases.
+pub(super) fn erase_temporary_file(path: &Path) -> Result<(), FileError> {
+    let Some(file) = allow_missing(open_for_overwriting(path))? else { return Ok(()) };
+    overwrite_file(file, path)?;
+    fs::remove_file(path).add_context("delete", path)?;
+    sync_parent_directory(path)
+}
+
+/// Erases `path` if it holds only zeros, which an interrupted erasure left before data directory version 4.
+pub(super) fn complete_legacy_erasure(path: &Path) -> Result<(), FileError> {
+    let content = Zeroizing::new(read_file(path)?);
+    let is_overwritten = !content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0;
+    if is_overwritten { erase_temporary_file(path) } else { Ok(()) }
+}
+
+fn open_for_overwriting(path: &Path) -> Result<File, FileError> {
+    OpenOptions::new().write(true).open(path).add_context("open", path)
+}
+
+/// Writes whole blocks, because a partial write fails on an unreadable one.
+fn overwrite_file(mut file: File, path: &Path) -> Result<(), FileError> {
+    let size = file.metadata().add_context("read", path)?.len();
+    io::copy(&mut io::repeat(0).take(size.next_multiple_of(BLOCK_SIZE as u64)), &mut file)
+        .and_then(|_| file.set_len(size))
+        .add_context("overwrite", path)?;
+    sync_file(&file, path, File::sync_data)
+}

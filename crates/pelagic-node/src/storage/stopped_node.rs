@@ -1,0 +1,75 @@
+//! A data directory, as the command line's tools read it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_history::History;
+use pelagic_protocol::{Hash, SecretStore};
+
+use super::format::Format;
+use super::{DataDirectory, HISTORY_DIRECTORY, Journal};
+use crate::NodeError;
+use crate::files::FileError;
+
+/// The data directory of a node that is not running, locked so that the node cannot start.
+pub struct StoppedNode {
+    directory: DataDirectory,
+    genesis_hash: Hash,
+    journal_records: Vec<Vec<u8>>,
+}
+
+impl StoppedNode {
+    /// Opens `data_directory` and verifies the checksums of its journal.
+    pub fn open(data_directory: &Path) -> Result<Self, NodeError> {
+        Self::open_with_anchor(data_directory, None)
+    }
+
+    /// Like [`Self::open`]. If the directory has no intact copy of the trust anchor, it uses `fallback_anchor`.
+    pub fn open_with_anchor(
+        data_directory: &Path,
+        fallback_anchor: Option<&TrustAnchor>,
+    ) -> Result<Self, NodeError> {
+        let directory = DataDirectory::lock(data_directory)?;
+        let Some(genesis_hash) = Format::read_from(data_directory)?.map(|format| format.owner.genesis_hash)
+        else {
+            return Err(NodeError::NotDataDirectory { path: data_directory.to_owned() });
+        };
+        let history_directory = data_directory.join(HISTORY_DIRECTORY);
+        if history_directory.exists() {
+            if let Some(anchor) = directory.read_anchor()?.as_ref().or(fallback_anchor) {
+                let history = History::open_read_only(history_directory, anchor)?;
+                directory.history.get_or_init(|| Arc::new(history));
+            } else if History::has_records(&history_directory)? {
+                let reason = "it has certificates, but no intact copy of the trust anchor";
+                return Err(FileError::invalid(&history_directory, reason).into());
+            }
+        }
+        Ok(Self { journal_records: Journal::read_records(data_directory)?, genesis_hash, directory })
+    }
+
+    /// Returns the trust anchor, unless the node stopped before the group key existed.
+    pub fn get_anchor(&self) -> Option<&TrustAnchor> {
+        self.get_history().map(History::get_anchor)
+    }
+
+    /// Returns the history, unless the node stopped before the group key existed.
+    pub fn get_history(&self) -> Option<&History> {
+        self.directory.get_history().map(Arc::as_ref)
+    }
+
+    /// Returns the durable journal records, in order.
+    pub fn get_journal_records(&self) -> &[Vec<u8>] {
+        &self.journal_records
+    }
+
+    /// Returns the hash of the chain's genesis.
+    pub fn get_genesis_hash(&self) -> Hash {
+        self.genesis_hash
+    }
+
+    /// Returns the node's blobs and secrets.
+    pub fn get_store(&self) -> &dyn SecretStore {
+        &self.directory
+    }
+}
