@@ -1,4 +1,4 @@
-//! Durable creation and atomic replacement of files, with errors that name the path.
+//! Durable creation and atomic replacement of files, and access to damaged ones, with errors that name the path.
 
 #[cfg(unix)]
 mod damage;

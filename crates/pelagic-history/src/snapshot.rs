@@ -53,6 +53,9 @@ impl Snapshot {
         directory: &Path,
         anchor: &TrustAnchor,
     ) -> Result<(), HistoryError> {
+        // The replacement syncs these entries too.
+        (1..FILE_COUNT)
+            .try_for_each(|index| open_file(&get_path(directory, index), Access::ReadWrite).map(drop))?;
         Ok(replace_file(&get_path(directory, 0), &self.encode(anchor))?)
     }
 

@@ -5,7 +5,7 @@
 //! | the caller of [`run_node`] | normal | the state machine, the journal, Certification sockets, the chain API |
 //! | `listener` | normal | accepting peers, Certification handshakes, signals, upgrades, diagnostics |
 //! | `resolver` | its caller's | one lookup of a host name |
-//! | `background` | low | Background sockets and handshakes, rosters, relays |
+//! | `background` | low | Background sockets and handshakes, rosters, relays, the scrub |
 //! | `arithmetic`, `storage`, `serving` | low | the protocol's jobs |
 //! | those of `pelagic-http` | | the client API |
 
