@@ -16,6 +16,7 @@ export type ProblemCode =
   | "block_conflict"
   | "round_mismatch"
   | "round_drift"
+  | "finality_stalled"
   | "roster_mismatch"
   | "unsupported_chain"
   | "no_certificates"

@@ -12,7 +12,11 @@ import { redactSecrets } from "./redaction.ts";
 
 const RETRY_DELAY_MS = 500;
 /** No request has failed in a step that ends with one of these, so the next step is not delayed. */
-const NON_FAILURE_CODES: readonly ProblemCode[] = ["headers_loading"];
+const NON_FAILURE_CODES: readonly ProblemCode[] = [
+  "headers_loading",
+  "round_drift",
+  "finality_stalled",
+];
 const WARNING_INTERVAL_MS = 60_000;
 /** Log lines beyond this are dropped, so that a full pipe cannot stop the service. */
 const MAX_LOG_BUFFER_SIZE = 1 << 20;
@@ -78,9 +82,9 @@ export class Service {
     }
   }
 
-  /** Logs the same `fields` at most once per `WARNING_INTERVAL_MS`, and returns whether it did. */
+  /** Logs the same `fields`, of any task, once per `WARNING_INTERVAL_MS`. Returns whether it did. */
   logWarning(fields: Record<string, string>, message: string): boolean {
-    const [key, nowMs] = [JSON.stringify(fields), performance.now()];
+    const [key, nowMs] = [JSON.stringify({ ...fields, task: undefined }), performance.now()];
     if (nowMs - (this.#warningTimesMs.get(key) ?? -Infinity) < WARNING_INTERVAL_MS) return false;
     this.#warningTimesMs.set(key, nowMs);
     this.logger.warn(fields, redactSecrets(message));

@@ -229,6 +229,57 @@ test("submits nothing with another clock than the certificates have", async (con
   assert.deepEqual(await runStep(), listIntegers(4, 5));
 });
 
+for (const lateSlotCount of [1, 300]) {
+  test(`submits nothing with a clock that is ${lateSlotCount} slots late, after consecutive rounds`, async (context) => {
+    const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 3);
+    await mineBlocks([12_000, ...Array(9).fill(4)]);
+    await runStep();
+    validator.finalizeBlocks();
+    await mineBlocks([8]);
+    const genesisTimeMs = CLOCK.genesisTimeMs + lateSlotCount * CLOCK.roundIntervalMs;
+    const expected = { code: "round_mismatch", message: /height 4 is certified with round 3009,/ };
+    await assert.rejects(runStep(createSubmitter({ ...CLOCK, genesisTimeMs })), expected);
+    assert.deepEqual(await runStep(createSubmitter(CLOCK)), [14]);
+  });
+}
+
+test("submits while the validator has not backfilled the certificate that confirms the clock", async (context) => {
+  const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 2);
+  await mineBlocks([0, 0]);
+  await runStep();
+  validator.finalizeBlocks();
+  delete validator.certified[0];
+  await mineBlocks([40]);
+  assert.deepEqual(await runStep(createSubmitter(CLOCK)), [5]);
+});
+
+test("reports a block that stays uncertified, and still submits blocks and reports heights", async (context) => {
+  const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 1);
+  const submitter = createSubmitter(CLOCK);
+  await runStep(submitter);
+  await mineBlocks([12]);
+  const laterMs = performance.now() + 30_001;
+  context.mock.method(performance, "now", () => laterMs);
+  const onHeights = context.mock.fn();
+  const expected = { code: "finality_stalled", message: /height 1, with round 3,/ };
+  await assert.rejects(submitter.submitMissingBlocks(onHeights), expected);
+  assert.deepEqual(onHeights.mock.calls[0]?.arguments, [{ chainHeight: 2, finalHeight: 0 }]);
+  validator.certified.push(validator.blocks.shift() as Block);
+  assert.deepEqual(await runStep(submitter), []);
+});
+
+test("ignores a 503 only for a height that has become final during the step", async (context) => {
+  const { validator, runStep } = await createFixture(context, 1);
+  let isFinal = false;
+  validator.submitBlock = async (block) => {
+    if (isFinal) validator.certified.push(block);
+    throw new ResponseError("POST", 503, "");
+  };
+  await assert.rejects(runStep(), { code: "validator_unavailable" });
+  isFinal = true;
+  assert.deepEqual(await runStep(), []);
+});
+
 test("reports a held block with another round or parent, and submits the others", async (context) => {
   const { validator, runStep } = await createFixture(context, 3);
   await runStep();

@@ -150,3 +150,26 @@ for (const verdict of ["invalid_signature", "wrong_chain"]) {
     assert.deepEqual(await electRoster(context, [own, "0xbb"], [other, "0xee", true]), MEMBERS);
   });
 }
+
+test("reports a committee that was sealed with another roster, until its epoch starts", async (context) => {
+  const { state, endpoint, createSubmitter, submitter } = await createFixture(context);
+  await submitter.submitNextRoster();
+  state.committees.push(MEMBERS);
+  state.status.sealed_epoch = 1;
+  for (const reporter of [submitter, submitter, createSubmitter()]) {
+    await assert.rejects(reporter.submitNextRoster(), { code: "roster_mismatch" });
+  }
+  state.status.final_height = 101;
+  endpoint.headHash = computeBlockHash(101);
+  await assert.rejects(submitter.submitNextRoster(), { code: "roster_mismatch" });
+  assert.equal((await submitter.submitNextRoster())?.epoch, 2);
+});
+
+test("reports no mismatch if the operators' correction was sealed", async (context) => {
+  const { state, submitter } = await createFixture(context);
+  await submitter.submitNextRoster();
+  state.rosters.set(1, MEMBERS);
+  state.committees.push(MEMBERS);
+  state.status.sealed_epoch = 1;
+  assert.equal(await submitter.submitNextRoster(), undefined);
+});

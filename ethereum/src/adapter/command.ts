@@ -12,6 +12,7 @@ import {
   type RpcOptions,
   readTokenFile,
 } from "../options.ts";
+import { Problem } from "../problem.ts";
 import { createRpcClient } from "../rpc.ts";
 import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
@@ -23,6 +24,7 @@ import { StakingContract } from "./staking.ts";
 import { ValidatorClient } from "./validator-client.ts";
 
 const ROSTER_INTERVAL_MS = 1000;
+const STATE_INTERVAL_MS = 1000;
 
 interface AdapterOptions extends RpcOptions {
   readonly confirmations: Confirmations;
@@ -88,10 +90,20 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   const blocks = new BlockSubmitter(chain, validator, options.confirmations, rounds);
   const chainGauge = service.createGauge("chain_height", "The highest confirmed height.");
   const finalGauge = service.createGauge("final_height", "The validator's final height.");
-  void service.repeatTask("blocks", options.pollIntervalMs, async () => {
-    const { chainHeight, finalHeight } = await blocks.submitMissingBlocks();
-    chainGauge.set(chainHeight);
-    finalGauge.set(finalHeight);
+  void service.repeatTask("blocks", options.pollIntervalMs, () =>
+    blocks.submitMissingBlocks(({ chainHeight, finalHeight }) => {
+      chainGauge.set(chainHeight);
+      finalGauge.set(finalHeight);
+    }),
+  );
+  void service.repeatTask("validator", STATE_INTERVAL_MS, async () => {
+    const { state } = await validator.getStatus();
+    if (state === "recovering" || state === "genesis") {
+      throw new Problem(
+        "validator_unavailable",
+        `the validator's state is ${state}, so it does not vote`,
+      );
+    }
   });
 
   if (stakingContract === undefined) return;

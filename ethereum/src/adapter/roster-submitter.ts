@@ -42,6 +42,8 @@ export class RosterSubmitter {
   #election: (Election & { readonly epoch: number }) | undefined;
   /** The last roster that the validator held instead of the computed one. */
   #correction: PublicIdentity[] | undefined;
+  /** The last epoch whose sealed committee needs no further comparison with its roster. */
+  #comparedEpoch = 0;
 
   constructor(sources: RosterSources, logger: Logger) {
     this.#sources = sources;
@@ -84,6 +86,24 @@ export class RosterSubmitter {
     return { epoch, deferredCount, withholdingCause, isOverridden };
   }
 
+  /**
+   * Throws `roster_mismatch` if `epoch` was sealed with another roster than the validator's: until
+   * that epoch has started, and at least once if this process ran its election.
+   */
+  async #checkSealedCommittee(epoch: number, hasStarted: boolean): Promise<void> {
+    if (epoch === this.#comparedEpoch || (hasStarted && this.#election?.epoch !== epoch)) return;
+    const { validator } = this.#sources;
+    const held = await validator.getRoster(epoch);
+    const isMismatch = held && !isSameRoster(held, await validator.getMembers(epoch));
+    if (hasStarted || !isMismatch) this.#comparedEpoch = epoch;
+    if (!isMismatch) return;
+    throw new Problem(
+      "roster_mismatch",
+      `the sealed committee of epoch ${epoch} differs from this validator's roster: the operators' ` +
+        "--staking-contract or --exclude-registration differ, or the roster or the handoff was late",
+    );
+  }
+
   /** Describes the first of `joiners` that does not answer. */
   async #probeJoiners(joiners: readonly Candidate[]): Promise<string | undefined> {
     for (const { registrationId, identity } of joiners) {
@@ -98,6 +118,7 @@ export class RosterSubmitter {
     const { chain, validator, staking, exclusions } = this.#sources;
     const schedule = await validator.getSchedule();
     const snapshotHeight = schedule.first_height + (epoch - 1) * schedule.epoch_length;
+    await this.#checkSealedCommittee(epoch - 1, finalHeight >= snapshotHeight);
     if (finalHeight < snapshotHeight) return undefined;
     const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);

@@ -13,8 +13,14 @@ export interface RoundClock {
   readonly firstHeight: number;
 }
 
+export interface CertifiedHeader extends Header {
+  readonly round: number;
+}
+
 export class RoundSchedule {
   readonly #clocks: readonly RoundClock[];
+  /** The round minus the height of the last block whose round is known to match. */
+  #checkedOffset: number | undefined;
 
   /** `clocks` ascend by `firstHeight`. Below the first one, a block's round is its height. */
   constructor(clocks: readonly RoundClock[]) {
@@ -34,21 +40,32 @@ export class RoundSchedule {
   /**
    * Throws `round_mismatch` unless this schedule assigns `certifiedRound` to the final `header`, or
    * changes its clock at the next height. Rounds of another schedule would split the votes.
+   *
+   * Every late clock gives the parent's round plus 1, so such a round proves nothing. The check then
+   * applies to the result of `findRunStart`: the first of the blocks with consecutive rounds.
    */
   async checkCertifiedRound(
     header: Header,
     certifiedRound: number,
-    getParentRound: () => Promise<number | undefined>,
+    findRunStart: () => Promise<CertifiedHeader | undefined>,
   ): Promise<void> {
-    if (this.#findClock(header.height + 1) !== this.#findClock(header.height)) return;
-    if (this.#computeRound(header, -1) === certifiedRound) return;
-    const round = this.#computeRound(header, (await getParentRound()) ?? certifiedRound - 1);
-    if (round === certifiedRound) return;
-    throw new Problem(
-      "round_mismatch",
-      `height ${header.height} is certified with round ${certifiedRound}, and this adapter ` +
-        `computes round ${round}; use the other operators' --round-clock`,
-    );
+    const [clock, offset] = [this.#findClock(header.height), certifiedRound - header.height];
+    if (this.#findClock(header.height + 1) !== clock) return;
+    let reference: CertifiedHeader | undefined = { ...header, round: certifiedRound };
+    if (clock && this.#computeRound(header, -1) < certifiedRound) {
+      if (offset === this.#checkedOffset) return;
+      reference = await findRunStart();
+      if (!reference || this.#findClock(reference.height) !== clock) return;
+    }
+    const round = this.#computeRound(reference, -1);
+    if (round !== reference.round) {
+      throw new Problem(
+        "round_mismatch",
+        `height ${reference.height} is certified with round ${reference.round}, and this adapter ` +
+          `computes round ${round}; use the other operators' --round-clock`,
+      );
+    }
+    this.#checkedOffset = offset;
   }
 
   /** Throws `round_drift` if `round` is so far ahead that clients would underestimate its age. */
