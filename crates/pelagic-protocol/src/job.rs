@@ -12,6 +12,7 @@ use crate::safety::{
     Acknowledgement, CheckedCompletion, CheckedEntry, SecretAccess, SecretName, StoredSecret,
     VerifiedRegistration,
 };
+use crate::sync::Damage;
 use crate::types::bytes::{Bytes, Hash};
 use crate::types::completion::CeremonyParameters;
 use crate::types::evidence::EvidenceId;
@@ -71,6 +72,7 @@ pub(crate) enum JobResult {
         committee_root: Hash,
     },
     LogWritten,
+    Scrubbed(Damage),
     /// The group key of the durable genesis seal, or `None` if the disk has none.
     GenesisSealStored(Option<Bytes<96>>),
     Ceremony(CeremonyResult),

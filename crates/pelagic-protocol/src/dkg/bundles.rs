@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::ControlLog;
 use crate::safety::{Retention, Signer, count_copies};
-use crate::sync::{Objects, Peers};
+use crate::sync::{Objects, Peers, SCRUB_INTERVAL};
 use crate::types::bundle_file::{BundleFile, format_copy_name, is_common_name};
 use crate::types::bytes::Hash;
 use crate::types::endorsement_file::EndorsementFile;
@@ -58,6 +58,9 @@ pub(super) struct Bundles {
     recovery_deadline: Option<Duration>,
     swept_scope: Option<SweepScope>,
     is_sweeping: bool,
+    verify_at: Duration,
+    /// The sharings of which a sweep has found a file, which may be missing now.
+    endorsed_roots: BTreeSet<Hash>,
     /// Those that the last sweep found, and that are not known to be obsolete.
     files: Vec<EndorsementFile>,
     missing: Vec<MissingBundle>,
@@ -106,13 +109,21 @@ impl Bundles {
                 && log.get_running().is_none()
                 && log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing()),
         };
-        if self.is_sweeping || self.swept_scope.as_ref() == Some(&scope) {
+        let is_scrub_due = context.now >= self.verify_at;
+        if self.is_sweeping || (!is_scrub_due && self.swept_scope.as_ref() == Some(&scope)) {
             return;
         }
-        // Reading every bundle is expensive, so it happens once per start and per sharing.
+        // Reading every bundle is expensive, so a new log entry alone does not cause it.
         let previous_scope = self.swept_scope.replace(scope.clone());
-        let is_verification_due = scope.is_deletion_allowed
+        let is_verification_due = is_scrub_due
+            || scope.is_deletion_allowed
             || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
+        if is_verification_due {
+            self.verify_at = context.now + SCRUB_INTERVAL;
+        }
+        self.endorsed_roots.retain(|root| scope.live_roots.contains(root));
+        self.endorsed_roots.extend(self.files.iter().map(|file| file.root));
+        let held_roots = Vec::from_iter(self.endorsed_roots.iter().chain(&scope.recovered_roots).copied());
         let live: Vec<_> =
             live.iter().map(|sharing| (sharing.get_root(), sharing.get_sharing().clone())).collect();
         let copy_count = count_copies(&context.genesis.committee);
@@ -120,7 +131,9 @@ impl Bundles {
         context.spawn_job(JobQueue::Arithmetic, move |store| {
             let files = EndorsementFile::list_files(store)?;
             let missing = is_verification_due
-                .then(|| sweep_bundles(store, &files, &live, &scope, copy_count))
+                .then(|| {
+                    sweep_bundles(store, &files, &live, &held_roots, scope.is_deletion_allowed, copy_count)
+                })
                 .transpose()?;
             Ok(CeremonyResult::BundlesSwept(SweptBundles { files, missing }))
         });
@@ -164,20 +177,21 @@ impl Bundles {
     }
 }
 
-/// Restores the copies of the bundles of each sharing of `live` that is endorsed or recovered, and returns the bundles
-/// that have no intact one. If `scope` allows it, it deletes the blobs of the bundles of sharings outside `live`.
+/// Restores the copies of the bundles of each sharing of `live` that is in `files` or `held_roots`, and returns the
+/// bundles that have no intact one. If `is_deletion_allowed`, it deletes the blobs of the bundles of sharings outside `live`.
 fn sweep_bundles(
     store: &dyn Store,
     files: &[EndorsementFile],
     live: &[(Hash, Arc<Sharing>)],
-    scope: &SweepScope,
+    held_roots: &[Hash],
+    is_deletion_allowed: bool,
     copy_count: usize,
 ) -> io::Result<Vec<MissingBundle>> {
     let (mut obsolete_names, mut missing) =
         (BTreeSet::from_iter(store.list_blobs(BUNDLE_PREFIX)?), Vec::new());
     for (root, sharing) in live {
         let files: Vec<_> = files.iter().copied().filter(|file| file.root == *root).collect();
-        let is_holder = !files.is_empty() || scope.recovered_roots.contains(root);
+        let is_holder = !files.is_empty() || held_roots.contains(root);
         for (receiver, id) in sharing.get_transcript().into_iter().flat_map(ObjectId::iterate_bundles) {
             if is_holder && !restore_copies(store, id, &files, copy_count)? {
                 missing.push(MissingBundle { root: *root, receiver, id });
@@ -191,7 +205,7 @@ fn sweep_bundles(
         }
     }
     // A common part may belong to a bundle that is being downloaded.
-    obsolete_names.retain(|name| scope.is_deletion_allowed && (missing.is_empty() || !is_common_name(name)));
+    obsolete_names.retain(|name| is_deletion_allowed && (missing.is_empty() || !is_common_name(name)));
     obsolete_names.iter().try_for_each(|name| store.delete_blob(name))?;
     Ok(missing)
 }

@@ -1,5 +1,6 @@
 //! The state that the entries of the control log produce, without I/O.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pelagic_certificate::CertificateBody;
@@ -42,7 +43,8 @@ pub(crate) enum AppliedChange {
 
 pub(crate) struct AppliedLog {
     id: ControlLogId,
-    file: LogFile,
+    /// The file of each log of `epochs`.
+    files: BTreeMap<ControlLogId, LogFile>,
     epochs: Epochs,
     unfinished: Option<UnfinishedCeremony>,
     refreshes: RefreshHistory,
@@ -73,7 +75,7 @@ impl AppliedLog {
     pub(super) fn new(context: &Context) -> Self {
         let mut log = Self {
             id: ControlLogId::GENESIS,
-            file: LogFile { committee: Hash::ZERO, sharing: Hash::ZERO, decisions: Vec::new() },
+            files: BTreeMap::new(),
             epochs: Epochs::default(),
             unfinished: None,
             refreshes: RefreshHistory::default(),
@@ -92,8 +94,10 @@ impl AppliedLog {
         self.id
     }
 
-    pub(super) fn get_file(&self) -> &LogFile {
-        &self.file
+    /// Returns the files of the logs from that of the final height on, ascending. The empty genesis log has none.
+    pub fn list_files(&self) -> Vec<(ControlLogId, LogFile)> {
+        let files = self.files.clone().into_iter();
+        files.filter(|(log, file)| *log != ControlLogId::GENESIS || !file.decisions.is_empty()).collect()
     }
 
     /// Returns the files that store `decision`, whose value is `entry`.
@@ -102,7 +106,7 @@ impl AppliedLog {
         decision: &QuorumCertificate,
         entry: &Entry,
     ) -> Vec<(ControlLogId, LogFile)> {
-        let mut files = vec![(self.id, self.file.clone())];
+        let mut files = vec![(self.id, self.files[&self.id].clone())];
         files[0].1.decisions.push(decision.clone());
         if let Some((committee, sharing)) = self.find_successor(entry) {
             files.push((
@@ -214,6 +218,7 @@ impl AppliedLog {
     /// Forgets the committees before that of `log`.
     pub fn retire_epochs(&mut self, log: ControlLogId) {
         self.epochs.remove_before(log.min(self.id));
+        self.files.retain(|id, _| self.epochs.find_epoch(*id).is_some());
     }
 
     pub fn enable_refreshed_sharing(&mut self, log: ControlLogId) {
@@ -267,7 +272,7 @@ impl AppliedLog {
         receivers: Option<Arc<Committee>>,
     ) {
         self.last_decision = Some(decision.clone());
-        self.file.decisions.push(decision);
+        self.files.entry(self.id).and_modify(|file| file.decisions.push(decision));
         self.epochs.record_entry(&entry);
         self.group_key = entry.get_activation().map(|activation| activation.group_key).or(self.group_key);
         if let Some((committee, sharing)) = self.find_successor(&entry) {
@@ -302,7 +307,7 @@ impl AppliedLog {
         committee: Arc<Committee>,
         sharing: Hash,
     ) {
-        self.file = LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() };
+        self.files.insert(id, LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() });
         (self.id, self.unfinished, self.has_carried_over) = (id, None, false);
         self.refreshes = RefreshHistory::default();
         self.succession.start_log(id, committee.clone(), sharing);

@@ -54,11 +54,8 @@ impl Replay {
                 id == replay.applied.get_id() || id <= *certified_logs.end(),
             )?;
         }
-        // A log without entries would otherwise stay corrupt until its first decision.
-        let id = replay.applied.get_id();
-        if stored.contains(&id) && LogFile::read_from(store, id)?.is_none() {
-            replay.applied.get_file().write_to(store, id)?;
-        }
+        // A crash can separate a seal from the file of the log that it starts.
+        replay.applied.list_files().iter().try_for_each(|(id, file)| file.write_to(store, *id))?;
         Ok(replay)
     }
 

@@ -121,6 +121,22 @@ impl Objects {
         });
     }
 
+    /// Replaces the missing or corrupt blob of `id`, if that object is loaded, the genesis committee or in `committees`.
+    pub fn restore_object<'a>(
+        &self,
+        context: &mut Context,
+        id: ObjectId,
+        committees: impl Iterator<Item = &'a Arc<Committee>>,
+    ) {
+        let mut committees = committees.cloned().chain([context.genesis.committee.clone()]);
+        let committee = committees.find(|committee| ObjectId::Committee(committee.get_root()) == id);
+        if let Some(object) = self.find_by_id(&id).cloned().or(committee.map(Object::Committee)) {
+            context.spawn_job(JobQueue::Storage, move |store| {
+                EncodedObject::from_object(id, &object).map_or(Ok(()), |encoded| encoded.write_to(store))
+            });
+        }
+    }
+
     /// Requests the needed objects, from one of `likely_holders` unless a holder is known.
     pub fn fetch_absent(
         &mut self,

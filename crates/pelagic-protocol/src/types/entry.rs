@@ -180,6 +180,11 @@ impl BorshDeserialize for Entry {
 }
 
 impl OpenHeader {
+    /// Returns the root of the source sharing, if the ceremony is a refresh.
+    pub fn find_refresh_source(&self) -> Option<Hash> {
+        (self.kind == CeremonyKind::Refresh).then_some(self.source)
+    }
+
     /// Returns the root of the source sharing, which a genesis lacks.
     pub fn get_source(&self) -> Option<Hash> {
         (self.kind != CeremonyKind::Genesis).then_some(self.source)

@@ -71,6 +71,12 @@ impl Sharing {
         [TAG_V2, TAG_V1].into_iter().any(|tag| Hash::compute_tagged(tag, &encoded) == *root)
     }
 
+    /// Returns the hash of the Open in the preimage of `root`, unless version 0.1 made that. It decodes no point.
+    pub(crate) fn find_open_hash(root: &Hash, encoded: &[u8]) -> Option<Hash> {
+        let record: SharingRecord = borsh::from_slice(encoded).ok()?;
+        (Hash::compute_tagged(TAG_V2, &encoded) == *root).then_some(record.transcript.open_hash)
+    }
+
     /// Decodes the preimage of `root`.
     pub(crate) fn decode(
         root: &Hash,

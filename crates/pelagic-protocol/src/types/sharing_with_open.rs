@@ -7,7 +7,6 @@ use super::entry::{Entry, Open};
 use super::identifiers::{CeremonyId, ControlLogId};
 use super::identity_table::IdentityTable;
 use super::object::{Object, ObjectId, ObjectKind};
-use super::report::CeremonyKind;
 use super::sharing::Sharing;
 
 #[derive(Clone)]
@@ -67,8 +66,7 @@ impl SharingWithOpen {
 
     /// Returns the root of the source sharing, if a refresh made this one.
     pub fn find_refresh_source(&self) -> Option<Hash> {
-        let header = self.get_open()?.header;
-        (header.kind == CeremonyKind::Refresh).then_some(header.source)
+        self.get_open()?.header.find_refresh_source()
     }
 
     /// Returns whether this sharing has served an epoch before that of `log`.

@@ -2,6 +2,7 @@
 
 use std::io::{self, SeekFrom};
 
+use pelagic_certificate::Certificate;
 use zeroize::Zeroizing;
 
 /// Public files and certificate history. Names match `[a-z0-9-]+`; each namespace is separate.
@@ -57,6 +58,11 @@ pub fn locate_range(blob_size: u64, start: SeekFrom, size: usize) -> Option<u64>
 /// Like [`Store::read_blob`], but treats a corrupt blob as missing.
 pub(crate) fn read_intact_blob(store: &dyn Store, name: &str) -> io::Result<Option<Vec<u8>>> {
     Ok(tolerate_error(store.read_blob(name), io::ErrorKind::InvalidData)?.flatten())
+}
+
+/// Returns the final certificate of `height`, unless the history lacks it.
+pub fn read_stored_certificate(store: &dyn Store, height: u64) -> io::Result<Option<Certificate>> {
+    Ok(store.read_history(height, 1)?.first().and_then(|encoded| Certificate::decode(encoded).ok()))
 }
 
 /// Turns an error of this `kind` into `None`.

@@ -6,7 +6,9 @@ use crate::context::{Context, RootContext};
 use crate::finality::Ledger;
 use crate::io::{Effect, Event};
 use crate::replica::{ControlState, Replica};
-use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery};
+use crate::sync::{
+    Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery, Scrubber,
+};
 use crate::timer::Timer;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use crate::types::message::{Lane, PeerStatus, Request};
@@ -34,6 +36,7 @@ enum Publication {
 pub(super) struct CatchUp {
     pub history: HistorySync,
     pub genesis_seal: GenesisSealSync,
+    pub scrubber: Scrubber,
     recovery: Option<Recovery>,
     claim: Option<LogClaim>,
     /// Since when a height has been certified beyond the epoch of this log.
@@ -46,6 +49,7 @@ impl CatchUp {
         Self {
             history: HistorySync::default(),
             genesis_seal: GenesisSealSync::default(),
+            scrubber: Scrubber::default(),
             recovery: Some(Recovery::new(context)),
             claim: None,
             outdated_at: None,
@@ -133,6 +137,7 @@ impl CatchUp {
         self.claim.take_if(|claim| claim.position <= head || now >= claim.expires_at);
         let claimant = self.claim.as_ref().map(|claim| claim.claimant);
         self.genesis_seal.fetch_seal(context, downloader, ledger, head.log, claimant);
+        self.scrubber.advance_scrub(context, log, objects, downloader);
         if let Some(certificate) = ledger.find_epoch_certificate()
             && let certified_log = ControlLogId::from_epoch(certificate.body.epoch)
             && certified_log > head.log
@@ -147,10 +152,10 @@ impl CatchUp {
         }
         let is_outdated = self.outdated_at.is_some_and(|(log, _)| log == head.log);
         let (poll, epoch) = (self.recovery.as_ref().map(Recovery::get_poll), log.get_current_epoch());
-        // The keys of a committee that is gone could sign anything.
-        if poll.is_none_or(|poll| poll.has_quorum(epoch)) {
-            let is_behind = head < signer.get_checkpoint().head
-                || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
+        // The keys of a committee that is gone could decide a new position. One below the checkpoint is only repaired.
+        let was_decided = head < signer.get_checkpoint().head;
+        if was_decided || poll.is_none_or(|poll| poll.has_quorum(epoch)) {
+            let is_behind = was_decided || poll.is_some_and(|poll| poll.is_log_behind(epoch, head));
             if log.is_head_undecided() && (is_outdated || is_behind || claimant.is_some()) {
                 let download = Download::new(context, Request::Decision(head), Priority::Finality, claimant);
                 if downloader.require_item(download) != Progress::Pending

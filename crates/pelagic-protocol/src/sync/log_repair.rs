@@ -1,0 +1,91 @@
+//! Fetches the decisions of an ended epoch's control log whose file is corrupt (R6).
+
+use std::io;
+use std::sync::Arc;
+
+use super::download::{Download, Priority};
+use super::downloader::Downloader;
+use super::objects::Objects;
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::types::bytes::{Bytes, Hash};
+use crate::types::committee::Committee;
+use crate::types::entry::Entry;
+use crate::types::genesis::Genesis;
+use crate::types::identifiers::{ControlLogId, LogPosition};
+use crate::types::log_file::LogFile;
+use crate::types::message::Request;
+use crate::types::misbehavior::Misbehavior;
+use crate::types::object::{ObjectId, ObjectKind};
+use crate::types::statement::QuorumCertificate;
+use crate::types::store::{Store, read_stored_certificate};
+
+pub(crate) struct LogRepair {
+    log: ControlLogId,
+    file: LogFile,
+    committee: Option<Arc<Committee>>,
+    /// Whether the last Open of `file` is that of a refresh.
+    is_refreshing: bool,
+}
+
+impl LogRepair {
+    /// Takes the committee of `log` from the first certificate of its epoch. Returns `None` if the history lacks that.
+    pub fn read_from(store: &dyn Store, genesis: &Genesis, log: ControlLogId) -> io::Result<Option<Self>> {
+        let roots = match log.get_epoch() {
+            Some(epoch) => read_stored_certificate(store, genesis.schedule.compute_first_height(epoch))?
+                .map(|first| (Bytes(first.body.committee_root), Bytes(first.body.transcript_root))),
+            None => Some((genesis.committee.get_root(), Hash::ZERO)),
+        };
+        let file = roots.map(|(committee, sharing)| LogFile { committee, sharing, decisions: Vec::new() });
+        Ok(file.map(|file| Self { log, file, committee: None, is_refreshing: false }))
+    }
+
+    /// Returns the first position without a decision.
+    pub fn get_head(&self) -> LogPosition {
+        LogPosition { log: self.log, index: self.file.decisions.len() as u32 }
+    }
+
+    /// Requires what is missing next. Once the last decision seals the log, it writes the file and returns `Some`.
+    pub fn poll_repair(
+        &mut self,
+        context: &mut Context,
+        objects: &mut Objects,
+        downloader: &mut Downloader,
+    ) -> Option<()> {
+        self.committee = Committee::extract(
+            &objects.request_in_background(context, ObjectId::Committee(self.file.committee))?,
+        );
+        if let Some((_, hash)) = self.file.decisions.last().and_then(QuorumCertificate::get_decision) {
+            let entry = Entry::extract(&objects.request_in_background(context, ObjectId::Entry(hash))?)?;
+            if let Some(header) = entry.get_open_header() {
+                self.is_refreshing = header.find_refresh_source().is_some();
+            }
+            if *entry == Entry::CarryOver || (entry.get_activation().is_some() && !self.is_refreshing) {
+                let (log, file) = (self.log, self.file.clone());
+                context.spawn_job(JobQueue::Storage, move |store| file.write_to(store, log));
+                return Some(());
+            }
+        }
+        downloader.require_item(Download::new(
+            context,
+            Request::Decision(self.get_head()),
+            Priority::Backfill,
+            None,
+        ));
+        None
+    }
+
+    /// Verifies and appends the decision of [`Self::get_head`] in `payload`.
+    pub fn handle_response(&mut self, context: &mut Context, payload: &[u8]) -> Result<(), Misbehavior> {
+        let (head, decision) = (self.get_head(), borsh::from_slice::<QuorumCertificate>(payload)?);
+        if decision.get_decision().is_none_or(|(position, _)| position != head) {
+            return Err(Misbehavior::MismatchedResponse(Request::Decision(head)));
+        }
+        if let Some(committee) = &self.committee {
+            self.file
+                .decisions
+                .push(context.get_hasher().verify_quorum(decision, committee, None)?.into_inner());
+        }
+        Ok(())
+    }
+}

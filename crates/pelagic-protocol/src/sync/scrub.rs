@@ -1,0 +1,165 @@
+//! Verifies the stored control logs and the objects that they name, and replaces what is missing or corrupt (R6).
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use super::downloader::Downloader;
+use super::log_repair::LogRepair;
+use super::objects::Objects;
+use crate::context::Context;
+use crate::job::{JobQueue, JobResult};
+use crate::reconfiguration::ControlLog;
+use crate::types::bytes::Hash;
+use crate::types::entry::Entry;
+use crate::types::genesis::Genesis;
+use crate::types::identifiers::{ControlLogId, LogPosition};
+use crate::types::log_file::LogFile;
+use crate::types::object::{EncodedObject, ObjectId};
+use crate::types::store::Store;
+
+/// The interval at which the live logs, objects, bundles and the genesis seal are verified.
+pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
+/// How many logs of ended epochs each pass verifies.
+const PAST_LOG_COUNT: usize = 4;
+
+/// What a pass has found missing or corrupt.
+#[derive(Default)]
+pub(crate) struct Damage {
+    live_objects: BTreeSet<ObjectId>,
+    /// No current member may have followed their epochs, so each is requested only until the next pass.
+    past_objects: BTreeSet<ObjectId>,
+    past_logs: Vec<LogRepair>,
+    /// The lowest past log of the next pass.
+    next_log: ControlLogId,
+}
+
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    /// `None` until the first pass has ended.
+    damage: Option<Damage>,
+    is_job_running: bool,
+    next_pass_at: Duration,
+}
+
+impl Scrubber {
+    /// Returns whether the last pass found the live logs and objects intact, or they have been replaced since.
+    pub fn is_intact(&self) -> bool {
+        self.damage.as_ref().is_some_and(|damage| damage.live_objects.is_empty())
+    }
+
+    /// Starts a pass if one is due, and continues the repairs.
+    pub fn advance_scrub(
+        &mut self,
+        context: &mut Context,
+        log: &ControlLog,
+        objects: &mut Objects,
+        downloader: &mut Downloader,
+    ) {
+        if !self.is_job_running && context.now >= self.next_pass_at {
+            (self.is_job_running, self.next_pass_at) = (true, context.now + SCRUB_INTERVAL);
+            let (live_files, genesis) = (log.list_files(), context.genesis.clone());
+            let next_log = self.damage.as_ref().map(|damage| damage.next_log).unwrap_or_default();
+            context.spawn_job(JobQueue::Storage, move |store| {
+                find_damage(store, &genesis, &live_files, next_log).map(JobResult::Scrubbed)
+            });
+        }
+        let Some(damage) = &mut self.damage else { return };
+        damage.live_objects.retain(|id| objects.request_by_id(context, *id, None).is_none());
+        damage.past_objects.retain(|id| objects.request_in_background(context, *id).is_none());
+        damage.past_logs.retain_mut(|repair| repair.poll_repair(context, objects, downloader).is_none());
+    }
+
+    /// Must be called for each [`JobResult::Scrubbed`].
+    pub fn handle_damage(
+        &mut self,
+        context: &mut Context,
+        log: &ControlLog,
+        objects: &Objects,
+        damage: Damage,
+    ) {
+        for id in damage.live_objects.union(&damage.past_objects) {
+            objects.restore_object(context, *id, log.iterate_committees());
+        }
+        (self.damage, self.is_job_running) = (Some(damage), false);
+    }
+
+    /// Returns the repair that awaits the decision of `position`.
+    pub fn find_repair(&mut self, position: LogPosition) -> Option<&mut LogRepair> {
+        self.damage.as_mut()?.past_logs.iter_mut().find(|repair| repair.get_head() == position)
+    }
+}
+
+/// Rewrites each of the ascending `live_files` unless it is intact, and verifies the past logs from `next_log` on.
+fn find_damage(
+    store: &dyn Store,
+    genesis: &Genesis,
+    live_files: &[(ControlLogId, LogFile)],
+    next_log: ControlLogId,
+) -> io::Result<Damage> {
+    let (mut damage, mut visited) = (Damage::default(), BTreeSet::new());
+    let Some((oldest_live_log, _)) = live_files.first() else { return Ok(damage) };
+    for (log, file) in live_files {
+        file.write_to(store, *log)?;
+        damage.live_objects.extend(list_damaged_objects(store, file, &mut visited)?);
+    }
+    let stored_logs = LogFile::list_logs(store)?.into_iter();
+    let mut past_logs = stored_logs.filter(|log| (next_log..*oldest_live_log).contains(log));
+    for log in past_logs.by_ref().take(PAST_LOG_COUNT) {
+        match LogFile::read_from(store, log)? {
+            Some(file) => damage.past_objects.extend(list_damaged_objects(store, &file, &mut visited)?),
+            None => damage.past_logs.extend(LogRepair::read_from(store, genesis, log)?),
+        }
+    }
+    damage.next_log = past_logs.next().unwrap_or_default();
+    Ok(damage)
+}
+
+/// Returns the missing or corrupt objects that `file` names, directly or through others, except those in `visited`.
+fn list_damaged_objects(
+    store: &dyn Store,
+    file: &LogFile,
+    visited: &mut BTreeSet<ObjectId>,
+) -> io::Result<Vec<ObjectId>> {
+    let (mut pending, mut damaged) = (vec![ObjectId::Committee(file.committee)], Vec::new());
+    pending.extend((file.sharing != Hash::ZERO).then_some(ObjectId::Sharing(file.sharing)));
+    pending.extend(
+        file.decisions.iter().filter_map(|decision| Some(ObjectId::Entry(decision.get_decision()?.1))),
+    );
+    while let Some(id) = pending.pop() {
+        if !visited.insert(id) {
+            continue;
+        }
+        match EncodedObject::read_from(store, id)? {
+            Some(encoded) => {
+                // It may have come from an endorsement file.
+                encoded.write_to(store)?;
+                pending.extend(list_references(id, &encoded.into_bytes()));
+            }
+            None => damaged.push(id),
+        }
+    }
+    Ok(damaged)
+}
+
+/// Returns the objects that every holder of the object `id` also stores.
+fn list_references(id: ObjectId, encoded: &[u8]) -> Vec<ObjectId> {
+    let mut references = Vec::new();
+    match id {
+        ObjectId::Sharing(root) => {
+            references.extend(Sharing::find_open_hash(&root, encoded).map(ObjectId::Entry))
+        }
+        ObjectId::Entry(_) if let Ok(entry) = borsh::from_slice::<Entry>(encoded) => {
+            references.extend(
+                entry.get_activation().map(|activation| ObjectId::Sharing(activation.transcript_root)),
+            );
+            if let Some(header) = entry.get_open_header() {
+                references.push(ObjectId::Committee(header.receivers));
+                references.extend(header.identity_table.map(ObjectId::IdentityTable));
+                references.extend(header.find_refresh_source().map(ObjectId::Sharing));
+            }
+        }
+        _ => {}
+    }
+    references
+}
