@@ -131,6 +131,18 @@ pub fn load_ceremony(
     }
 }
 
+/// Follows the refreshes of `log` from the sharing `root`, which a jump may have taken from any certificate, back to the
+/// epoch's first sharing or to a missing one.
+fn find_first_sharing(store: &dyn Store, log: ControlLogId, mut root: Hash) -> io::Result<Hash> {
+    while let Some(sharing) =
+        tolerate_error(Sharing::read_from(store, root, Origin::OwnStore), io::ErrorKind::NotFound)?
+        && sharing.ceremony.log == log
+    {
+        root = sharing.previous_root;
+    }
+    Ok(root)
+}
+
 /// Returns the committee and ceremonies of `epoch`, if this validator followed that epoch and its blobs are intact.
 pub fn read_epoch_report(
     store: &dyn Store,
@@ -146,19 +158,17 @@ pub fn read_epoch_report(
     let members = EncodedObject::read_from(store, ObjectId::Committee(file.committee))?;
     let Some((members, mut ceremonies)) = members.zip(read_ceremonies(&file)?) else { return Ok(None) };
     // The epoch's first sharing usually comes from the preceding log, and from an earlier one after a carry-over.
-    let is_origin = |report: &CeremonyReport| report.transcript_root == Some(file.sharing);
-    if !ceremonies.iter().any(is_origin) {
-        let preceding = LogFile::read_from(store, log - 1)?.map(|file| read_ceremonies(&file)).transpose()?;
-        let mut origin = preceding.flatten().into_iter().flatten().find(is_origin);
-        if origin.is_none() {
-            let entries = Sharing::read_from(store, file.sharing, Origin::OwnStore)
-                .and_then(|sharing| read_sharing_entries(store, file.sharing, &sharing));
-            origin =
-                build_reports(store, &tolerate_error(entries, io::ErrorKind::NotFound)?.unwrap_or_default())?
-                    .pop();
-        }
-        ceremonies.splice(..0, origin);
+    let first_root = find_first_sharing(store, log, file.sharing)?;
+    let preceding = LogFile::read_from(store, log - 1)?.map(|file| read_ceremonies(&file)).transpose()?;
+    let mut origin =
+        preceding.flatten().into_iter().flatten().find(|report| report.transcript_root == Some(first_root));
+    if origin.is_none() {
+        let entries = Sharing::read_from(store, first_root, Origin::OwnStore)
+            .and_then(|sharing| read_sharing_entries(store, first_root, &sharing));
+        let Some(entries) = tolerate_error(entries, io::ErrorKind::NotFound)? else { return Ok(None) };
+        origin = build_reports(store, &entries)?.pop();
     }
+    ceremonies.splice(..0, origin);
     Ok(Some(EpochReport {
         epoch,
         first_height: schedule.compute_first_height(epoch),

@@ -177,6 +177,9 @@ pub enum RosterError {
     Invalid(#[from] CommitteeError),
     #[error("the committee of epoch {epoch} is already fixed, with other members")]
     AlreadyFixed { epoch: u64 },
+    /// Only a certificate in the history can tell whether the members are the same. Retryable while there is none.
+    #[error("epoch {epoch} has ended, and its certificates are still being fetched; retry later")]
+    Historical { epoch: u64 },
     /// Retryable.
     #[error("the committee preceding epoch {epoch} is not sealed or not yet known here; retry later")]
     PredecessorUnknown { epoch: u64 },

@@ -64,6 +64,8 @@ pub(crate) enum JobResult {
     },
     /// The certificate in the history and a valid one from a peer, if they conflict.
     Audited(Option<[Certificate; 2]>),
+    /// Two certificates in the history conflict.
+    ConflictFound([Certificate; 2]),
     /// The evidence of a conflict is durable under this name.
     ConflictStored(String),
     EvidenceStored(EvidenceId),

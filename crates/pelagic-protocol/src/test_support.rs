@@ -218,6 +218,20 @@ impl Fixture {
         ledger
     }
 
+    /// Returns the start of member 0 with the anchor and an empty disk.
+    pub fn create_startup(&self) -> crate::Startup {
+        crate::Startup {
+            genesis: self.genesis.clone(),
+            keys: self.keys[0].clone(),
+            anchor: self.create_ledger().get_anchor().map(|anchor| (**anchor).clone()),
+            journal_records: Vec::new(),
+            history_ranges: Vec::new(),
+            retain_transcripts: false,
+            config: Default::default(),
+            seed: [0; 32],
+        }
+    }
+
     /// Returns epoch 0 with the sharing [`SHARING`].
     pub fn create_epochs(&self) -> Epochs {
         let mut epochs = Epochs::default();
@@ -323,7 +337,11 @@ impl Fixture {
 
     /// Returns the final certificate of `height` on branch 0.
     pub fn create_final(&self, height: u64) -> Verified<Certificate> {
-        let certificate = self.create_certificate(&self.create_block(height, 0, 0)).into_inner();
+        self.finalize_block(&self.create_block(height, 0, 0))
+    }
+
+    pub fn finalize_block(&self, block: &Block) -> Verified<Certificate> {
+        let certificate = self.create_certificate(block).into_inner();
         let receipt = sign_message(
             &self.group_secret,
             &Hasher::new(self.genesis.clone()).hash_receipt(&certificate.body),

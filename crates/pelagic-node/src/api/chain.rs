@@ -10,15 +10,18 @@ use std::time::{Duration, SystemTime};
 
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body, Bytes, Incoming};
-use hyper::header::{ALLOW, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue, WWW_AUTHENTICATE};
+use hyper::header::{
+    ALLOW, AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue, IF_NONE_MATCH, WWW_AUTHENTICATE,
+};
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use pelagic_certificate::Certificate;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{ApiError, create_connection_builder};
+use pelagic_protocol::types::store::read_stored_certificate;
 use pelagic_protocol::{
-    Block, BlockError, Hash, PublicIdentity, RosterError, Store, Submission, check_peer_address,
+    Block, BlockError, Orphan, PublicIdentity, RosterError, Store, Verdict, check_peer_address,
 };
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
@@ -79,6 +82,11 @@ impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let error = match refusal {
             Refusal::Malformed(error) => return create_malformed_error(error),
+            Refusal::Exists { epoch } => {
+                let message =
+                    format!("If-None-Match is *, and this node already stores a roster of epoch {epoch}");
+                return Self::new(StatusCode::PRECONDITION_FAILED, "roster_exists", message);
+            }
             Refusal::Stopped => return Stopped.into(),
             Refusal::Rejected(error) => error,
         };
@@ -86,6 +94,7 @@ impl From<Refusal> for ApiError {
             RosterError::PredecessorUnknown { .. } | RosterError::IdentityTableLoading { .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "predecessor_unknown")
             }
+            RosterError::Historical { .. } => (StatusCode::SERVICE_UNAVAILABLE, "history_unavailable"),
             RosterError::AlreadyFixed { .. } => (StatusCode::CONFLICT, "roster_fixed"),
             _ => (StatusCode::UNPROCESSABLE_ENTITY, "invalid_roster"),
         };
@@ -199,7 +208,10 @@ impl ChainApi {
             Some(suffix) => match suffix.strip_suffix("/candidates") {
                 Some(epoch) if head.method == Method::POST => self.check_candidates(epoch, body).await,
                 Some(_) => return refuse_method("POST"),
-                None if head.method == Method::PUT => self.submit_roster(suffix, body).await,
+                None if head.method == Method::PUT => {
+                    let may_replace = head.headers.get(IF_NONE_MATCH).is_none_or(|value| value != "*");
+                    self.submit_roster(suffix, body, may_replace).await
+                }
                 None if head.method == Method::GET => self.read_roster(suffix).await,
                 None => return refuse_method("GET, PUT"),
             },
@@ -227,17 +239,20 @@ impl ChainApi {
         let block: Block = serde_json::from_slice(&read_body(body, MAX_BLOCK_SIZE).await?)
             .map_err(create_malformed_error)?;
         let arrival = SystemTime::now();
-        let conflict = match self.driver.submit_block(block).await?.map_err(convert_block_error)? {
-            Submission::Accepted { .. } => None,
-            Submission::Orphaned { final_height, final_block_hash } => Some((final_height, final_block_hash)),
-            Submission::Historical => {
-                let final_hash = self.read_final_hash(block.height).await?;
-                final_hash.filter(|hash| *hash != block.block_hash).map(|hash| (block.height, hash))
+        let submission = self.driver.submit_block(block).await?.map_err(convert_block_error)?;
+        let orphan = match submission.verdict {
+            Verdict::Accepted => None,
+            Verdict::Orphaned(orphan) => Some(orphan),
+            Verdict::Historical => {
+                Orphan::from_final_sibling(block, &self.read_certificate(block.height).await?.body)
             }
         };
-        self.feed.observe_block(block.height, conflict.map(|(final_height, _)| final_height));
+        self.feed.observe_block(block.height, orphan.map(|orphan| orphan.final_height));
         let mut reply = json!({"height": block.height, "block_hash": block.block_hash});
-        if let Some((final_height, final_block_hash)) = conflict {
+        if submission.is_contested {
+            reply["other_version_can_become_final"] = true.into();
+        }
+        if let Some(Orphan { final_height, final_block_hash, .. }) = orphan {
             reply["can_become_final"] = false.into();
             reply["final_block_height"] = final_height.into();
             reply["final_block_hash"] = json!(final_block_hash);
@@ -247,16 +262,20 @@ impl ChainApi {
         Ok(reply)
     }
 
-    /// Returns the hash of the block at `height` in the history, unless that is still to be backfilled.
-    async fn read_final_hash(&self, height: u64) -> Result<Option<Hash>, Stopped> {
+    /// Returns the certificate of the final `height`, or a retryable error while the history lacks it.
+    async fn read_certificate(&self, height: u64) -> Result<Certificate, ApiError> {
         let store = self.store.clone();
-        let result =
-            tokio::task::spawn_blocking(move || store.read_history(height, 1)).await.map_err(|_| Stopped)?;
-        let stored = result
+        let task = tokio::task::spawn_blocking(move || read_stored_certificate(&*store, height));
+        let stored = task
+            .await
+            .map_err(|_| Stopped)?
             .map_err(|error| self.driver.stop_node(Err(NodeError::Storage(error))))
             .map_err(|()| Stopped)?;
-        let certificate = stored.first().and_then(|encoded| Certificate::decode(encoded).ok());
-        Ok(certificate.map(|certificate| pelagic_protocol::Bytes(certificate.body.block_hash)))
+        stored.ok_or_else(|| {
+            let message =
+                format!("height {height} is final, but its certificate is still being fetched; retry later");
+            ApiError::unavailable("history_unavailable", message)
+        })
     }
 
     async fn check_candidates(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {
@@ -287,10 +306,13 @@ impl ChainApi {
         })
     }
 
-    async fn submit_roster(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {
+    async fn submit_roster(&self, epoch: &str, body: Incoming, may_replace: bool) -> Result<Value, ApiError> {
         let epoch = parse_epoch(epoch)?;
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
-        self.rosters.clone().submit_roster(epoch, read_body(body, MAX_ROSTER_SIZE).await?).await?;
+        self.rosters
+            .clone()
+            .submit_roster(epoch, read_body(body, MAX_ROSTER_SIZE).await?, may_replace)
+            .await?;
         Ok(json!({"epoch": epoch}))
     }
 }

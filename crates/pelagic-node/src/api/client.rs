@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_http::{ApiError, Host};
+use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -104,12 +105,19 @@ impl Host for ClientApiHost {
 
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
         let read_report = move |store: &dyn Store, genesis: &Genesis| {
-            Ok(read_epoch_report(store, &genesis.schedule, epoch)?.map(|report| json!(report)))
+            Ok(match read_epoch_report(store, &genesis.schedule, epoch)? {
+                Some(report) => Ok(json!(report)),
+                None if LogFile::list_logs(store)?.iter().any(|log| log.get_epoch() == Some(epoch)) => {
+                    let message = format!("the record of epoch {epoch} is still being fetched; retry later");
+                    Err(ApiError::unavailable("history_unavailable", message))
+                }
+                None => Err(ApiError::not_found(
+                    "unknown_epoch",
+                    format!("this node has no record of epoch {epoch}"),
+                )),
+            })
         };
-        let report = self.read_store(read_report).await?;
-        report.ok_or_else(|| {
-            ApiError::not_found("unknown_epoch", format!("this node has no record of epoch {epoch}"))
-        })
+        self.read_store(read_report).await?
     }
 
     async fn get_members(&self) -> Result<Value, ApiError> {

@@ -3,8 +3,9 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use pelagic_protocol::{Block, BlockError, Bytes, RosterError};
-use pelagic_test_support::{assert_header_limits, fetch_url, wait_until};
+use pelagic_node::files::write_anchor_file;
+use pelagic_protocol::{Block, BlockError, Bytes, Effect, RosterError, Verdict, compute_committee_root};
+use pelagic_test_support::{TestChain, assert_header_limits, fetch_url, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::{Network, ScriptedNode, TOKEN, assert_closed, send_request};
@@ -193,4 +194,81 @@ fn stores_accepted_rosters_and_resubmits_them_after_a_crash() {
     let (epoch, roster) = node.lock_script().rosters[0].clone();
     assert_eq!((epoch, roster.get_members()), (1, &members[..]));
     assert_eq!(std::fs::read_dir(member.config.data_directory.join("rosters")).unwrap().count(), 1);
+}
+
+/// Starts member 0 with only `height` of `chain` in its history.
+fn start_with_height(network: &Network, chain: &TestChain, height: u64) -> ScriptedNode {
+    let config = &network.members[0].config;
+    write_anchor_file(&config.anchor_file, &chain.anchor).unwrap();
+    let node = ScriptedNode::start(config);
+    node.emit_effect(Effect::StoreHistory(vec![chain.sign_height(height)]));
+    wait_until(|| node.lock_script().effects.is_empty());
+    node
+}
+
+#[test]
+fn compares_a_block_of_a_final_height_with_the_history_or_asks_for_a_retry() {
+    let (network, chain) = (Network::create(), TestChain::new(1, 4));
+    let node = start_with_height(&network, &chain, 2);
+    node.lock_script().block_verdict = Some(Verdict::Historical);
+    let submit_block =
+        |block: Block| network.members[0].call_chain_api("POST", "/v1/blocks", json!(block).to_string());
+    let body = chain.build_body(2);
+    let stored = Block {
+        height: 2,
+        round: body.round,
+        block_hash: Bytes(body.block_hash),
+        parent_hash: Bytes(body.parent_hash),
+    };
+    assert_eq!(submit_block(stored), (200, json!({"height": 2, "block_hash": stored.block_hash})));
+    for block in [
+        Block { block_hash: BLOCK.block_hash, ..stored },
+        Block { parent_hash: BLOCK.parent_hash, ..stored },
+        Block { round: BLOCK.round, ..stored },
+    ] {
+        assert_eq!(submit_block(block).1["can_become_final"], false, "{block:?}");
+    }
+    assert_error(submit_block(BLOCK), 503, "history_unavailable", "height 1");
+}
+
+#[test]
+fn compares_the_roster_of_an_ended_epoch_with_the_history_or_asks_for_a_retry() {
+    let (network, mut chain) = (Network::create(), TestChain::new(1, 4));
+    let members = network.list_identities();
+    chain.committee_root = compute_committee_root(&members).0;
+    let node = start_with_height(&network, &chain, 101);
+    let submit_roster = |epoch: u64, members: &[_]| {
+        node.lock_script().roster_error = Some(RosterError::Historical { epoch });
+        let body = json!({"members": members}).to_string();
+        network.members[0].call_chain_api("PUT", &format!("/v1/rosters/{epoch}"), body)
+    };
+    assert_eq!(submit_roster(1, &members).0, 200);
+    assert_error(
+        submit_roster(1, &Vec::from_iter(members.iter().rev().cloned())),
+        409,
+        "roster_fixed",
+        "epoch 1",
+    );
+    assert_error(submit_roster(2, &members), 503, "history_unavailable", "epoch 2");
+}
+
+#[test]
+fn conditional_request_replaces_no_stored_roster() {
+    let network = Network::create();
+    let (member, mut members) = (&network.members[0], network.list_identities());
+    let _node = ScriptedNode::start(&member.config);
+    for expected in ["HTTP/1.1 200", "HTTP/1.1 412"] {
+        let body = json!({"members": members}).to_string();
+        let mut stream = TcpStream::connect(member.config.chain_listen).unwrap();
+        let head = format!("PUT /v1/rosters/1 HTTP/1.1\r\nauthorization: Bearer {TOKEN}\r\nif-none-match: *");
+        write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        assert_eq!(status_line, expected.as_bytes());
+        members.reverse();
+    }
+    assert_eq!(
+        member.call_chain_api("GET", "/v1/rosters/1", "").1,
+        json!({"members": network.list_identities()})
+    );
 }

@@ -115,6 +115,8 @@ impl Bundles {
         }
         // Reading every bundle is expensive, so a new log entry alone does not cause it.
         let previous_scope = self.swept_scope.replace(scope.clone());
+        // After a change, the sweep follows the pending writes of endorsement files. A scrub delays no ceremony.
+        let queue = if previous_scope.as_ref() == Some(&scope) { JobQueue::Storage } else { JobQueue::Arithmetic };
         let is_verification_due = is_scrub_due
             || scope.is_deletion_allowed
             || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);
@@ -128,7 +130,7 @@ impl Bundles {
             live.iter().map(|sharing| (sharing.get_root(), sharing.get_sharing().clone())).collect();
         let copy_count = count_copies(&context.genesis.committee);
         self.is_sweeping = true;
-        context.spawn_job(JobQueue::Arithmetic, move |store| {
+        context.spawn_job(queue, move |store| {
             let files = EndorsementFile::list_files(store)?;
             let missing = is_verification_due
                 .then(|| {

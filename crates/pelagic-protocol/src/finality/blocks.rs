@@ -2,16 +2,17 @@
 //!
 //! No earlier submission keeps a valid block out for good:
 //! - A finalization removes the branches and the rounds that it has ruled out.
-//! - A submission replaces the block with the same height and hash.
+//! - A submission replaces the block with the same height and hash, even if it is ruled out itself.
 //! - At the lowest height, a new block evicts the highest `(round, hash)`. The lowest stays, so all members converge.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::ledger::Ledger;
 use crate::config::{Config, Limits};
-use crate::types::block::{Block, BlockError, Submission};
-use crate::types::bytes::{Bytes, Hash};
+use crate::types::block::{Block, BlockError, Orphan, Verdict};
+use crate::types::bytes::Hash;
 use crate::types::identifiers::{Height, InstanceId};
+use crate::types::record::Record;
 use crate::types::statement::Value;
 
 pub(crate) struct Blocks {
@@ -19,8 +20,8 @@ pub(crate) struct Blocks {
     limits: Limits,
     /// In order of submission.
     by_height: BTreeMap<Height, Vec<Block>>,
-    /// Blocks that cannot become final, newest first, each with its [`Submission::Orphaned`].
-    orphans: VecDeque<(Hash, Submission)>,
+    /// The blocks above the final height that cannot become final, newest first.
+    orphans: VecDeque<Orphan>,
 }
 
 impl Blocks {
@@ -28,45 +29,68 @@ impl Blocks {
         Self { first_height, limits: config.limits, by_height: BTreeMap::new(), orphans: VecDeque::new() }
     }
 
-    /// Adds `block`, and returns `None` if it is new. `locks` are this validator's at that height.
+    /// Takes in `block`, and appends the changes to `records`. `locks` are this validator's at that height.
     pub fn submit_block(
         &mut self,
         ledger: &Ledger,
         block: Block,
         locks: &[Value],
-    ) -> Result<Option<Submission>, BlockError> {
+        records: &mut Vec<Record>,
+    ) -> Result<Verdict, BlockError> {
         let height = Height(block.height);
         if height < self.first_height {
             return Err(BlockError::BelowFirstHeight { height: height.0, first_height: self.first_height.0 });
         }
-        if let Some(orphaned) = self.detect_orphan(ledger, &block) {
-            return Ok(Some(orphaned));
+        let mut orphan = self.find_lost_branch(ledger, block);
+        let is_final = ledger.find_final(height).is_some();
+        if is_final || height <= ledger.get_reported_height() {
+            let otherwise = if is_final { Verdict::Accepted } else { Verdict::Historical };
+            return Ok(orphan.map_or(otherwise, Verdict::Orphaned));
+        }
+        if orphan.is_none() {
+            self.check_round(ledger, &block)?;
+            orphan = find_low_round(ledger, block);
+        }
+        if let Some(orphan) = orphan {
+            if !self.orphans.contains(&orphan) {
+                self.insert_orphan(orphan);
+                records.push(Record::Orphan(orphan));
+                self.prune_blocks(ledger);
+            }
+            return Ok(Verdict::Orphaned(orphan));
         }
         let siblings = self.get_blocks(height);
-        if siblings.contains(&block) || ledger.find_final(height).is_some() {
-            return Ok(Some(Submission::Accepted { sequence: 0 }));
+        if !siblings.contains(&block) {
+            if siblings.iter().all(|sibling| sibling.block_hash != block.block_hash) {
+                records.extend(self.reserve_capacity(ledger, &block, locks)?.map(Record::Eviction));
+            }
+            self.insert_block(block);
+            records.push(Record::Block(block));
         }
-        if height <= ledger.get_final_height() {
-            return Ok(Some(Submission::Historical));
-        }
-        self.check_round(ledger, &block)?;
-        if let Some(orphaned) = detect_low_round(ledger, &block) {
-            return Ok(Some(orphaned));
-        }
-        if siblings.iter().all(|sibling| sibling.block_hash != block.block_hash) {
-            self.reserve_capacity(ledger, &block, locks)?;
-        }
-        self.insert_block(block);
-        Ok(None)
+        Ok(Verdict::Accepted)
     }
 
-    /// Adds `block` without any check, as when it was accepted before a restart. It replaces a block with its hash.
+    /// Adds `block` without any check, as when it was accepted before a restart. It replaces a block or an orphan with
+    /// its hash, and restores the descendants that such an orphan has ruled out.
     pub fn insert_block(&mut self, block: Block) {
         let siblings = self.by_height.entry(Height(block.height)).or_insert_with(|| Vec::with_capacity(1));
         match siblings.iter_mut().find(|sibling| sibling.block_hash == block.block_hash) {
             Some(sibling) => *sibling = block,
             None => siblings.push(block),
         }
+        if self.remove_orphan(&block) {
+            self.restore_children(Height(block.height), block.block_hash);
+        }
+    }
+
+    /// Remembers `orphan` for its descendants. It replaces a block or an orphan with its hash.
+    pub fn insert_orphan(&mut self, orphan: Orphan) {
+        self.by_height
+            .entry(Height(orphan.block.height))
+            .and_modify(|siblings| siblings.retain(|sibling| sibling.block_hash != orphan.block.block_hash));
+        self.remove_orphan(&orphan.block);
+        self.orphans.truncate(self.limits.max_orphans - 1);
+        self.orphans.push_front(orphan);
     }
 
     /// Repeats the eviction of `block` after a restart.
@@ -76,24 +100,27 @@ impl Blocks {
             .and_modify(|siblings| siblings.retain(|sibling| sibling != block));
     }
 
-    /// Removes the blocks at final heights, and the branches and rounds that those have ruled out.
+    /// Removes the blocks at final heights, and the branches and rounds that those have ruled out. A branch that only a
+    /// mistaken version of the final block had ruled out is restored.
     pub fn prune_blocks(&mut self, ledger: &Ledger) {
-        let (next_height, mut height) = (ledger.get_final_height() + 1, Height(0));
-        while let Some(found_height) = self.by_height.range(height..).next().map(|(height, _)| *height) {
-            let mut blocks = self.by_height.remove(&found_height).unwrap_or_default();
-            let previous_count = blocks.len();
-            blocks.retain(|block| self.detect_orphan(ledger, block).is_none() && found_height >= next_height);
-            let is_unchanged = blocks.len() == previous_count;
-            self.by_height.extend((!blocks.is_empty()).then_some((found_height, blocks)));
-            if is_unchanged {
-                break;
-            }
-            height = found_height + 1;
+        let final_height = ledger.get_final_height();
+        self.by_height = self.by_height.split_off(&(final_height + 1));
+        self.orphans.retain(|orphan| orphan.block.height > final_height.0);
+        if let Some(value) = ledger.find_certified_value(final_height) {
+            self.restore_children(final_height, value.hash);
         }
-        self.by_height.retain(|_, blocks| {
-            blocks.retain(|block| detect_low_round(ledger, block).is_none());
-            !blocks.is_empty()
-        });
+        for block in Vec::from_iter(self.iterate_blocks().copied()) {
+            if let Some(orphan) = self.find_lost_branch(ledger, block).or(find_low_round(ledger, block)) {
+                self.insert_orphan(orphan);
+            }
+        }
+        self.by_height.retain(|_, blocks| !blocks.is_empty());
+    }
+
+    /// Returns the records from which a start restores the blocks and the orphans.
+    pub fn iterate_records(&self) -> impl Iterator<Item = Record> {
+        let orphans = self.orphans.iter().rev().copied().map(Record::Orphan);
+        self.iterate_blocks().copied().map(Record::Block).chain(orphans)
     }
 
     /// Returns the blocks of `instance` whose round exceeds `parent_round`, in order of submission.
@@ -138,65 +165,83 @@ impl Blocks {
         Ok(())
     }
 
-    /// Applies the limits to the new `block`, for which it may evict one that is not locked.
+    /// Applies the limits to the new `block`, and returns the unlocked block that it evicts.
     fn reserve_capacity(
         &mut self,
         ledger: &Ledger,
         block: &Block,
         locks: &[Value],
-    ) -> Result<(), BlockError> {
+    ) -> Result<Option<Block>, BlockError> {
         let height = Height(block.height);
         if self.by_height.len() >= self.limits.max_pending_heights && !ledger.is_in_window(height) {
             return Err(BlockError::BacklogFull { limit: self.limits.max_pending_heights });
         }
         let siblings = self.get_blocks(height);
         if siblings.len() < self.limits.max_blocks_per_height {
-            return Ok(());
+            return Ok(None);
         }
         let get_order = |block: &Block| (block.round, block.block_hash);
         let lowest = siblings.iter().map(get_order).fold(get_order(block), Ord::min);
         let unlocked = siblings.iter().filter(|sibling| !locks.contains(&Value::from_block(sibling)));
         let evicted = unlocked
-            .map(get_order)
-            .max()
-            .filter(|highest| height == ledger.get_final_height() + 1 && *highest > lowest)
+            .copied()
+            .max_by_key(get_order)
+            .filter(|highest| height == ledger.get_final_height() + 1 && get_order(highest) > lowest)
             .ok_or(BlockError::TooManyCandidates {
                 height: height.0,
                 limit: self.limits.max_blocks_per_height,
             })?;
-        self.by_height.entry(height).or_default().retain(|sibling| get_order(sibling) != evicted);
-        Ok(())
+        self.remove_block(&evicted);
+        Ok(Some(evicted))
     }
 
-    /// Returns why `block` cannot become final, and remembers that for its children.
-    fn detect_orphan(&mut self, ledger: &Ledger, block: &Block) -> Option<Submission> {
-        let compare_with_final = |height: Height, hash: Hash| {
-            let final_block_hash = Value::from_body(&ledger.find_final(height)?.body).hash;
-            (final_block_hash != hash)
-                .then_some(Submission::Orphaned { final_height: height.0, final_block_hash })
-        };
+    /// Returns whether an orphan had the height and hash of `block`.
+    fn remove_orphan(&mut self, block: &Block) -> bool {
+        let index = self.find_orphan_index(Height(block.height), block.block_hash);
+        index.and_then(|index| self.orphans.remove(index)).is_some()
+    }
+
+    fn find_orphan_index(&self, height: Height, hash: Hash) -> Option<usize> {
+        self.orphans
+            .iter()
+            .position(|orphan| (orphan.block.height, orphan.block.block_hash) == (height.0, hash))
+    }
+
+    /// Holds the orphans again that descend from the viable block `hash` at `height`, as far as the limit of a height allows.
+    fn restore_children(&mut self, height: Height, hash: Hash) {
+        let blocks = self.orphans.iter().rev().map(|orphan| orphan.block);
+        let is_child = |block: &Block| (Height(block.height) - 1, block.parent_hash) == (height, hash);
+        for child in Vec::from_iter(blocks.filter(is_child)) {
+            if self.get_blocks(Height(child.height)).len() < self.limits.max_blocks_per_height {
+                self.insert_block(child);
+            } else {
+                self.remove_orphan(&child);
+                self.restore_children(Height(child.height), child.block_hash);
+            }
+        }
+    }
+
+    /// Returns `block` as an orphan if another block or version is final at its height or at that of an ancestor.
+    fn find_lost_branch(&self, ledger: &Ledger, block: Block) -> Option<Orphan> {
         let height = Height(block.height);
-        let has_viable_parent = ledger.find_final(height - 1).is_some()
-            || self.get_blocks(height - 1).iter().any(|parent| parent.block_hash == block.parent_hash);
-        let orphaned_parent =
-            self.orphans.iter().find(|(hash, _)| !has_viable_parent && *hash == block.parent_hash);
-        let orphaned = compare_with_final(height, block.block_hash)
-            .or(compare_with_final(height - 1, block.parent_hash))
-            .or(orphaned_parent.map(|(_, cause)| *cause))?;
-        self.orphans.truncate(self.limits.max_orphans - 1);
-        self.orphans.push_front((block.block_hash, orphaned));
-        Some(orphaned)
+        match (ledger.find_final(height), ledger.find_final(height - 1)) {
+            (Some(sibling), _) => Orphan::from_final_sibling(block, &sibling.body),
+            (_, Some(parent)) => {
+                (parent.body.block_hash != block.parent_hash.0).then(|| Orphan::new(block, &parent.body))
+            }
+            _ => {
+                Some(Orphan { block, ..self.orphans[self.find_orphan_index(height - 1, block.parent_hash)?] })
+            }
+        }
     }
 }
 
-/// Returns [`Submission::Orphaned`] if the round of `block` is too low for a descendant of the final block. That is no
-/// error, because a valid block of a lost fork can have such a round.
-fn detect_low_round(ledger: &Ledger, block: &Block) -> Option<Submission> {
+/// Returns `block` as an orphan if its round is too low for a descendant of the final block. That is no error, because
+/// a valid block of a lost fork can have such a round.
+fn find_low_round(ledger: &Ledger, block: Block) -> Option<Orphan> {
     let body = &ledger.find_final(ledger.get_final_height())?.body;
     let min_round = body.round.saturating_add(block.height.saturating_sub(body.height));
-    let orphaned =
-        Submission::Orphaned { final_height: body.height, final_block_hash: Bytes(body.block_hash) };
-    (block.round < min_round).then_some(orphaned)
+    (block.round < min_round).then(|| Orphan::new(block, body))
 }
 
 #[cfg(test)]
@@ -204,19 +249,31 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
+    /// Returns `None` if `block` is new and accepted.
+    fn submit_block(
+        blocks: &mut Blocks,
+        ledger: &Ledger,
+        block: Block,
+        locks: &[Value],
+    ) -> Result<Option<Verdict>, BlockError> {
+        let mut records = Vec::new();
+        let verdict = blocks.submit_block(ledger, block, locks, &mut records)?;
+        Ok((!records.contains(&Record::Block(block))).then_some(verdict))
+    }
+
     #[test]
     fn children_of_a_lost_fork_do_not_keep_a_viable_block_out() {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         for branch in 1..=16 {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(2, branch, 1), &[]), Ok(None));
+            assert_eq!(submit_block(&mut blocks, &ledger, fixture.create_block(2, branch, 1), &[]), Ok(None));
         }
         let viable = fixture.create_block(2, 0, 0);
         let overflow = BlockError::TooManyCandidates { height: 2, limit: 16 };
-        assert_eq!(blocks.submit_block(&ledger, viable, &[]), Err(overflow));
+        assert_eq!(submit_block(&mut blocks, &ledger, viable, &[]), Err(overflow));
         ledger.insert_certificate(fixture.create_final(1));
         blocks.prune_blocks(&ledger);
-        assert_eq!(blocks.submit_block(&ledger, viable, &[]), Ok(None));
+        assert_eq!(submit_block(&mut blocks, &ledger, viable, &[]), Ok(None));
         assert_eq!(blocks.iterate_blocks().count(), 1);
     }
 
@@ -230,7 +287,7 @@ mod tests {
         for (branch, expected) in
             [(17, [false, true, false, true, true]), (0, [true, true, false, true, false])]
         {
-            assert_eq!(blocks.submit_block(&ledger, create_block(branch), &locks), Ok(None));
+            assert_eq!(submit_block(&mut blocks, &ledger, create_block(branch), &locks), Ok(None));
             let is_held = |branch| blocks.iterate_blocks().any(|block| *block == create_block(branch));
             assert_eq!([0, 14, 15, 16, 17].map(is_held), expected);
         }
@@ -244,7 +301,7 @@ mod tests {
             ..Blocks::new(Height(1), &config)
         };
         let results = [2, 1, 3].map(|branch| {
-            blocks.submit_block(&fixture.create_ledger(), fixture.create_block(1, branch, 0), &[])
+            submit_block(&mut blocks, &fixture.create_ledger(), fixture.create_block(1, branch, 0), &[])
         });
         assert_eq!(results, [Ok(None), Ok(None), Err(BlockError::TooManyCandidates { height: 1, limit: 1 })]);
     }
@@ -259,8 +316,9 @@ mod tests {
         ledger.insert_certificate(fixture.create_final(1));
         blocks.prune_blocks(&ledger);
         assert!(blocks.iterate_blocks().eq([&next, &valid]));
-        let expected = Submission::Orphaned { final_height: 1, final_block_hash: next.parent_hash };
-        assert_eq!(blocks.submit_block(&ledger, invalid, &[]), Ok(Some(expected)));
+        let expected =
+            Verdict::Orphaned(Orphan { block: invalid, final_height: 1, final_block_hash: next.parent_hash });
+        assert_eq!(submit_block(&mut blocks, &ledger, invalid, &[]), Ok(Some(expected)));
     }
 
     #[test]
@@ -270,7 +328,7 @@ mod tests {
         (1..16).for_each(|branch| blocks.insert_block(fixture.create_block(3, branch, 0)));
         let correct = fixture.create_block(3, 0, 0);
         for block in [Block { round: u64::MAX, ..correct }, fixture.create_block(3, 0, 7), correct] {
-            assert_eq!(blocks.submit_block(&ledger, block, &[]), Ok(None));
+            assert_eq!(submit_block(&mut blocks, &ledger, block, &[]), Ok(None));
             assert!(blocks.iterate_blocks().filter(|held| held.block_hash == block.block_hash).eq([&block]));
         }
     }
@@ -282,8 +340,9 @@ mod tests {
         ledger.insert_certificate(fixture.create_final(1));
         let final_block_hash = fixture.create_block(1, 0, 0).block_hash;
         for height in 1..1000 {
-            let submission = blocks.submit_block(&ledger, fixture.create_block(height, 1, 1), &[]);
-            assert_eq!(submission, Ok(Some(Submission::Orphaned { final_height: 1, final_block_hash })));
+            let block = fixture.create_block(height, 1, 1);
+            let expected = Verdict::Orphaned(Orphan { block, final_height: 1, final_block_hash });
+            assert_eq!(submit_block(&mut blocks, &ledger, block, &[]), Ok(Some(expected)));
         }
     }
 
@@ -292,9 +351,9 @@ mod tests {
         let fixture = Fixture::new(4);
         let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
         ledger.insert_certificate(fixture.create_final(1));
-        assert!(blocks.submit_block(&ledger, fixture.create_block(2, 0, 1), &[]).unwrap().is_some());
+        assert!(submit_block(&mut blocks, &ledger, fixture.create_block(2, 0, 1), &[]).unwrap().is_some());
         for height in [2, 3] {
-            assert_eq!(blocks.submit_block(&ledger, fixture.create_block(height, 0, 0), &[]), Ok(None));
+            assert_eq!(submit_block(&mut blocks, &ledger, fixture.create_block(height, 0, 0), &[]), Ok(None));
         }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Epoch {
     activated: Vec<Hash>,
     /// The sharings under which a height of this epoch is final.
     finalized: Vec<Hash>,
+    /// The highest final height of this epoch, with its sharing.
+    highest_final: Option<(u64, Hash)>,
     /// Whether a height of a later epoch is final.
     is_superseded: bool,
     /// When the newest sharing was activated by a refresh.
@@ -71,11 +73,21 @@ impl Epochs {
             abandoned_indices: BTreeSet::new(),
             activated: Vec::from_iter((sharing != Hash::ZERO).then_some(sharing)),
             finalized: Vec::new(),
+            highest_final: None,
             is_superseded: false,
             refreshed_at: None,
             is_refreshed_sharing_enabled: true,
         };
         self.0.insert(log, epoch);
+        self.activate_skipped_refreshes();
+    }
+
+    /// Activates the sharing of the highest final height of each earlier epoch. A jump may have skipped its Activate.
+    fn activate_skipped_refreshes(&mut self) {
+        for epoch in self.0.values_mut().rev().skip(1) {
+            let root = epoch.highest_final.map(|(_, root)| root);
+            epoch.activated.extend(root.filter(|root| !epoch.activated.contains(root)));
+        }
     }
 
     /// Advances the head past the decided `entry`.
@@ -136,10 +148,14 @@ impl Epochs {
         for (log, epoch) in self.0.range_mut(..=final_log) {
             if *log < final_log {
                 epoch.is_superseded = true;
-            } else if !epoch.finalized.contains(&root) {
+                continue;
+            }
+            epoch.highest_final = epoch.highest_final.max(Some((body.height, root)));
+            if !epoch.finalized.contains(&root) {
                 epoch.finalized.push(root);
             }
         }
+        self.activate_skipped_refreshes();
     }
 
     pub fn remove_before(&mut self, oldest_log: ControlLogId) {
@@ -176,5 +192,15 @@ mod tests {
             epochs.record_final(&CertificateBody { transcript_root: roots[root].0, ..body });
             assert_eq!(epochs.find_epoch(log).unwrap().get_live_sharings(), &roots[expected..]);
         }
+    }
+
+    #[test]
+    fn sharing_of_a_refresh_that_a_jump_skipped_is_live_in_its_epoch() {
+        let (fixture, mut epochs) = (Fixture::new(4), Fixture::new(4).create_epochs());
+        let (refreshed, own_keys) = (Bytes([2; 32]), fixture.keys[0].derive_public_keys());
+        let body = fixture.create_final(100).into_inner().body;
+        epochs.record_final(&CertificateBody { transcript_root: refreshed.0, ..body });
+        epochs.insert_epoch(ControlLogId(2), fixture.genesis.committee.clone(), Bytes([3; 32]), &own_keys);
+        assert_eq!(epochs.find_epoch(ControlLogId(1)).unwrap().get_live_sharings(), [refreshed]);
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use rangemap::RangeInclusiveSet;
 
+use super::conflicts::are_conflicting;
 use crate::config::Limits;
 use crate::types::genesis::Schedule;
 use crate::types::hasher::Hasher;
@@ -37,6 +38,8 @@ pub(crate) struct Ledger {
     limits: Limits,
     anchor: Option<Arc<TrustAnchor>>,
     final_height: Height,
+    /// The highest earlier value of `final_height`, which a hole in the newest epoch lowers.
+    peak_height: Height,
     /// Final certificates that end at `final_height`.
     recent: VecDeque<FinalCertificate>,
     /// Final certificates that await a lower one: those in the window, and the highest.
@@ -47,6 +50,8 @@ pub(crate) struct Ledger {
     missing: RangeInclusiveSet<u64>,
     backfill_count: u64,
     unstored: Vec<FinalCertificate>,
+    /// Those of the stored certificates whose neighbors may be only in the history.
+    unlinked: Vec<Certificate>,
     conflict: Option<[Certificate; 2]>,
 }
 
@@ -61,12 +66,14 @@ impl Ledger {
             limits,
             anchor: None,
             final_height: Height(first_run.map_or(epoch_start - 1, |range| *range.end())),
+            peak_height: Height(0),
             recent: VecDeque::new(),
             early_finals: BTreeMap::new(),
             certified: BTreeMap::new(),
             missing: RangeInclusiveSet::new(),
             backfill_count: 0,
             unstored: Vec::new(),
+            unlinked: Vec::new(),
             conflict: None,
         };
         ledger.add_missing(0..=u64::MAX);
@@ -93,6 +100,16 @@ impl Ledger {
     /// Returns the height below `first_height` until a height is final.
     pub fn get_final_height(&self) -> Height {
         self.final_height
+    }
+
+    /// Returns the final height that the APIs report. Unlike [`Self::get_final_height`], it never decreases.
+    pub fn get_reported_height(&self) -> Height {
+        self.final_height.max(self.peak_height)
+    }
+
+    /// Records that an earlier process has stored `height`, whose record may be corrupt now.
+    pub fn restore_peak_height(&mut self, height: Height) {
+        self.peak_height = self.peak_height.max(height);
     }
 
     /// Returns the highest final certificate, which may be above the final height.
@@ -187,6 +204,7 @@ impl Ledger {
             if self.missing.contains(&height.0) {
                 self.missing.remove(height.0..=height.0);
                 self.backfill_count += 1;
+                self.unlinked.push((*certificate).clone());
                 self.unstored.push(certificate);
             }
             return;
@@ -200,6 +218,10 @@ impl Ledger {
         self.early_finals.insert(height, certificate);
         while let Some(next) = self.early_finals.remove(&(self.final_height + 1)) {
             self.final_height = self.final_height + 1;
+            let lacks_parent = self.recent.is_empty() && self.final_height.0 > self.schedule.first_height;
+            if lacks_parent || self.final_height <= self.peak_height {
+                self.unlinked.push((*next).clone());
+            }
             self.unstored.push(next.clone());
             self.recent.push_back(next);
         }
@@ -213,6 +235,11 @@ impl Ledger {
     /// Returns the final certificates that the history has not been given yet.
     pub fn take_unstored(&mut self) -> Vec<FinalCertificate> {
         std::mem::take(&mut self.unstored)
+    }
+
+    /// Returns the certificates from [`Self::take_unstored`] that must still be compared with the history (L2).
+    pub fn take_unlinked(&mut self) -> Vec<Certificate> {
+        std::mem::take(&mut self.unlinked)
     }
 
     /// Returns two valid certificates that cannot both be in one chain.
@@ -239,7 +266,7 @@ impl Ledger {
         self.missing.remove(first_height..=u64::MAX);
         // These heights are filled in like new ones, but no earlier sync of the history covers them (S6).
         self.backfill_count += 1;
-        self.final_height = Height(first_height) - 1;
+        (self.final_height, self.peak_height) = (Height(first_height) - 1, self.get_reported_height());
         std::mem::take(&mut self.recent).into_iter().for_each(|certificate| self.insert_final(certificate));
     }
 
@@ -273,8 +300,10 @@ impl Ledger {
         of_next_epoch.chain(highest_final).max_by_key(|certificate| certificate.body.epoch)
     }
 
+    /// Returns how many heights up to the reported one are missing or reopened.
     pub fn count_missing(&self) -> u64 {
-        self.missing.iter().map(|range| range.end() - range.start() + 1).sum()
+        let reopened_count = self.get_reported_height().0 - self.final_height.0;
+        self.missing.iter().map(|range| range.end() - range.start() + 1).sum::<u64>() + reopened_count
     }
 
     /// Returns how often missing heights have been filled in or reopened.
@@ -288,13 +317,10 @@ impl Ledger {
     }
 
     fn find_conflicting(&self, certificate: &Certificate) -> Option<&Certificate> {
-        let (height, body) = (Height::from_certificate(certificate), &certificate.body);
-        let parent =
-            self.find_certificate(height - 1).filter(|other| other.body.block_hash != body.parent_hash);
-        let sibling = self.find_certificate(height).filter(|other| other.body.block_hash != body.block_hash);
-        let child =
-            self.find_certificate(height + 1).filter(|other| other.body.parent_hash != body.block_hash);
-        sibling.or(parent).or(child)
+        let height = Height::from_certificate(certificate);
+        let mut adjacent =
+            [height, height - 1, height + 1].into_iter().filter_map(|other| self.find_certificate(other));
+        adjacent.find(|other| are_conflicting(&other.body, &certificate.body))
     }
 }
 

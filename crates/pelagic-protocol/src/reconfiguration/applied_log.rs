@@ -52,7 +52,6 @@ pub(crate) struct AppliedLog {
     /// The newest applied decision, which may have sealed the preceding log.
     last_decision: Option<QuorumCertificate>,
     group_key: Option<Bytes<96>>,
-    has_carried_over: bool,
     unreported: Vec<AppliedChange>,
 }
 
@@ -82,7 +81,6 @@ impl AppliedLog {
             succession: Succession::new(&context.genesis),
             last_decision: None,
             group_key: None,
-            has_carried_over: false,
             unreported: Vec::new(),
         };
         log.start_log(context, ControlLogId::GENESIS, context.genesis.committee.clone(), Hash::ZERO);
@@ -176,10 +174,6 @@ impl AppliedLog {
         self.group_key
     }
 
-    pub fn has_carried_over(&self) -> bool {
-        self.has_carried_over
-    }
-
     pub fn get_refreshes(&self) -> &RefreshHistory {
         &self.refreshes
     }
@@ -195,13 +189,15 @@ impl AppliedLog {
         let (own_log, sealing_log) = (ControlLogId::from_epoch(epoch), ControlLogId(epoch));
         let handoff = self.get_running().filter(|running| running.open.header.kind != CeremonyKind::Refresh);
         let fixed = match handoff {
-            _ if sealing_log < self.id => Some(self.find_epoch(own_log).map(|epoch| &epoch.committee)),
-            _ if epoch == 0 => Some(Some(&self.get_current_epoch().committee)),
-            Some(handoff) if sealing_log == self.id => Some(Some(&handoff.receivers)),
+            _ if sealing_log < self.id => {
+                Some(&self.find_epoch(own_log).ok_or(RosterError::Historical { epoch })?.committee)
+            }
+            _ if epoch == 0 => Some(&self.get_current_epoch().committee),
+            Some(handoff) if sealing_log == self.id => Some(&handoff.receivers),
             _ => None,
         };
         if let Some(committee) = fixed {
-            let is_same = committee.is_some_and(|committee| committee.get_root() == roster.get_root());
+            let is_same = committee.get_root() == roster.get_root();
             return if is_same { Ok(false) } else { Err(RosterError::AlreadyFixed { epoch }) };
         }
         if sealing_log > self.id.max(ControlLogId(1)) {
@@ -283,7 +279,7 @@ impl AppliedLog {
             if let Some(table) = table {
                 self.succession.set_sealed_table(table);
             }
-            self.has_carried_over = *entry == Entry::CarryOver;
+            self.succession.has_carried_over = *entry == Entry::CarryOver;
         } else if let Some(activation) = entry.get_activation() {
             self.epochs.activate_refresh(self.id, activation.transcript_root, context.now);
             self.unfinished = None;
@@ -308,7 +304,7 @@ impl AppliedLog {
         sharing: Hash,
     ) {
         self.files.insert(id, LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() });
-        (self.id, self.unfinished, self.has_carried_over) = (id, None, false);
+        (self.id, self.unfinished) = (id, None);
         self.refreshes = RefreshHistory::default();
         self.succession.start_log(id, committee.clone(), sharing);
         self.epochs.insert_epoch(id, committee, sharing, &context.own_keys);

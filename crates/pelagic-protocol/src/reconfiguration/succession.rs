@@ -35,6 +35,8 @@ pub(crate) struct Succession {
     /// The next sharing to load. After a jump to a refreshed sharing, that continues with its sources up to the
     /// handoff's, which [`crate::read_sealed_identities`] needs.
     unloaded_sharing: Option<Hash>,
+    /// Whether a CarryOver started the newest epoch. After a start or a jump, the handoff's sharing tells.
+    pub has_carried_over: bool,
 }
 
 impl HashedTable {
@@ -55,6 +57,7 @@ impl Succession {
             roster: None,
             tables: None,
             unloaded_sharing: None,
+            has_carried_over: false,
         };
         succession.set_sealed_table(Arc::new(table));
         succession
@@ -65,8 +68,15 @@ impl Succession {
         let Some(epoch) = log.get_epoch() else { return };
         let next_epoch = epoch + 1;
         let roster = self.find_roster(next_epoch).cloned();
-        *self =
-            Self { committee, next_epoch, roster, tables: None, unloaded_sharing: Some(sharing), ..*self };
+        *self = Self {
+            committee,
+            next_epoch,
+            roster,
+            tables: None,
+            unloaded_sharing: Some(sharing),
+            has_carried_over: false,
+            ..*self
+        };
     }
 
     /// Returns the table of the epoch that `seal` starts, if it is in memory. `running` is the last Open's header.
@@ -86,6 +96,7 @@ impl Succession {
         if self.tables.is_none() {
             self.set_sealed_table(sharing.find_sealed_table()?);
         }
+        self.has_carried_over |= sharing.is_carried_into(ControlLogId(self.next_epoch));
         self.unloaded_sharing = sharing.find_refresh_source();
         self.load_table(context, objects)
     }

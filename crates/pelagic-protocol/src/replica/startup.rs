@@ -109,6 +109,7 @@ pub(crate) fn restore_replica(
         context.config.limits.max_withheld_messages,
     )?;
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
+    ledger.restore_peak_height(stored_height);
     let certified_height = stored_height.max(signer.get_checkpoint().height);
     // Without an anchor, only the genesis log has the group key, so replay must not skip it.
     let certified_logs = match ledger.get_anchor() {
@@ -147,6 +148,8 @@ pub(crate) fn restore_replica(
             replica.blocks.insert_block(block);
         } else if let Record::Eviction(block) = record {
             replica.blocks.remove_block(&block);
+        } else if let Record::Orphan(orphan) = record {
+            replica.blocks.insert_orphan(orphan);
         } else if let Some(certificate) = record.restore_certificate() {
             replica.ledger.insert_certificate(certificate);
         }
@@ -165,16 +168,7 @@ mod tests {
     fn corrupt_highest_records_bound_the_signer_but_are_not_final() {
         let fixture = Fixture::new(4);
         let mut context = RootContext::new(fixture.create_environment(0), [0; 32]);
-        let startup = Startup {
-            genesis: fixture.genesis.clone(),
-            keys: fixture.keys[0].clone(),
-            anchor: fixture.create_ledger().get_anchor().map(|anchor| (**anchor).clone()),
-            journal_records: Vec::new(),
-            history_ranges: vec![1..=3],
-            retain_transcripts: false,
-            config: Default::default(),
-            seed: [0; 32],
-        };
+        let startup = Startup { history_ranges: vec![1..=3], ..fixture.create_startup() };
         // The store returns no certificate, as for records that fail their checksums.
         let (replica, _) = restore_replica(&mut context, startup, &MemoryStore::default()).unwrap();
         assert_eq!(replica.ledger.get_final_height(), Height(0));

@@ -16,6 +16,7 @@ use crate::types::genesis::Genesis;
 use crate::types::identifiers::{ControlLogId, LogPosition};
 use crate::types::log_file::LogFile;
 use crate::types::object::{EncodedObject, ObjectId};
+use crate::types::sharing::Sharing;
 use crate::types::store::Store;
 
 /// The interval at which the live logs, objects, bundles and the genesis seal are verified.

@@ -1,9 +1,11 @@
 //! Blocks, as the chain node submits them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_certificate::CertificateBody;
 use serde::{Deserialize, Serialize};
 
-use super::bytes::Hash;
+use super::bytes::{Bytes, Hash};
+use super::statement::Value;
 
 /// A block that the chain node has validated.
 #[derive(
@@ -30,16 +32,47 @@ pub struct Block {
     pub parent_hash: Hash,
 }
 
+/// A block that cannot become final, because `final_block_hash` is final at `final_height` and excludes it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the type's documentation names the fields")]
+pub struct Orphan {
+    pub block: Block,
+    pub final_height: u64,
+    pub final_block_hash: Hash,
+}
+
 /// What became of a submitted block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the variants' documentation names the fields")]
-pub enum Submission {
-    /// It is durable once the journal write `sequence` is; at once if that is 0.
-    Accepted { sequence: u64 },
-    /// It cannot become final, because `final_block_hash` is final at `final_height` and is not its ancestor.
-    Orphaned { final_height: u64, final_block_hash: Hash },
-    /// Its height has long been final. Only the history can tell with which block.
+pub struct Submission {
+    /// Whether it can become final.
+    pub verdict: Verdict,
+    /// The submission is durable once this journal write is; at once if it is 0.
+    pub sequence: u64,
+    /// Whether another version of its hash may have signatures, which a correction cannot revoke.
+    pub is_contested: bool,
+}
+
+/// Whether a submitted block can become final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// It is final, or no final block rules it out.
+    Accepted,
+    /// A final block rules it out.
+    Orphaned(Orphan),
+    /// Its height is final. Only the history can tell with which block.
     Historical,
+}
+
+impl Orphan {
+    /// Returns `block` as ruled out by the final certificate `body`.
+    pub(crate) fn new(block: Block, body: &CertificateBody) -> Self {
+        Self { block, final_height: body.height, final_block_hash: Bytes(body.block_hash) }
+    }
+
+    /// Returns `None` if the final certificate `body` of the height of `block` has its hash, round and parent.
+    pub fn from_final_sibling(block: Block, body: &CertificateBody) -> Option<Self> {
+        (Value::from_body(body) != Value::from_block(&block)).then(|| Self::new(block, body))
+    }
 }
 
 /// Why a block was refused.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::Certificate;
 use pelagic_dkg::EncryptedSubShare;
 
-use super::block::Block;
+use super::block::{Block, Orphan};
 use super::bytes::Bytes;
 use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, View};
 use super::message::WireCertificate;
@@ -44,6 +44,8 @@ pub enum Record {
     EarlyVote { instance: InstanceId, value: Option<Value> },
     /// This validator has registered a key for this position, and has lost that key (S15).
     LostRegistration(LogPosition),
+    /// A submitted block that finality rules out. Like a `Block`, it replaces the one with its height and hash.
+    Orphan(Orphan),
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).

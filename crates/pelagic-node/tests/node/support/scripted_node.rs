@@ -24,6 +24,8 @@ pub struct Script {
     pub block_error: Option<BlockError>,
     /// The journal write that makes a submitted block durable.
     pub block_sequence: u64,
+    /// `None` accepts the block.
+    pub block_verdict: Option<pelagic_protocol::Verdict>,
     pub rosters: Vec<(u64, Arc<Committee>)>,
     pub roster_error: Option<RosterError>,
     pub is_recovering: bool,
@@ -68,10 +70,15 @@ impl StateMachine for ScriptedMachine {
     ) -> Result<pelagic_protocol::Submission, BlockError> {
         let mut script = self.0.lock();
         script.blocks.push(block);
-        script
-            .block_error
-            .clone()
-            .map_or(Ok(pelagic_protocol::Submission::Accepted { sequence: script.block_sequence }), Err)
+        let verdict = script.block_verdict.unwrap_or(pelagic_protocol::Verdict::Accepted);
+        script.block_error.clone().map_or(
+            Ok(pelagic_protocol::Submission {
+                verdict,
+                sequence: script.block_sequence,
+                is_contested: false,
+            }),
+            Err,
+        )
     }
 
     fn submit_roster(&mut self, _: Duration, epoch: u64, roster: Arc<Committee>) -> Result<(), RosterError> {

@@ -1,0 +1,186 @@
+//! A validator's answers to its chain node do not depend on restarts, jumps, corrupt records or earlier mistakes.
+
+use std::time::Duration;
+
+use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::{Block, BlockError, Bytes, CeremonyKind, State, Verdict, read_epoch_report};
+use pelagic_simulator::Simulation;
+
+use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
+
+const EPOCH_LENGTH: u64 = 48;
+
+/// Returns `count` descendants of the final block of `parent_height`, whose hashes start with the byte `branch`.
+fn create_branch(simulation: &Simulation, parent_height: u64, branch: u8, count: u64) -> Vec<Block> {
+    let base = simulation.nodes[1].read_certificate(parent_height).unwrap().body;
+    let get_hash = |offset: u64| match offset {
+        0 => Bytes(base.block_hash),
+        _ => Bytes(std::array::from_fn(|index| if index == 0 { branch } else { offset as u8 })),
+    };
+    let create_block = |offset| Block {
+        height: base.height + offset,
+        round: base.round + offset,
+        block_hash: get_hash(offset),
+        parent_hash: get_hash(offset - 1),
+    };
+    (1..=count).map(create_block).collect()
+}
+
+fn is_ruled_out(simulation: &mut Simulation, index: usize, block: Block) -> bool {
+    matches!(simulation.submit_block(index, block).unwrap().verdict, Verdict::Orphaned(_))
+}
+
+fn restart_node(simulation: &mut Simulation, index: usize) {
+    simulation.advance_time(Duration::from_secs(1));
+    simulation.crash_node_with_loss(index, &[]);
+    simulation.start_node(index);
+}
+
+fn drop_history_requests(simulation: &mut Simulation) {
+    simulation.set_message_filter(|envelope| {
+        !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::History { .. })))
+    });
+}
+
+#[test]
+fn final_height_does_not_fall_with_a_corrupt_record() {
+    let mut simulation = create_simulation(400);
+    stop_chain_at(&mut simulation, 100);
+    drop_history_requests(&mut simulation);
+    simulation.corrupt_history_record(0, 10);
+    let sibling = create_branch(&simulation, 19, 1, 1)[0];
+    for _ in 0..2 {
+        simulation.advance_time(Duration::from_secs(60));
+        let status = simulation.nodes[0].get_status().unwrap();
+        assert!(status.final_height == Some(100) && status.missing_height_count > 0, "{status:?}");
+        assert_eq!(simulation.submit_block(0, sibling).unwrap().verdict, Verdict::Historical);
+        restart_node(&mut simulation, 0);
+    }
+}
+
+#[test]
+fn correction_that_finality_rules_out_removes_the_mistaken_block() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let mistaken = create_branch(&simulation, 2, 1, 1)[0];
+    // No member votes during its recovery.
+    simulation.set_message_filter(|_| false);
+    for index in 0..4 {
+        restart_node(&mut simulation, index);
+        assert!(!is_ruled_out(&mut simulation, index, mistaken));
+        assert!(is_ruled_out(&mut simulation, index, Block { parent_hash: Bytes([9; 32]), ..mistaken }));
+    }
+    (0..4).for_each(|index| restart_node(&mut simulation, index));
+    simulation.set_message_filter(|_| true);
+    simulation.advance_time(Duration::from_secs(60));
+    let status = simulation.nodes[0].get_status().unwrap();
+    assert_eq!((status.state, status.final_height), (State::Active, Some(2)));
+}
+
+#[test]
+fn correction_of_a_block_with_a_vote_is_reported_as_contested() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let correct = create_branch(&simulation, 2, 1, 1)[0];
+    assert!(!simulation.submit_block(1, correct).unwrap().is_contested);
+    assert!(!simulation.submit_block(0, Block { round: 1_000_000, ..correct }).unwrap().is_contested);
+    for _ in 0..2 {
+        restart_node(&mut simulation, 0);
+        assert!(simulation.submit_block(0, correct).unwrap().is_contested);
+    }
+}
+
+#[test]
+fn descendants_of_a_mistaken_block_are_held_once_its_correct_version_is_final() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let blocks = create_branch(&simulation, 2, 1, 4);
+    for block in [Block { parent_hash: Bytes([9; 32]), ..blocks[0] }, blocks[1], blocks[2]] {
+        assert!(is_ruled_out(&mut simulation, 0, block));
+    }
+    (1..4).for_each(|index| _ = simulation.submit_block(index, blocks[0]).unwrap());
+    assert!(
+        simulation.run_until(TIMEOUT, |simulation| simulation.nodes[0].get_published_height() == Some(3))
+    );
+    assert!(!is_ruled_out(&mut simulation, 0, blocks[3]));
+    simulation.crash_node(3);
+    for index in 1..3 {
+        blocks.iter().for_each(|block| _ = simulation.submit_block(index, *block).unwrap());
+    }
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() == Some(6)));
+}
+
+#[test]
+fn lost_branch_stays_ruled_out_after_a_restart() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let blocks = create_branch(&simulation, 1, 1, 4);
+    assert!(blocks[..3].iter().all(|block| is_ruled_out(&mut simulation, 0, *block)));
+    restart_node(&mut simulation, 0);
+    assert!(is_ruled_out(&mut simulation, 0, blocks[3]));
+}
+
+#[test]
+fn repeated_block_has_its_round_checked() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let blocks = create_branch(&simulation, 2, 1, 2);
+    for block in [blocks[1], Block { round: 1000, ..blocks[0] }] {
+        simulation.submit_block(0, block).unwrap();
+    }
+    let expected = BlockError::RoundNotIncreasing { round: blocks[1].round, parent_round: 1000 };
+    assert_eq!(simulation.submit_block(0, blocks[1]), Err(expected));
+}
+
+#[test]
+fn final_hash_with_another_round_is_ruled_out() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let body = simulation.nodes[0].read_certificate(2).unwrap().body;
+    let block = Block {
+        height: 2,
+        round: body.round,
+        block_hash: Bytes(body.block_hash),
+        parent_hash: Bytes(body.parent_hash),
+    };
+    assert!(!is_ruled_out(&mut simulation, 0, block));
+    assert!(is_ruled_out(&mut simulation, 0, Block { round: body.round + 1, ..block }));
+}
+
+/// Member 3 is down while epoch 0 carries over and, if `refreshes_shares`, while epoch 1 refreshes its shares.
+fn carry_over_without_member(refreshes_shares: bool) -> Simulation {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.crash_node(3);
+    simulation.set_message_filter(|envelope| {
+        !matches!(Message::decode(&envelope.payload), Ok(Message::Ceremony(_)))
+    });
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 1);
+    if refreshes_shares {
+        simulation.set_message_filter(|_| true);
+        simulation.advance_time(Duration::from_secs(120));
+        stop_chain_at(&mut simulation, EPOCH_LENGTH + 4);
+    }
+    assert_eq!(
+        ["carry_overs", "refreshes"].map(|name| simulation.get_counter(name)),
+        [1, refreshes_shares.into()]
+    );
+    simulation
+}
+
+#[test]
+fn carry_over_is_reported_after_a_restart_and_after_a_jump() {
+    for refreshes_shares in [false, true] {
+        let mut simulation = carry_over_without_member(refreshes_shares);
+        restart_node(&mut simulation, 2);
+        simulation.start_node(3);
+        simulation.advance_time(Duration::from_secs(10));
+        let flags = simulation.nodes.iter().map(|node| node.get_status().unwrap().carried_over);
+        assert_eq!(Vec::from_iter(flags), [true; 4]);
+    }
+}
+
+#[test]
+fn epoch_report_after_a_jump_lists_the_ceremony_before_a_refresh() {
+    let mut simulation = carry_over_without_member(true);
+    simulation.start_node(3);
+    simulation.advance_time(Duration::from_secs(10));
+    for node in &simulation.nodes {
+        let report = read_epoch_report(node.get_store(), &simulation.genesis.schedule, 1).unwrap().unwrap();
+        let kinds = Vec::from_iter(report.ceremonies.iter().map(|ceremony| ceremony.kind));
+        assert_eq!(kinds, [CeremonyKind::Genesis, CeremonyKind::Refresh]);
+    }
+}
