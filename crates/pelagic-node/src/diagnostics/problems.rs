@@ -211,6 +211,7 @@ impl Observations {
                 ),
             ),
             Deficit::UnsyncedHistory => (RESTORING, "this node is syncing its history to the disk".into()),
+            Deficit::DamagedBlobs => (RESTORING, "this node is verifying or replacing files of the current epoch in blobs/".into()),
             Deficit::MissingBundles => {
                 (RESTORING, "this node is restoring the encrypted shares of absent members".into())
             }
@@ -364,6 +365,7 @@ mod tests {
             (Deficit::MissingHeights, "backfilling"),
             (Deficit::UnsyncedHistory, "restoring"),
             (Deficit::MissingBundles, "restoring"),
+            (Deficit::DamagedBlobs, "restoring"),
         ] {
             assert_eq!(list_codes(|node| node.status.symptoms.deficits = vec![deficit]), [expected_code]);
         }

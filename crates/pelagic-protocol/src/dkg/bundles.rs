@@ -116,7 +116,8 @@ impl Bundles {
         // Reading every bundle is expensive, so a new log entry alone does not cause it.
         let previous_scope = self.swept_scope.replace(scope.clone());
         // After a change, the sweep follows the pending writes of endorsement files. A scrub delays no ceremony.
-        let queue = if previous_scope.as_ref() == Some(&scope) { JobQueue::Storage } else { JobQueue::Arithmetic };
+        let queue =
+            if previous_scope.as_ref() == Some(&scope) { JobQueue::Storage } else { JobQueue::Arithmetic };
         let is_verification_due = is_scrub_due
             || scope.is_deletion_allowed
             || previous_scope.is_none_or(|previous| previous.recovered_roots != scope.recovered_roots);

@@ -236,6 +236,8 @@ pub enum Deficit {
     UnsyncedHistory,
     /// It lacks a bundle that it may have endorsed, and whose receiver claims no share.
     MissingBundles,
+    /// A live log, entry, committee, identity table or sharing is missing or corrupt, or unverified since the start.
+    DamagedBlobs,
 }
 
 /// What a driver needs besides the public status to diagnose a validator. The default is a healthy state.

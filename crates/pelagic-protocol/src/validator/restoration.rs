@@ -31,6 +31,8 @@ pub(super) struct Restoration {
     has_settled_heights: bool,
     /// Whether R5 has bundles to download.
     lacks_bundles: bool,
+    /// Whether R6 has found the live blobs intact.
+    pub has_intact_blobs: bool,
     /// The inventory at the last [`Self::update_claim`].
     claim: Inventory,
 }
@@ -139,6 +141,7 @@ impl Restoration {
                 .then_some(Deficit::OpenCeremony),
             missing_heights.or((self.has_settled_heights && !signer.has_synced_complete_history(ledger))
                 .then_some(Deficit::UnsyncedHistory)),
+            (!self.has_intact_blobs).then_some(Deficit::DamagedBlobs),
             self.lacks_bundles.then_some(Deficit::MissingBundles),
         ];
         deficits.into_iter().flatten().collect()
