@@ -13,6 +13,7 @@ mod latency;
 mod overload;
 mod refreshes;
 mod refusals;
+mod reserves;
 mod restarts;
 mod seeds;
 mod support;
