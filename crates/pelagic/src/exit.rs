@@ -2,7 +2,7 @@
 //! not be restarted.
 
 use std::fmt;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::process::ExitCode;
 
 use anyhow::{Error, Result};
@@ -53,7 +53,8 @@ pub fn report_result(result: Result<()>) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     let message = format_error(&error);
-    crate::runtime::write_with_timeout(move || eprintln!("error: {message}"));
+    // `eprintln!` panics if the write fails, which would replace the exit code by an abort.
+    crate::runtime::write_with_timeout(move || _ = writeln!(io::stderr(), "error: {message}"));
     if let Some(ClientError::TooOld { .. } | ClientError::FutureRound { .. }) = error.downcast_ref() {
         return ExitCode::from(TOO_OLD_EXIT_CODE);
     }
