@@ -3,10 +3,11 @@
 //! Two such processes would vote twice, and replace each other's shares. The handshake authenticates the transport
 //! key, so only a holder of `identity_file` can stop a validator this way.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::NodeError;
 use crate::runtime::commands::DriverHandle;
@@ -17,29 +18,41 @@ use crate::transport::PeerMonitor;
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_millis(600);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Checks the listed address whenever it changes, and at intervals.
+/// Stops the node once [`wait_for_duplicate`] returns.
 pub(crate) async fn detect_duplicate(monitor: Arc<PeerMonitor>, driver: DriverHandle) {
-    let own_address = monitor.get_own_address();
-    own_address.wait_until_unchecked().await;
-    let address = loop {
-        let address = own_address.get_address().expect("an unchecked address exists");
-        if monitor.is_duplicate_at(&address, FIRST_CONNECT_TIMEOUT).await {
-            break address;
-        }
-        own_address.confirm_address(&address);
-        tokio::select! {
-            () = wait_for_duplicate(&monitor, &address) => break address,
-            () = own_address.wait_until_unchecked() => {}
-        }
-    };
+    let address = wait_for_duplicate(&monitor).await;
     driver.stop_node(Err(NodeError::DuplicateIdentity { address }));
 }
 
-async fn wait_for_duplicate(monitor: &PeerMonitor, address: &str) {
+/// Checks the listed address whenever it changes, and at intervals. Returns it once a duplicate answers there.
+pub(crate) async fn wait_for_duplicate(monitor: &PeerMonitor) -> String {
+    let own_address = monitor.get_own_address();
+    own_address.wait_until_unchecked().await;
+    // It keeps the result of a lookup from one check to the next.
+    let mut address;
     loop {
-        sleep(CHECK_INTERVAL).await;
-        if monitor.is_duplicate_at(address, CHECK_INTERVAL).await {
-            return;
+        let listed_address = own_address.get_address().expect("an unchecked address exists");
+        let next_check_at = Instant::now() + CHECK_INTERVAL;
+        address = monitor.create_own_address(&listed_address);
+        // A slow name server says nothing about the address, so only the resolver's own timeout applies.
+        address.resolve().await;
+        let mut connection = pin!(monitor.connect_redundantly(&address));
+        let stream = match timeout(FIRST_CONNECT_TIMEOUT, &mut connection).await {
+            Ok(stream) => stream,
+            Err(_) => {
+                own_address.confirm_address(&listed_address);
+                tokio::select! {
+                    stream = connection => stream,
+                    () = own_address.wait_until_unchecked() => continue,
+                }
+            }
+        };
+        if let Some(stream) = stream
+            && monitor.is_duplicate_at(stream).await
+        {
+            return listed_address;
         }
+        own_address.confirm_address(&listed_address);
+        let _ = timeout_at(next_check_at, own_address.wait_until_unchecked()).await;
     }
 }

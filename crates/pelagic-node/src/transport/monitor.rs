@@ -5,24 +5,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::error::TransportError;
 use super::own_address::OwnAddress;
 use super::peer_set::PeerSet;
 use super::peers::Direction;
 use super::session::announcement::Announcement;
-use super::session::handshake::Purpose;
+use super::session::handshake::{Purpose, Session};
 use super::stream::address::Address;
-use super::stream::dialer::{CONNECT_TIMEOUT, open_session};
+use super::stream::dialer::{CONNECT_TIMEOUT, open_session, run_handshake};
 use super::stream::router::Router;
+use super::stream::socket::SegmentSize;
 
+/// For the node's own probes, and as many for the requested ones.
 const MAX_CONCURRENT_PROBES: usize = 16;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time between the starts of two probes. All members probe the same roster at once.
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const REDUNDANT_ATTEMPT_COUNT: u32 = 3;
+const REDUNDANT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(150);
 
 /// The state of an admitted peer on the Certification lane.
 pub(crate) struct PeerReport {
@@ -42,6 +47,7 @@ pub(crate) struct PeerMonitor {
     datagram_peers: Arc<PeerSet>,
     address_overrides: BTreeMap<PeerId, String>,
     probe_permits: Semaphore,
+    requested_probe_permits: Semaphore,
 }
 
 impl PeerMonitor {
@@ -57,6 +63,7 @@ impl PeerMonitor {
             datagram_peers,
             address_overrides,
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+            requested_probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
         }
     }
 
@@ -114,7 +121,8 @@ impl PeerMonitor {
             let monitor = self.clone();
             let probe = async move {
                 let _permit = monitor.probe_permits.acquire().await;
-                let error = Box::pin(monitor.probe_peer(peer.0, &peer.1, CONNECT_TIMEOUT)).await.err()?;
+                let error =
+                    monitor.probe_peer(peer.0, &peer.1, Instant::now() + PROBE_TIMEOUT).await.err()?;
                 Some((peer, error.to_string()))
             };
             probes.spawn_on(probe, &context.handshake_runtime);
@@ -127,31 +135,72 @@ impl PeerMonitor {
         failures
     }
 
+    /// Runs a handshake with `id`, which may be this node, at `address`. Returns the cause of a failure within
+    /// [`PROBE_TIMEOUT`], or `None` if other requests leave this one less than half of that time.
+    pub(crate) async fn probe_address(
+        self: &Arc<Self>,
+        id: PeerId,
+        address: String,
+    ) -> Option<Result<(), String>> {
+        let (monitor, deadline) = (self.clone(), Instant::now() + PROBE_TIMEOUT);
+        let probe = async move {
+            let _permit = timeout(PROBE_TIMEOUT / 2, monitor.requested_probe_permits.acquire()).await.ok()?;
+            Some(monitor.probe_peer(id, &address, deadline).await.map_err(|error| error.to_string()))
+        };
+        let mut probes = JoinSet::new();
+        probes.spawn_on(probe, &self.router.context.handshake_runtime);
+        probes.join_next().await?.ok()?
+    }
+
     pub(crate) fn get_own_address(&self) -> &OwnAddress {
         &self.router.context.own_address
     }
 
-    /// Returns whether another process answers at `address` with this node's transport key. Once its kernel has
-    /// accepted the connection, within `connect_timeout`, a slow process has [`PROBE_TIMEOUT`].
-    pub(crate) async fn is_duplicate_at(&self, address: &str, connect_timeout: Duration) -> bool {
-        let own_id = self.router.context.credentials.get_peer_id();
-        let address = self.address_overrides.get(&own_id).map_or(address, String::as_str);
-        matches!(
-            self.probe_peer(own_id, address, connect_timeout).await,
-            Err(TransportError::DuplicateIdentity)
-        )
+    /// Returns where this node dials its own `listed_address`.
+    pub(crate) fn create_own_address(&self, listed_address: &str) -> Arc<Address> {
+        Arc::new(self.create_address(self.router.context.credentials.get_peer_id(), listed_address))
     }
 
-    async fn probe_peer(
+    /// Returns the first result of several attempts to connect to `address`, so that a lost SYN delays it little.
+    pub(crate) async fn connect_redundantly(&self, address: &Arc<Address>) -> Option<TcpStream> {
+        let mut attempts = JoinSet::new();
+        for index in 0..REDUNDANT_ATTEMPT_COUNT {
+            let (address, spare_sockets) = (address.clone(), self.router.context.spare_sockets.clone());
+            attempts.spawn(async move {
+                sleep(REDUNDANT_ATTEMPT_INTERVAL * index).await;
+                address.connect_socket(&spare_sockets, SegmentSize::Conservative).await.ok()
+            });
+        }
+        timeout(PROBE_TIMEOUT, attempts.join_next()).await.ok()??.ok()?
+    }
+
+    /// Returns whether another process answers on `stream` with this node's transport key, within [`PROBE_TIMEOUT`].
+    pub(crate) async fn is_duplicate_at(&self, stream: TcpStream) -> bool {
+        let context = &self.router.context;
+        let handshake =
+            run_handshake(context, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
+        let result = self.finish_probe(handshake, Instant::now() + PROBE_TIMEOUT).await;
+        matches!(result, Err(TransportError::DuplicateIdentity))
+    }
+
+    fn create_address(&self, id: PeerId, listed_address: &str) -> Address {
+        Address::new(self.address_overrides.get(&id).map_or(listed_address, String::as_str))
+    }
+
+    async fn probe_peer(&self, id: PeerId, address: &str, deadline: Instant) -> Result<(), TransportError> {
+        let address = self.create_address(id, address);
+        let handshake =
+            open_session(&self.router.context, &address, CONNECT_TIMEOUT, Purpose::Probe, Some(id));
+        self.finish_probe(Box::pin(handshake), deadline).await
+    }
+
+    async fn finish_probe(
         &self,
-        id: PeerId,
-        address: &str,
-        connect_timeout: Duration,
+        handshake: impl Future<Output = Result<Session, TransportError>>,
+        deadline: Instant,
     ) -> Result<(), TransportError> {
-        let address = Address::new(address);
-        let attempt = open_session(&self.router.context, &address, connect_timeout, Purpose::Probe, Some(id));
         let mut session =
-            timeout(PROBE_TIMEOUT, attempt).await.map_err(|_| TransportError::create_timeout())??;
+            timeout_at(deadline, handshake).await.map_err(|_| TransportError::create_timeout())??;
         self.router.check_announcement(&mut session, Direction::Outbound)
     }
 }

@@ -62,6 +62,8 @@ struct ConnectionEntry<C> {
     handle: C,
     direction: Direction,
     established_at: Instant,
+    /// The address of the seed that it was dialed at.
+    seed_address: Option<String>,
 }
 
 pub(crate) struct Peer<C> {
@@ -103,6 +105,18 @@ impl<C> Peer<C> {
     /// Returns the connection that carries outgoing messages.
     pub(super) fn get_connection(&self) -> Option<&C> {
         self.connections.last().map(|entry| &entry.handle)
+    }
+
+    pub(super) fn iterate_connections(&self) -> impl Iterator<Item = &C> {
+        self.connections.iter().map(|entry| &entry.handle)
+    }
+
+    /// Returns whether either side has connected to the other's listed address. Any other seed may be a forwarder.
+    fn has_direct_connection(&self) -> bool {
+        let listed_address = self.address.as_ref().map(|address| &address.text);
+        self.connections
+            .iter()
+            .any(|entry| entry.seed_address.is_none() || entry.seed_address.as_ref() == listed_address)
     }
 }
 
@@ -213,7 +227,7 @@ impl<C> PeerTable<C> {
         }
         self.close_connections(id, Closure::Immediate, |entry| entry.direction == direction);
         let peer = self.peers.entry(id).or_insert_with(|| Peer::new(now));
-        peer.connections.push(ConnectionEntry { handle, direction, established_at: now });
+        peer.connections.push(ConnectionEntry { handle, direction, established_at: now, seed_address: None });
         peer.last_received = now;
         // After simultaneous dials, the side with the higher identifier closes its own connection. It
         // dialed because it had none, so the inbound one is not left over from before a restart.
@@ -224,6 +238,34 @@ impl<C> PeerTable<C> {
         self.update_peer(id);
         self.evict_guests();
         true
+    }
+
+    /// Returns whether a connection to `id` through the seed at `seed_address` would be used (T9). Seeds that answer
+    /// with the same key take turns, since a guest has no listed address that tells which one is a forwarder.
+    pub(super) fn needs_seed(&self, now: Instant, id: PeerId, seed_address: &str) -> bool {
+        let has_had_turn = |entry: &ConnectionEntry<C>| {
+            entry.seed_address.as_deref() != Some(seed_address)
+                && now >= entry.established_at + self.limits.acknowledgement_timeout
+        };
+        self.peers
+            .get(&id)
+            .is_none_or(|peer| !peer.has_direct_connection() && peer.connections.iter().all(has_had_turn))
+    }
+
+    /// Like [`Self::add_connection`], for a connection that was dialed at `seed_address`.
+    pub(super) fn add_seed_connection(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        seed_address: &str,
+        handle: C,
+    ) -> bool {
+        let is_added = self.needs_seed(now, id, seed_address)
+            && self.add_connection(now, id, Direction::Outbound, handle);
+        if is_added && let Some(entry) = self.find_peer(id).and_then(|peer| peer.connections.last_mut()) {
+            entry.seed_address = Some(seed_address.into());
+        }
+        is_added
     }
 
     /// Removes the connection that satisfies `is_ended`, unless the table has closed it.
@@ -248,19 +290,23 @@ impl<C> PeerTable<C> {
                 true => peer.backoff.record_rejection(now),
                 false => peer.backoff.record_failure(now, is_network_failure, was_stable),
             }
-            self.update_peer(id);
         } else {
             self.actions.push_back((id, Action::Flush));
             self.actions.extend(error.map(|_| (id, Action::ReportLoss)));
         }
+        self.update_peer(id);
     }
 
     /// Returns a plan if `id` is admitted and lacks a connection that the lane needs. Drops its expired messages.
     pub(super) fn plan_dial(&mut self, now: Instant, id: PeerId) -> Option<DialPlan> {
-        let peer = self.peers.get_mut(&id).filter(|peer| peer.connections.is_empty())?;
-        self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
+        let peer = self.peers.get_mut(&id).filter(|peer| !peer.has_direct_connection())?;
+        let uses_seed = !peer.connections.is_empty();
+        if !uses_seed {
+            self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
+        }
         let is_recent = peer.last_queued.is_some_and(|time| now < time + self.limits.redial_duration);
-        let has_demand = !peer.queue.is_empty() || (is_recent && peer.backoff.has_network_failure());
+        let has_demand =
+            uses_seed || !peer.queue.is_empty() || (is_recent && peer.backoff.has_network_failure());
         // A thin stream gains nothing from large segments.
         let segment_size = match self.limits.is_thin_stream || peer.has_aborted_connection {
             true => SegmentSize::Conservative,
@@ -389,5 +435,34 @@ mod tests {
         assert_eq!(plan_segment_size(&mut table, now), Some(SegmentSize::Conservative));
         assert_eq!(plan_segment_size(&mut table, now + get_limits(Lane::Background).queue_timeout), None);
         assert_eq!(table.take_dropped_count(), 1);
+    }
+
+    #[test]
+    fn seed_never_replaces_a_direct_connection_and_yields_to_the_listed_address() {
+        let (mut table, now) = create_table(Lane::Background, 1);
+        let later = now + Duration::from_secs(3600);
+        assert!(table.add_seed_connection(now, GUEST, "forwarder:1", 0));
+        table.set_peers(now, &[LOWER, GUEST].map(|id| (id, "host:1".into())));
+        assert!(
+            table.plan_dial(now, GUEST).is_some_and(|plan| plan.has_demand && plan.address.text == "host:1")
+        );
+        table.add_connection(now, GUEST, Outbound, 1);
+        assert!(table.add_seed_connection(now, LOWER, "host:1", 2));
+        for id in [GUEST, LOWER] {
+            assert!(
+                table.plan_dial(now, id).is_none() && !table.add_seed_connection(later, id, "forwarder:1", 3)
+            );
+        }
+        assert_eq!(take_actions(&mut table), [Close(0, Immediate)]);
+    }
+
+    #[test]
+    fn seeds_that_answer_with_the_key_of_one_guest_take_turns() {
+        let (mut table, now) = create_table(Lane::Background, 1);
+        let results = [(0, "first:1"), (9, "second:1"), (10, "first:1"), (10, "second:1"), (19, "first:1")]
+            .map(|(seconds, seed)| {
+                table.add_seed_connection(now + Duration::from_secs(seconds), GUEST, seed, 0)
+            });
+        assert_eq!(results, [true, false, false, true, false]);
     }
 }

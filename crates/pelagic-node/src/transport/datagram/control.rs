@@ -15,7 +15,7 @@ pub(crate) enum Control {
 }
 
 impl Control {
-    pub(super) fn encode(self) -> Vec<u8> {
+    pub(crate) fn encode(self) -> Vec<u8> {
         borsh::to_vec(&self).expect("writing to a Vec is infallible")
     }
 

@@ -25,8 +25,19 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
-    Opened { session_id: SessionId, cipher: Arc<StatelessTransportState>, address: SocketAddr },
-    Closed { session_id: SessionId },
+    Opened {
+        session_id: SessionId,
+        cipher: Arc<StatelessTransportState>,
+        address: SocketAddr,
+    },
+    /// The peer's listed address has changed. `address` is `None` until a new host name resolves.
+    Moved {
+        session_id: SessionId,
+        address: Option<SocketAddr>,
+    },
+    Closed {
+        session_id: SessionId,
+    },
     Control(Control),
 }
 
@@ -102,6 +113,11 @@ impl Endpoint {
                     self.session_peers.remove(&displaced);
                 }
                 self.output.path_changes.push((peer, false));
+            }
+            StreamEvent::Moved { session_id, address } => {
+                if self.links.get_mut(&peer).is_some_and(|link| link.move_session(session_id, address)) {
+                    self.output.path_changes.push((peer, false));
+                }
             }
             StreamEvent::Closed { session_id } => {
                 if let Entry::Occupied(mut entry) = self.links.entry(peer)

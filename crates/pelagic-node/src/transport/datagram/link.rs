@@ -17,7 +17,7 @@ const MAX_SESSION_COUNT: usize = 2;
 
 struct Session {
     codec: PacketCodec,
-    address: SocketAddr,
+    address: Option<SocketAddr>,
     /// A closed session only receives.
     is_open: bool,
 }
@@ -48,9 +48,17 @@ impl Link {
     pub(super) fn open_session(&mut self, codec: PacketCodec, address: SocketAddr) -> Option<SessionId> {
         self.path = Path::default();
         self.sessions.reserve_exact(1);
-        self.sessions.push(Session { codec, address, is_open: true });
+        self.sessions.push(Session { codec, address: Some(address), is_open: true });
         let is_displaced = self.sessions.len() > MAX_SESSION_COUNT && !self.sessions[0].is_open;
         is_displaced.then(|| self.sessions.remove(0).codec.get_session_id())
+    }
+
+    /// Changes the address of a session, whose path is then untested. Returns whether the session exists.
+    pub(super) fn move_session(&mut self, session_id: SessionId, address: Option<SocketAddr>) -> bool {
+        let Some(session) = self.find_session(session_id) else { return false };
+        session.address = address;
+        self.path = Path::default();
+        true
     }
 
     /// Returns whether an open session remains.
@@ -98,7 +106,7 @@ impl Link {
     /// Packs the queued messages. Those that are sent twice share no datagram with the others.
     pub(super) fn flush_messages(&mut self, datagrams: &mut Vec<Datagram>) {
         let unflushed = std::mem::take(&mut self.unflushed);
-        let Some(Session { codec, address, .. }) = self.sessions.last_mut() else { return };
+        let Some(Session { codec, address: Some(address), .. }) = self.sessions.last_mut() else { return };
         for needs_copy in [false, true] {
             let messages = unflushed.iter().filter(|entry| entry.1 == needs_copy).map(|entry| &*entry.0);
             codec.encode_messages(messages, |bytes| {

@@ -1,6 +1,6 @@
 //! Resolves a `host:port` address and connects to it, as RFC 8305 describes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Weak};
@@ -86,19 +86,34 @@ impl Address {
         Err(last_error)
     }
 
-    /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats a failed lookup.
-    pub(crate) async fn resolve_nearest(&self, ip: IpAddr) -> SocketAddr {
+    /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats the lookup while it
+    /// fails, or has nothing nearer than `current`.
+    pub(crate) async fn resolve_nearest(&self, ip: IpAddr, current: Option<SocketAddr>) -> SocketAddr {
         let ip = ip.to_canonical();
-        let compute_distance = |address: &SocketAddr| (address.ip() != ip, address.is_ipv4() != ip.is_ipv4());
+        let compute_distance = |address: &SocketAddr| {
+            (address.ip() != ip, address.is_ipv4() != ip.is_ipv4(), Some(*address) != current)
+        };
         loop {
             match self.resolve().await.into_iter().min_by_key(compute_distance) {
-                Some(socket_address) => return socket_address,
-                None => sleep(LOOKUP_INTERVAL).await,
+                Some(socket_address) if Some(socket_address) != current => {
+                    // A peer that connects from another address may have moved since the last lookup.
+                    if socket_address.ip() != ip {
+                        self.reset_lookup_interval();
+                    }
+                    return socket_address;
+                }
+                _ => sleep(LOOKUP_INTERVAL).await,
             }
         }
     }
 
-    async fn resolve(&self) -> Vec<SocketAddr> {
+    /// Makes the last result expire [`LOOKUP_INTERVAL`] after its lookup.
+    pub(crate) fn reset_lookup_interval(&self) {
+        self.host_name.lookup.send_modify(|lookup| lookup.doubling_count = 0);
+    }
+
+    /// Returns no address if the host name has never resolved.
+    pub(crate) async fn resolve(&self) -> Vec<SocketAddr> {
         if let Ok(socket_address) = self.text.parse() {
             return vec![socket_address];
         }
@@ -145,7 +160,11 @@ impl HostName {
             lookup.send_modify(|lookup| {
                 (lookup.is_running, lookup.finished_at) = (false, Some(Instant::now()));
                 match result {
-                    Ok(unchanged) if unchanged == lookup.socket_addresses => {
+                    // A name server may rotate its records.
+                    Ok(unchanged)
+                        if BTreeSet::from_iter(&unchanged)
+                            == BTreeSet::from_iter(&lookup.socket_addresses) =>
+                    {
                         lookup.doubling_count = MAX_DOUBLING_COUNT.min(lookup.doubling_count + 1);
                     }
                     Ok(changed) => (lookup.socket_addresses, lookup.doubling_count) = (changed, 0),
@@ -174,6 +193,17 @@ async fn connect_once(address: SocketAddr, segment_size: SegmentSize) -> io::Res
     socket.connect(address).await
 }
 
+/// While the result exists, every address with the host name `text` uses `resolve_name`.
+#[cfg(test)]
+pub(crate) fn create_with_resolver(
+    text: String,
+    resolve_name: fn(&str) -> io::Result<Vec<SocketAddr>>,
+) -> Address {
+    let host_name = Arc::new(HostName { text: text.clone(), lookup: watch::Sender::default(), resolve_name });
+    HOST_NAMES.lock().insert(text.clone(), Arc::downgrade(&host_name));
+    Address { text, host_name, port: None }
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
@@ -181,12 +211,6 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(20);
-
-    fn create_with_resolver(text: String, resolve_name: fn(&str) -> io::Result<Vec<SocketAddr>>) -> Address {
-        let host_name =
-            Arc::new(HostName { text: text.clone(), lookup: watch::Sender::default(), resolve_name });
-        Address { text, host_name, port: None }
-    }
 
     /// Returns an address that resolves to `socket_addresses`.
     fn create_address(socket_addresses: &[SocketAddr]) -> Address {

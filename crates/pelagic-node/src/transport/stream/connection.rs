@@ -23,6 +23,7 @@ use super::copies::CopyFilter;
 use super::framing::{Decoder, Encoder};
 use super::socket::read_send_state;
 use crate::telemetry::metrics::LaneMetrics;
+use crate::transport::datagram::Control;
 use crate::transport::error::TransportError;
 use crate::transport::limits::MAX_READ_SIZE;
 use crate::transport::peers::{Closure, Direction};
@@ -38,6 +39,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The sending half of a connection.
 pub(crate) struct Connection {
     pub(super) direction: Direction,
+    /// Wakes the task after a change to the peer's entry in the table, which includes its listed address.
+    pub(super) peer_updated: Notify,
     socket: OwnedWriteHalf,
     writer: Mutex<Writer>,
     /// Wakes the task after a change to `writer`.
@@ -60,6 +63,8 @@ struct Writer {
     copy_filter: Option<CopyFilter>,
     /// The bytes that the socket has accepted.
     written_size: u64,
+    /// When the first message of the protocol was written since the last record was received.
+    unanswered_since: Option<Instant>,
     error: Option<io::Error>,
     closure: Option<Closure>,
 }
@@ -90,11 +95,19 @@ impl Connection {
             written_at,
             copy_filter: (lane == Lane::Certification).then(CopyFilter::default),
             written_size: 0,
+            unanswered_since: None,
             error: None,
             closure: None,
         };
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
-        let connection = Self { direction, socket, writer, writer_changed, data_written: Notify::new() };
+        let connection = Self {
+            direction,
+            socket,
+            writer,
+            writer_changed,
+            data_written: Notify::new(),
+            peer_updated: Notify::new(),
+        };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })
     }
 
@@ -107,6 +120,9 @@ impl Connection {
                 let Some((message, offset)) = next else { break };
                 if offset == 0 && !self.admit_message(writer, &message)? {
                     continue;
+                }
+                if Control::decode(&message).is_none() {
+                    writer.unanswered_since.get_or_insert_with(Instant::now);
                 }
                 let offset = writer.encoder.encode_record(&message, offset, &mut writer.ciphertext);
                 if offset < message.len() {
@@ -190,6 +206,29 @@ impl Connection {
                 } else if progressed_at.elapsed() >= timeout {
                     return Ok(());
                 }
+            }
+        }
+    }
+
+    /// Records that an authenticated record has arrived.
+    pub(super) fn record_answer(&self) {
+        self.writer.lock().unanswered_since = None;
+    }
+
+    /// Calls `send_probe` if no record has followed a message within `timeout`. Returns if there is still none twice
+    /// that time after TCP has delivered everything, which a proxy can acknowledge without forwarding it (T10).
+    pub(super) async fn wait_for_silence(&self, timeout: Duration, send_probe: impl Fn()) -> io::Result<()> {
+        let get_unanswered_time = || self.writer.lock().unanswered_since;
+        loop {
+            sleep(timeout).await;
+            let Some(time) = get_unanswered_time().filter(|time| time.elapsed() >= timeout) else { continue };
+            send_probe();
+            while read_send_state(self.socket.as_ref())?.pending_bytes > 0 {
+                sleep(STALL_CHECK_INTERVAL).await;
+            }
+            sleep(2 * timeout).await;
+            if get_unanswered_time() == Some(time) {
+                return Ok(());
             }
         }
     }

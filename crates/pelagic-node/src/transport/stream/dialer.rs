@@ -41,7 +41,7 @@ impl Dialer {
         while let Some(DialPlan { address, .. }) = router.plan_attempt(*id) {
             let Some(result) = self.dial_address(&address).await else { continue };
             if let Err(error) =
-                result.and_then(|session| router.register_session(session, Direction::Outbound))
+                result.and_then(|session| router.register_session(session, Direction::Outbound, None))
             {
                 router.context.metrics.failed_dials.inc();
                 router.context.log_failure(&address.text, &error);
@@ -137,7 +137,7 @@ pub(crate) async fn open_session(
     .await
 }
 
-async fn run_handshake(
+pub(crate) async fn run_handshake(
     context: &LaneContext,
     stream: TcpStream,
     purpose: Purpose,

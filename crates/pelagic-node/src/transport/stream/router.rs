@@ -73,6 +73,9 @@ impl Router {
             Action::Update => {
                 context.connected_peers.set_member(id, table.is_admitted(id) && table.is_connected(id));
                 context.metrics.connected_guests.set(table.count_guests() as i64);
+                if let Some(peer) = table.find_peer(id) {
+                    peer.iterate_connections().for_each(|connection| connection.peer_updated.notify_one());
+                }
                 if let Some(plan_changed) = dialers.get(&id) {
                     plan_changed.notify_one();
                 } else if table.plan_dial(Instant::now(), id).is_some() {
@@ -146,11 +149,13 @@ impl Router {
         Ok(())
     }
 
-    /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3).
+    /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3). One that was
+    /// dialed at a `seed_address` is also closed if the peer has a better connection (T9).
     pub(crate) fn register_session(
         self: &Arc<Self>,
         mut session: Session,
         direction: Direction,
+        seed_address: Option<&str>,
     ) -> Result<(), TransportError> {
         self.check_announcement(&mut session, direction)?;
         let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, .. } = session;
@@ -160,8 +165,9 @@ impl Router {
         let (connection, reader) =
             Connection::new(stream, cipher.clone(), unsent_bytes, direction, self.context.lane);
         let (router, connection) = (self.clone(), Arc::new(connection));
-        if self.access_table(|table| {
-            table.add_connection(Instant::now(), peer_id, direction, connection.clone())
+        if self.access_table(|table| match seed_address {
+            Some(address) => table.add_seed_connection(Instant::now(), peer_id, address, connection.clone()),
+            None => table.add_connection(Instant::now(), peer_id, direction, connection.clone()),
         }) {
             tokio::spawn(serve_connection(router, peer_id, connection, reader, (session_id, cipher)));
         } else {

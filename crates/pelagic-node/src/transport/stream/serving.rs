@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use pelagic_protocol::{Input, PeerId};
 use snow::StatelessTransportState;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Reader};
@@ -29,10 +30,16 @@ pub(super) async fn serve_connection(
 ) {
     let (router, context, connection) = (&router, &router.context, &connection);
     let share_session = async {
-        if let Some(events) = &context.stream_events
-            && let Some(address) = find_datagram_address(router, peer, connection).await
-        {
-            let _ = events.send((peer, StreamEvent::Opened { session_id, cipher, address }));
+        if let Some(events) = &context.stream_events {
+            let mut cipher = Some(cipher);
+            let report_address = |address: Option<SocketAddr>| {
+                let event = match address.and_then(|address| Some((address, cipher.take()?))) {
+                    Some((address, cipher)) => StreamEvent::Opened { session_id, cipher, address },
+                    None => StreamEvent::Moved { session_id, address },
+                };
+                let _ = events.send((peer, event));
+            };
+            follow_datagram_address(router, peer, connection, report_address).await;
         }
         std::future::pending().await
     };
@@ -40,8 +47,9 @@ pub(super) async fn serve_connection(
         biased;
         result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
         result = share_session => result,
-        result = read_messages(router, peer, connection.direction, &mut reader) => result,
+        result = read_messages(router, peer, connection, &mut reader) => result,
         result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
+        result = abort_on_silence(router, peer, connection), if !context.limits.is_thin_stream => result,
     };
     if let Some(events) = &context.stream_events {
         let _ = events.send((peer, StreamEvent::Closed { session_id }));
@@ -57,23 +65,58 @@ pub(super) async fn serve_connection(
         .access_table(|table| table.remove_connection(Instant::now(), peer, is_ended, result.err().as_ref()));
 }
 
-/// Returns where `peer` listens. The source of a datagram is never used, so no one can redirect the traffic.
-async fn find_datagram_address(
+/// Passes each change of the socket address at which `peer` is listed to `report_address`, until the peer is removed.
+/// The source of a datagram is never used, so no one can redirect the traffic (T7).
+async fn follow_datagram_address(
     router: &Arc<Router>,
     peer: PeerId,
     connection: &Connection,
-) -> Option<SocketAddr> {
-    let remote = connection.get_remote_address()?;
-    if connection.direction == Direction::Outbound {
-        return Some(remote);
+    mut report_address: impl FnMut(Option<SocketAddr>),
+) {
+    let Some(remote) = connection.get_remote_address() else { return };
+    let find_listed_address = || router.access_table(|table| table.find_peer(peer)?.get_address().cloned());
+    while let Some(address) = find_listed_address() {
+        let mut current = address.text.parse().ok();
+        report_address(current);
+        while find_listed_address().is_some_and(|listed| Arc::ptr_eq(&listed, &address)) {
+            // Dropping the set aborts its task, which may otherwise never end.
+            let (mut lookups, address) = (JoinSet::new(), address.clone());
+            if address.text.parse::<SocketAddr>().is_err() {
+                let lookup = async move { address.resolve_nearest(remote.ip(), current).await };
+                lookups.spawn_on(lookup, &router.context.handshake_runtime);
+            }
+            tokio::select! {
+                Some(Ok(resolved)) = lookups.join_next() => {
+                    current = Some(resolved);
+                    report_address(current);
+                }
+                () = connection.peer_updated.notified() => {}
+            }
+        }
     }
-    let address = router.access_table(|table| table.find_peer(peer)?.get_address().cloned())?;
-    router
-        .context
-        .handshake_runtime
-        .spawn(async move { address.resolve_nearest(remote.ip()).await })
-        .await
-        .ok()
+}
+
+/// Enforces T10.
+async fn abort_on_silence(
+    router: &Arc<Router>,
+    peer: PeerId,
+    connection: &Connection,
+) -> Result<(), TransportError> {
+    let send_probe = || send_control(router, peer, Control::Probe { sent_at_us: 0 });
+    connection.wait_for_silence(router.context.limits.acknowledgement_timeout, send_probe).await?;
+    Err(TransportError::create_timeout())
+}
+
+fn send_control(router: &Arc<Router>, peer: PeerId, control: Control) {
+    router.send_messages(vec![(vec![peer], control.encode().into())]);
+}
+
+fn handle_control(router: &Arc<Router>, peer: PeerId, control: Control) {
+    if let Some(events) = &router.context.stream_events {
+        let _ = events.send((peer, StreamEvent::Control(control)));
+    } else if let Control::Probe { sent_at_us } = control {
+        send_control(router, peer, Control::Answer { sent_at_us });
+    }
 }
 
 /// Enforces `acknowledgement_timeout` where the kernel does not. The peer sees a reset, so whichever side dials next
@@ -125,7 +168,7 @@ fn flush_connection(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connect
 async fn read_messages(
     router: &Arc<Router>,
     peer: PeerId,
-    direction: Direction,
+    connection: &Connection,
     reader: &mut Reader,
 ) -> Result<(), TransportError> {
     let (context, lane) = (&router.context, router.context.lane);
@@ -134,8 +177,8 @@ async fn read_messages(
     let _ = context.inbox.send(vec![Input::PeerConnected { peer, lane }]).await;
     loop {
         reader.wait_until_readable().await?;
-        let is_guest =
-            direction == Direction::Inbound && !router.access_table(|table| table.is_admitted(peer));
+        let is_guest = connection.direction == Direction::Inbound
+            && !router.access_table(|table| table.is_admitted(peer));
         let (rate, message_limit) = if is_guest {
             (GUEST_RATE, GUEST_MESSAGE_LIMIT)
         } else {
@@ -175,13 +218,12 @@ async fn read_messages(
             }
             None => closing_limiter.charge_cost(now, rate, cost),
         });
-        if let Some(events) = &context.stream_events {
-            payloads.retain(|payload| {
-                Control::decode(payload)
-                    .map(|control| events.send((peer, StreamEvent::Control(control))))
-                    .is_none()
-            });
+        if record_count > 0 {
+            connection.record_answer();
         }
+        payloads.retain(|payload| {
+            Control::decode(payload).map(|control| handle_control(router, peer, control)).is_none()
+        });
         if !payloads.is_empty() {
             let create_input = |payload| Input::Message { peer, lane, payload };
             permit.send(payloads.into_iter().map(create_input).collect());
