@@ -291,10 +291,13 @@ impl ChainApi {
         let identity: PublicIdentity = serde_json::from_slice(&read_body(body, MAX_IDENTITY_SIZE).await?)
             .map_err(create_malformed_error)?;
         check_peer_address(&identity.address).map_err(create_malformed_error)?;
-        Ok(match self.monitor.probe_peers(vec![(identity.transport_key, identity.address)]).await.pop() {
-            Some((_, cause)) => json!({"reachable": false, "cause": cause}),
-            None => json!({"reachable": true}),
-        })
+        match self.monitor.probe_address(identity.transport_key, identity.address).await {
+            Some(Ok(())) => Ok(json!({"reachable": true})),
+            Some(Err(cause)) => Ok(json!({"reachable": false, "cause": cause})),
+            None => {
+                Err(ApiError::unavailable("too_many_probes", "the limit of concurrent probes is reached"))
+            }
+        }
     }
 
     async fn read_roster(&self, epoch: &str) -> Result<Value, ApiError> {

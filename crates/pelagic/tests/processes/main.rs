@@ -12,6 +12,7 @@ mod disaster_recovery;
 mod durability;
 mod erasure;
 mod evidence;
+mod exit_codes;
 mod forks;
 mod handoff;
 mod identities;
