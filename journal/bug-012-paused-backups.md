@@ -27,6 +27,8 @@ reserves waits `hedging_delay / 24` longer for every earlier one that has signed
 | simulator, three regions, 10 seeds of 10 s | 4.87 s | 1.67 s |
 | processes on loopback | 2.3 to 28.1 s | 1.30 s |
 
+With 400 members in three regions and 133 paused, two simulated seeds had at most 1.58 s.
+
 **Cost.** In any stall, each retry of the lowest height also goes to the reserves: with 400 members, 134 more messages
 per member every 2 s. The height that ends the stall has that many collectors, and so about `6 n (f + 1)` messages.
 Committees of up to 24 members have no reserve beyond their 8 ranks.

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use pelagic_dishonest::{Behavior, DeadlockTarget};
-use pelagic_protocol::Config;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message};
+use pelagic_protocol::{Config, rank_collectors};
 use pelagic_simulator::{
-    LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Scenario, Simulation, Step,
+    Envelope, LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Scenario, Simulation, Step,
 };
 
 use crate::support::{
@@ -115,7 +115,8 @@ fn block_jitter_causes_no_retry() {
     assert_eq!(simulation.get_counter("retries") + simulation.get_counter("view_changes"), 0);
 }
 
-/// The collectors spread several bitmaps and stop, and the backups' first tickets are lost.
+/// The collectors spread several bitmaps and stop, and the backups' first tickets are lost. The only correct reserve
+/// (C13) gets no signature, so the height depends on the backups.
 #[test]
 fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
     let parameters = create_parameters(Behavior::LateEquivocatingCollector { delay_ms: 0 });
@@ -123,14 +124,20 @@ fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
     let mut simulation =
         Simulation::new(Parameters { latency_limit: None, max_backlog: 0, config, ..parameters });
     simulation.advance_time(Duration::from_secs(30));
-    record_traffic(&mut simulation, |message| {
-        !matches!(get_agreement(message), Some(AgreementMessage::Backup { .. }))
-    });
+    let reserve = usize::from(rank_collectors(&simulation.genesis.committee.get_root(), 1, 10)[3]);
+    let create_filter = |delivers_tickets: bool| {
+        move |envelope: &Envelope| match get_agreement(&Message::decode(&envelope.payload).unwrap()) {
+            Some(AgreementMessage::Backup { .. }) => delivers_tickets,
+            Some(AgreementMessage::Signature { .. }) => envelope.recipient != reserve,
+            _ => true,
+        }
+    };
+    simulation.set_message_filter(create_filter(false));
     simulation.parameters.max_backlog = 1;
     simulation.advance_time(Duration::from_millis(700));
     simulation.execute_steps(&[Step::GoSilent, Step::Wait(Duration::from_secs(5))]);
     assert_eq!(simulation.get_final_height(), None);
-    simulation.set_message_filter(|_| true);
+    simulation.set_message_filter(create_filter(true));
     wait_for_height(&mut simulation, 1);
 }
 
