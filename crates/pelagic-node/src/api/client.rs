@@ -80,6 +80,7 @@ impl Host for ClientApiHost {
         status["connected_peers"] =
             diagnosis.as_ref().map_or(0, |diagnosis| diagnosis.connected_peer_count).into();
         if let Some(diagnosis) = &diagnosis {
+            status["reachable_members"] = json!(diagnosis.reachable_count);
             status["finality_lag_ms"] = json!(diagnosis.finality_lag.as_millis());
             status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::finality::Epoch;
 use crate::job::{CeremonyResult, JobQueue};
 use crate::reconfiguration::ControlLog;
 use crate::safety::{Retention, Signer, count_copies};
@@ -55,6 +56,10 @@ struct SweepScope {
 pub(super) struct Bundles {
     /// The head of the log after recovery. Every ceremony in which an earlier process endorsed has opened below it.
     recovered_head: Option<LogPosition>,
+    /// The live sharings of those ceremonies.
+    endorsable_roots: Vec<Hash>,
+    /// The `recovered_roots` of the last finished sweep that has read the bundles.
+    verified_roots: Vec<Hash>,
     recovery_deadline: Option<Duration>,
     swept_scope: Option<SweepScope>,
     is_sweeping: bool,
@@ -67,12 +72,41 @@ pub(super) struct Bundles {
     rotate_at: Duration,
 }
 
+impl MissingBundle {
+    /// Returns an epoch in which its sharing is live.
+    fn find_epoch<'a>(&self, log: &'a ControlLog) -> Option<&'a Epoch> {
+        log.iterate_epochs()
+            .map(|(_, epoch)| epoch)
+            .find(|epoch| epoch.get_live_sharings().contains(&self.root))
+    }
+
+    /// Returns whether its receiver is another member of `epoch` that claims no share.
+    fn is_needed(&self, epoch: &Epoch, peers: &Peers) -> bool {
+        epoch.own_index != Some(self.receiver)
+            && peers.claims_share(&epoch.committee.get_peer(self.receiver), &self.root) != Some(true)
+    }
+}
+
 impl Bundles {
     pub fn handle_swept(&mut self, SweptBundles { files, missing }: SweptBundles) {
         (self.files, self.is_sweeping) = (files, false);
         if let Some(missing) = missing {
             self.missing = missing;
+            self.verified_roots =
+                self.swept_scope.iter().flat_map(|scope| scope.recovered_roots.clone()).collect();
         }
+    }
+
+    /// S15: returns whether the disk is known to hold every bundle that R5 restores.
+    pub fn is_restored(&self, signer: &Signer, log: &ControlLog, peers: &Peers) -> bool {
+        let is_verified =
+            |root: &Hash| self.verified_roots.contains(root) || !signer.get_keys().has_share(root);
+        self.recovered_head.is_some()
+            && self.endorsable_roots.iter().all(is_verified)
+            && !self
+                .missing
+                .iter()
+                .any(|bundle| bundle.find_epoch(log).is_some_and(|epoch| bundle.is_needed(epoch, peers)))
     }
 
     /// `live` must have all live sharings of `log`.
@@ -97,14 +131,15 @@ impl Bundles {
             context.spawn_job(JobQueue::Arithmetic, move |store| store.delete_blob(&file.to_string()));
         }
 
-        let recovered = live.iter().filter(|sharing| {
-            self.recovered_head.is_none_or(|head| sharing.get_ceremony() < head)
-                && signer.get_keys().has_share(&sharing.get_root())
-        });
+        let endorsable = live
+            .iter()
+            .filter(|sharing| self.recovered_head.is_none_or(|head| sharing.get_ceremony() < head));
+        self.endorsable_roots = endorsable.map(SharingWithOpen::get_root).collect();
+        let recovered = self.endorsable_roots.iter().filter(|root| signer.get_keys().has_share(root));
         let scope = SweepScope {
             head: log.get_head(),
             live_roots: live.iter().map(SharingWithOpen::get_root).collect(),
-            recovered_roots: recovered.map(SharingWithOpen::get_root).collect(),
+            recovered_roots: recovered.copied().collect(),
             is_deletion_allowed: signer.can_sign()
                 && log.get_running().is_none()
                 && log.get_epochs().has_finalized(&log.get_current_epoch().get_newest_sharing()),
@@ -151,14 +186,9 @@ impl Bundles {
         peers: &Peers,
     ) -> bool {
         let mut downloads = Vec::new();
-        self.missing.retain(|&MissingBundle { root, receiver, id }| {
-            let mut epochs = log.iterate_epochs().map(|(_, epoch)| epoch);
-            let Some(epoch) = epochs.find(|epoch| epoch.get_live_sharings().contains(&root)) else {
-                return false;
-            };
-            let has_share = epoch.own_index == Some(receiver)
-                || peers.claims_share(&epoch.committee.get_peer(receiver), &root) == Some(true);
-            if has_share || downloads.len() == MAX_DOWNLOAD_COUNT {
+        self.missing.retain(|bundle @ &MissingBundle { id, .. }| {
+            let Some(epoch) = bundle.find_epoch(log) else { return false };
+            if !bundle.is_needed(epoch, peers) || downloads.len() == MAX_DOWNLOAD_COUNT {
                 return true;
             }
             if objects.request_in_background(context, id).is_none() {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crate::context::Context;
 use crate::dkg::Ceremonies;
 use crate::replica::{ControlState, Replica};
+use crate::sync::Peers;
 use crate::types::bytes::Bytes;
 use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId};
 use crate::types::identity_table::IdentityTable;
@@ -29,8 +30,6 @@ pub(super) struct Restoration {
     settled_head: Option<LogPosition>,
     /// Whether every height that an earlier process locked is final.
     has_settled_heights: bool,
-    /// Whether R5 has bundles to download.
-    lacks_bundles: bool,
     /// Whether R6 has found the live blobs intact.
     pub has_intact_blobs: bool,
     /// The inventory at the last [`Self::update_claim`].
@@ -53,10 +52,6 @@ impl Restoration {
             unvoted_position: answer.unvoted_position.min(unvoted_position),
             initial_key: status.initial_key.map(|key| (status.log_position.log, key)),
         };
-    }
-
-    pub fn set_lacks_bundles(&mut self, lacks_bundles: bool) {
-        self.lacks_bundles = lacks_bundles;
     }
 
     /// Returns whether only answers from more members, or a decision, can settle the head of the log.
@@ -109,6 +104,7 @@ impl Restoration {
         context: &Context,
         replica: &Replica,
         ceremonies: &Ceremonies,
+        peers: &Peers,
         state: State,
     ) -> Vec<Deficit> {
         let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
@@ -142,7 +138,7 @@ impl Restoration {
             missing_heights.or((self.has_settled_heights && !signer.has_synced_complete_history(ledger))
                 .then_some(Deficit::UnsyncedHistory)),
             (!self.has_intact_blobs).then_some(Deficit::DamagedBlobs),
-            self.lacks_bundles.then_some(Deficit::MissingBundles),
+            (!ceremonies.has_restored_bundles(signer, log, peers)).then_some(Deficit::MissingBundles),
         ];
         deficits.into_iter().flatten().collect()
     }

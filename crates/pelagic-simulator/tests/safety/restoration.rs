@@ -161,6 +161,22 @@ fn wiped_joiner_outside_every_roster_is_restored_by_its_handoff() {
 }
 
 #[test]
+fn endorser_is_restored_only_with_the_bundle_of_an_absent_member() {
+    let mut simulation = create_simulation();
+    simulation.crash_node(3);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    simulation.crash_node(1);
+    let store = simulation.nodes[1].get_store();
+    for name in ["endorsed-", "bundle-"].into_iter().flat_map(|prefix| store.list_blobs(prefix).unwrap()) {
+        store.delete_blob(&name).unwrap();
+    }
+    simulation.start_node(1);
+    wait_until_restored(&mut simulation, 1);
+    let bundle_names = simulation.nodes[1].get_store().list_blobs("bundle-").unwrap();
+    assert!(!bundle_names.is_empty(), "S15: member 1 lacks the bundle of member 3");
+}
+
+#[test]
 fn false_bounds_of_one_member_do_not_prevent_a_restoration() {
     let mut simulation = create_simulation();
     mark_dishonest(&mut simulation);
