@@ -112,7 +112,7 @@ fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs
 
         network.start_nodes([2]);
         network.nodes[2].wait_for_status("answers", TIMEOUT, |_| true);
-        epoch_urls.iter().for_each(|url| assert!([200, 404].contains(&fetch_url(url).status)));
+        epoch_urls.iter().for_each(|url| assert!([200, 503].contains(&fetch_url(url).status)));
         network.finalize_height(height);
         assert!(share_path.exists());
         for (path, original) in &originals {
