@@ -169,6 +169,7 @@ fn restored_member_can_lose_power_at_once() {
     simulation.restore_disk(1, first_backup);
     simulation.start_node(1);
     wait_until_restored(&mut simulation, 1);
+    assert_eq!(simulation.nodes[1].list_unsynced_heights(), [0u64; 0], "S15: the history is not synced");
     stop_member(&mut simulation, Loss::UnsyncedHeights);
     roll_back_second_member(&mut simulation, second_backup, FORK_HEIGHT);
 }
