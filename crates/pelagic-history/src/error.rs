@@ -32,8 +32,8 @@ pub enum HistoryError {
     #[error("history directory {directory} was opened read-only")]
     ReadOnly { directory: PathBuf },
     /// An earlier `fsync` failed, so unsynced records may be lost.
-    #[error("an earlier fsync in {directory} failed; the history must be reopened")]
-    SyncFailed { directory: PathBuf },
+    #[error("an earlier fsync in {directory} failed ({cause}); the history must be reopened")]
+    SyncFailed { directory: PathBuf, cause: String },
 }
 
 /// Adds the operation and the path to an I/O error.

@@ -51,7 +51,8 @@ struct Index {
     snapshot_sequence: u64,
     heights_since_checkpoint: u64,
     corrupt_record_count: u64,
-    has_sync_failed: bool,
+    /// The error of the first sync that failed.
+    sync_failure: Option<String>,
 }
 
 impl Index {
@@ -187,8 +188,10 @@ impl History {
             result = result.and_then(|()| write_checkpoint(&self.directory, &durable));
         }
         let mut index = self.index.write();
-        index.has_sync_failed |= result.is_err();
-        result?;
+        if let Err(error) = result {
+            index.sync_failure.get_or_insert(error.to_string());
+            return Err(error);
+        }
         index.acknowledged.extend(durable);
         // A record that was found corrupt meanwhile may have been written again after the `fsync`.
         if index.corrupt_record_count == corrupt_record_count {
@@ -292,8 +295,8 @@ impl History {
 
     /// Returns the H4 error if an `fsync` has failed, on any thread.
     pub fn check_sync_state(&self) -> Result<(), HistoryError> {
-        if self.index.read().has_sync_failed {
-            return Err(HistoryError::SyncFailed { directory: self.directory.clone() });
+        if let Some(cause) = self.index.read().sync_failure.clone() {
+            return Err(HistoryError::SyncFailed { directory: self.directory.clone(), cause });
         }
         Ok(())
     }

@@ -130,6 +130,8 @@ impl<'a> Recovery<'a> {
             for batch in unsynced.flat_map(split_range) {
                 self.rewrite_records(records, &records.read_certificates([batch])?)?;
             }
+            // A killed process may have restored records without a sync. Their copies are dropped next.
+            records.sync_data(Caller::Writer)?;
             self.snapshot.copies = records.read_boundaries(&stored)?;
         }
         self.snapshot.sequence += 1;

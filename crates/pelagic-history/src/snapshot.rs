@@ -3,13 +3,14 @@
 //! Each sync overwrites one of them after it has synced the record file. Each [`Caller`] alternates between two, so a
 //! torn write leaves the snapshot of its preceding sync. Opening replaces the first one atomically.
 
-use std::io::Write;
+use std::fs::File;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{BLOCK_SIZE, replace_file, sync_directory};
+use pelagic_files::{BLOCK_SIZE, check_link, replace_file, sync_directory};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
@@ -86,12 +87,14 @@ impl Snapshot {
 /// Writes the snapshots of one [`Caller`].
 pub(crate) struct SnapshotWriter {
     next_index: usize,
+    /// The two files stay open, so that a sync needs no free descriptor.
+    files: [Option<File>; 2],
     is_directory_synced: bool,
 }
 
 impl SnapshotWriter {
     pub(crate) fn new(caller: Caller) -> Self {
-        Self { next_index: 2 * caller as usize + 1, is_directory_synced: false }
+        Self { next_index: 2 * caller as usize + 1, files: [None, None], is_directory_synced: false }
     }
 
     /// Makes `snapshot` and the entries of `directory` durable.
@@ -102,14 +105,18 @@ impl SnapshotWriter {
         snapshot: &Snapshot,
     ) -> Result<(), HistoryError> {
         let path = get_path(directory, self.next_index);
-        self.is_directory_synced &= path.exists();
+        let file = match &mut self.files[self.next_index % 2] {
+            Some(file) if check_link(file, &path).is_ok() => file,
+            file => {
+                self.is_directory_synced &= path.exists();
+                file.insert(open_file(&path, Access::ReadWrite)?)
+            }
+        };
         // Whole blocks replace unreadable ones.
         let mut contents = snapshot.encode(anchor);
         contents.resize(contents.len().next_multiple_of(BLOCK_SIZE), 0);
-        let mut file = open_file(&path, Access::ReadWrite)?;
-        file.write_all(&contents).add_context("write", &path)?;
+        file.write_all_at(&contents, 0).add_context("write", &path)?;
         file.sync_data().add_context("fsync", &path)?;
-        drop(file);
         if !self.is_directory_synced {
             sync_directory(directory)?;
         }

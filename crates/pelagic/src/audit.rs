@@ -13,7 +13,7 @@ use pelagic_certificate::{
 use pelagic_history::History;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::{StoppedNode, create_random_generator};
-use pelagic_protocol::{EvidenceId, list_evidence, read_journal_certificates};
+use pelagic_protocol::{EvidenceId, are_conflicting, list_evidence, read_journal_certificates};
 use rayon::prelude::*;
 
 use crate::exit::{UsageContext, UsageError};
@@ -51,17 +51,11 @@ impl<'a> ChainChecker<'a> {
     pub fn check_body(&mut self, body: &CertificateBody) -> Result<()> {
         if let Some(last_body) = &self.last_body {
             let height = body.height;
+            let is_conflicting = are_conflicting(last_body, body);
             if height == last_body.height {
-                ensure!(
-                    (body.block_hash, body.parent_hash, body.round)
-                        == (last_body.block_hash, last_body.parent_hash, last_body.round),
-                    "height {height} has certificates for two blocks"
-                );
+                ensure!(!is_conflicting, "height {height} has certificates for two blocks");
             } else if height - 1 == last_body.height {
-                ensure!(
-                    body.parent_hash == last_body.block_hash,
-                    "height {height} does not extend its parent"
-                );
+                ensure!(!is_conflicting, "height {height} does not extend its parent");
                 ensure!(
                     body.round > last_body.round,
                     "the round of height {height} does not exceed its parent's"
