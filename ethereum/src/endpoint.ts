@@ -46,7 +46,7 @@ export class Endpoint {
   }
 
   /** Fetches `target`, a path with an optional query, below the URL. "" is the URL itself. */
-  sendRequest(target: string, init: RequestInit = {}): Promise<Response> {
+  sendRequest(target: string, init: RequestInit = {}, fetchResponse = fetch): Promise<Response> {
     const [path, query] = target.split("?");
     const { origin, pathname, search } = this.#url;
     const url = new URL(origin);
@@ -54,6 +54,6 @@ export class Endpoint {
     url.search = [search, query].filter(Boolean).join("&");
     const headers = new Headers(init.headers);
     if (this.#authorization) headers.set("authorization", this.#authorization);
-    return fetch(url, { ...init, headers });
+    return fetchResponse(url.href, { ...init, headers });
   }
 }

@@ -3,17 +3,24 @@ import {
   BaseError,
   createPublicClient,
   custom,
+  type Hash,
   http,
-  isHex,
   type PublicClient,
   TimeoutError,
   withRetry,
 } from "viem";
 import type { Endpoint } from "./endpoint.ts";
+import { isValidResult, type RpcRequest } from "./rpc-results.ts";
 
 export const DEFAULT_RPC_TIMEOUT_MS = 10_000;
 /** Their sum exceeds the one-second window of a rate limit. */
 const RETRY_DELAYS_MS = [50, 250, 800];
+
+/** Names the state of one block. A number can name another block in each request. */
+export interface BlockSelector {
+  readonly blockHash: Hash;
+  readonly requireCanonical: true;
+}
 
 /** The client caches nothing, and never fetches a URL that a contract names. */
 export function createRpcClient(
@@ -25,15 +32,17 @@ export function createRpcClient(
     retryCount: 0,
     timeout: timeoutMs,
   })({});
-  const sendRequest = async (request: { method: string }): Promise<unknown> => {
+  const sendRequest = async (request: RpcRequest): Promise<unknown> => {
     const result = await httpTransport.request(request);
-    const isBlockOrReceipt =
-      result instanceof Object && ("hash" in result || "blockHash" in result);
-    if (isBlockOrReceipt || isHex(result)) return result;
+    if (isValidResult(request, result)) return result;
     // That includes null: a backend that lags returns it for a block or receipt that exists.
-    throw new BaseError(`${request.method} returned ${JSON.stringify(result)}.`);
+    const isEmptyCall = request.method === "eth_call" && result === "0x";
+    const details = isEmptyCall
+      ? "The address has no contract, or the endpoint lacks the block."
+      : undefined;
+    throw new BaseError(`${request.method} returned ${JSON.stringify(result)}.`, { details });
   };
-  const sendWithRetries = (request: { method: string }): Promise<unknown> =>
+  const sendWithRetries = (request: RpcRequest): Promise<unknown> =>
     withRetry(() => sendRequest(request), {
       retryCount: RETRY_DELAYS_MS.length,
       delay: ({ count }) => RETRY_DELAYS_MS[count] as number,

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 import { parseGwei } from "viem";
 import { type Bid, computeBid } from "../src/relayer/fees.ts";
 
@@ -25,4 +26,34 @@ test("raises the priority fee only to its own limit, and then allows any base fe
     assert.equal(bid.maxPriorityFeePerGas, expectedGwei * GWEI);
     assert.equal(pending.maxFeePerGas, limits.maxFee);
   }
+});
+
+test("every bid can be replaced within the limits, or offers both of them", () => {
+  const limits = { maxFee: 100n * GWEI, maxPriorityFee: 5n * GWEI };
+  const lastBid = { maxFeePerGas: limits.maxFee, maxPriorityFeePerGas: limits.maxPriorityFee };
+  for (const baseGwei of [0n, 1n, 30n, 46n, 200n]) {
+    for (const priorityFee of [0n, GWEI, 5n * GWEI, 9n * GWEI]) {
+      const market = { baseFee: baseGwei * GWEI, priorityFee };
+      for (let bid = computeBid(market, limits); !isDeepStrictEqual(bid, lastBid);) {
+        const replacement = computeBid(market, limits, bid);
+        for (const name of ["maxFeePerGas", "maxPriorityFeePerGas"] as const) {
+          assert.ok(replacement[name] > bid[name] && replacement[name] * 10n >= bid[name] * 11n);
+          assert.ok(replacement[name] <= lastBid[name]);
+        }
+        bid = replacement;
+      }
+    }
+  }
+});
+
+test("offers the market's price first, and the limits only after a timeout and within the balance", () => {
+  const market = { baseFee: GWEI, priorityFee: GWEI };
+  const limits = { maxFee: 100n * GWEI, maxPriorityFee: GWEI };
+  const affordableFee = 20n * GWEI;
+  const first = computeBid(market, limits, undefined, { affordableFee });
+  assert.deepEqual(first, { maxFeePerGas: 3n * GWEI, maxPriorityFeePerGas: (GWEI * 10n) / 11n });
+  const expected = { maxFeePerGas: affordableFee, maxPriorityFeePerGas: GWEI };
+  assert.deepEqual(computeBid(market, limits, first, { affordableFee }), expected);
+  const options = { affordableFee, expiredPriorityFee: first.maxPriorityFeePerGas };
+  assert.deepEqual(computeBid(market, limits, undefined, options), expected);
 });

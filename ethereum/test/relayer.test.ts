@@ -1,15 +1,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { gzipSync } from "node:zlib";
 import {
   encodeCertificateArguments,
   encodeConstructorArguments,
   TrustAnchor,
 } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
-import { encodePacked, keccak256, parseGwei, zeroHash } from "viem";
+import { encodePacked, keccak256, parseGwei, toFunctionSelector, zeroHash } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
-import { sendJson } from "../../clients/test-support/mock-server.ts";
+import { sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import { listIntegers, TestChain } from "../../clients/test-support/test-chain.ts";
 import { FUNDED_KEY } from "../test-support/anvil.ts";
 import {
@@ -49,6 +50,7 @@ test("proves older heights on request, and names the cause of each refusal", asy
     ["1", `${TOKEN}0`, 401, "unauthorized"],
     ["6", TOKEN, 404, "not_final"],
     ["0", TOKEN, 400, "invalid_argument"],
+    ["%zz", TOKEN, 400, "invalid_argument"],
     ["0x1", TOKEN, 400, "invalid_argument"],
     [String(2n ** 64n), TOKEN, 400, "invalid_argument"],
   ] as const) {
@@ -104,6 +106,8 @@ test("keeps its fees while receipt and nonce queries fail", async (context) => {
   const baseFee = (await client.getBlock()).baseFeePerGas as bigint;
   const relayer = startRelayer();
   await waitUntil("several failed polls", () => errorCount > 8);
+  const { problems } = await (await relayer.sendRequest("/readyz")).json();
+  assert.equal(problems.at(-1)?.code, "rpc_failed");
   assert.deepEqual(
     listTransactions(provider).map((sent) => [sent.maxPriorityFeePerGas, sent.maxFeePerGas]),
     [[parseGwei("1"), parseGwei("1") + 2n * baseFee]],
@@ -111,7 +115,9 @@ test("keeps its fees while receipt and nonce queries fail", async (context) => {
   await client.mine({ blocks: 1 });
   isMined = true;
   await relayer.waitForOutput(/(recorded a height)/);
-  assert.doesNotMatch(relayer.output, /"level":"warn"/);
+  await relayer.waitUntilReady();
+  assert.equal(listTransactions(provider).length, 1);
+  assert.equal(relayer.output.match(/"level":"warn"/g)?.length, 1);
 });
 
 test("succeeds when the transaction that it has replaced is included", async (context) => {
@@ -136,6 +142,53 @@ test("deploys one contract while receipts are not indexed", async (context) => {
   assert.notEqual(address, contract.address);
   assert.equal(await client.getCode({ address }), await client.getCode(contract));
   assert.equal(await client.getTransactionCount(SENDER), 2);
+});
+
+test("deploys one contract if a reorganization moves its transaction between two reads", async (context) => {
+  const { client, contract, deployContract, provider } = await createRelayerFixture(context);
+  const id = await client.snapshot();
+  let isReorganized = false;
+  provider.behavior = async (exchange) => {
+    if (/Receipt/.test(exchange.request.method)) return FAULTS.indexingError(exchange);
+    if (exchange.request.method === "eth_getCode" && !isReorganized) {
+      isReorganized = true;
+      await client.revert({ id });
+      await client.mine({ blocks: 1 });
+      await exchange.callBackend(provider.requests.find(({ method }) => /sendRaw/.test(method)));
+      await waitUntil(
+        "the second inclusion",
+        async () => (await client.getTransactionCount(SENDER)) === 2,
+      );
+    }
+    return forwardRequest(exchange);
+  };
+  assert.equal(
+    await client.getCode({ address: await deployContract() }),
+    await client.getCode(contract),
+  );
+  assert.equal(await client.getTransactionCount(SENDER), 2);
+});
+
+test("does not wait for the timeout if a reorganization drops the preceding nonce", async (context) => {
+  const { client, finalizeHeight, provider, startRelayer } = await createRelayerFixture(context);
+  const id = await client.snapshot();
+  await startRelayer({ "inclusion-timeout-ms": 3_600_000 }).waitForOutput(/(recorded a height)/);
+  await client.setAutomine(false);
+  finalizeHeight();
+  await waitUntil("a pending transaction", () => listTransactions(provider).length === 2);
+  await client.revert({ id });
+  await client.mine({ blocks: 1 });
+  const resent = await waitUntil("a third transaction", () => listTransactions(provider)[2]);
+  assert.equal(resent.nonce, 1);
+});
+
+test("decompresses no response of a relay", async (context) => {
+  const { startRelayer } = await createRelayerFixture(context);
+  const body = gzipSync(JSON.stringify({ encoded: new TestChain().getEncoded(5) }));
+  const url = await startServer(context, (_url, response) =>
+    response.writeHead(200, { "content-encoding": "gzip" }).end(body),
+  );
+  assert.equal(await startRelayer({ url }).waitForOutput(/(recorded a height|url-1)/), "url-1");
 });
 
 test("does not print the address of another anchor's pending deployment", async (context) => {
@@ -181,6 +234,26 @@ test("sends no second update within the minimum interval", async (context) => {
   finalizeHeight();
   await waitUntil("height 6", async () => /_final_height 6$/m.test(await relayer.getMetrics()));
   await relayer.waitForProblem("no_certificates");
+  assert.equal(await getHeight(), 5n);
+});
+
+test("keeps the minimum interval after an update that failed but was included", async (context) => {
+  const { finalizeHeight, getHeight, provider, startRelayer } = await createRelayerFixture(context);
+  provider.behavior = (exchange) =>
+    (/sendRaw/.test(exchange.request.method) ? FAULTS.connectionReset : forwardRequest)(exchange);
+  const relayer = startRelayer({ "min-interval-ms": 3_600_000 });
+  await relayer.waitForOutput(/(rpc_failed)/);
+  await waitUntil("height 5", async () => /_contract_height 5$/m.test(await relayer.getMetrics()));
+  finalizeHeight();
+  await waitUntil("height 6", async () => /_final_height 6$/m.test(await relayer.getMetrics()));
+  provider.requests.length = 0;
+  const selector = toFunctionSelector("latestHeight()");
+  await waitUntil(
+    "two more steps",
+    () =>
+      provider.requests.filter((request) => JSON.stringify(request).includes(`"${selector}"`))
+        .length >= 2,
+  );
   assert.equal(await getHeight(), 5n);
 });
 

@@ -5,7 +5,7 @@
  * endpoint. Only parent hashes prove that one block descends from another.
  */
 import { LRUCache } from "lru-cache";
-import { type Hash, isHash, type PublicClient } from "viem";
+import type { Hash, PublicClient } from "viem";
 import { Problem } from "../problem.ts";
 import type { Block } from "./validator-client.ts";
 
@@ -95,17 +95,6 @@ export class Chain {
 
   async #fetchHeader(query: Query): Promise<Header> {
     const { number, timestamp, hash, parentHash } = await this.#rpc.getBlock(query);
-    const isValid =
-      [number, timestamp].every((value) => typeof value === "bigint") &&
-      [hash, parentHash].every(isHash) &&
-      (!("blockNumber" in query) || query.blockNumber === number) &&
-      (!("blockHash" in query) || query.blockHash === hash);
-    if (!isValid) {
-      throw new Problem(
-        "rpc_failed",
-        `the reply for block ${Object.values(query)} is incomplete, or is another block`,
-      );
-    }
     const header = {
       height: Number(number),
       timeMs: Number(timestamp) * 1000,

@@ -1,7 +1,8 @@
 /** Reads the registrations of a past height from the `ExampleStaking` contract. */
 import { ExampleStaking } from "pelagic-contracts";
-import { type Address, decodeAbiParameters, type Hash, type PublicClient } from "viem";
+import { type Address, decodeAbiParameters, type PublicClient } from "viem";
 import { Problem } from "../problem.ts";
+import type { BlockSelector } from "../rpc.ts";
 import type { Header } from "./chain.ts";
 
 export const PAGE_SIZE = 500;
@@ -23,11 +24,6 @@ interface StakeRecord {
   readonly joinHeight: bigint;
   readonly leaveHeight: bigint;
   readonly stake: bigint;
-}
-
-interface BlockSelector {
-  readonly blockHash: Hash;
-  readonly requireCanonical: true;
 }
 
 /** What a certified block has registered cannot change, so a call that fails keeps what it read. */

@@ -1,6 +1,9 @@
 import { EventEmitter, once } from "node:events";
 import type { FinalCertificate, PelagicClient } from "pelagic-client";
 
+/** A certificate that arrives after a longer pause may be the first of a backlog. */
+const MAX_CONTINUOUS_GAP_MS = 5000;
+
 /** Keeps only the newest certificate, so that a slow destination chain skips heights. */
 export class CertificateFollower {
   readonly #events = new EventEmitter();
@@ -8,7 +11,19 @@ export class CertificateFollower {
   #arrivalTimeMs = performance.now();
 
   async followChain(client: PelagicClient): Promise<void> {
+    for (;;) await this.#followUntilBehind(client);
+  }
+
+  /** `watch` starts at the latest height and then omits none, so after an outage it starts again. */
+  async #followUntilBehind(client: PelagicClient): Promise<void> {
+    let isFirst = true;
     for await (const certificate of client.watch()) {
+      if (!isFirst && this.getIdleTimeMs() > MAX_CONTINUOUS_GAP_MS) {
+        // A relay that is catching up streams its backlog, and has no latest certificate.
+        const latest = await client.getLatest().catch(() => undefined);
+        if (latest?.height !== certificate.height) return;
+      }
+      isFirst = false;
       this.#newest = certificate;
       this.#arrivalTimeMs = performance.now();
       this.#events.emit("certificate");

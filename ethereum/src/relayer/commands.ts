@@ -80,7 +80,7 @@ export function addRelayerCommand(program: Command): void {
     .action((options: DestinationOptions & RelayerOptions & { lightClient: Address }) => {
       const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
       const sender = createSender(rpc, options);
-      return runRelayer(new LightClient(rpc, options.lightClient, sender), options);
+      return runRelayer(new LightClient(rpc, options.lightClient, sender), sender, options);
     });
 }
 

@@ -17,11 +17,11 @@ export async function deployContract(
   const computeAddress = (nonce: number): Address =>
     getContractAddress({ from: sender.address, nonce: BigInt(nonce) });
   let deploymentNonce = 0;
-  const isApplied = async ({ blockNumber, nonce }: AccountState): Promise<boolean> => {
+  const isApplied = async ({ block, nonce }: AccountState): Promise<boolean> => {
     for (deploymentNonce of [...nonces].filter((candidate) => candidate < nonce)) {
       // A pending transaction of an earlier process may have deployed another trust anchor there.
       const [code, expected] = await Promise.all([
-        rpc.getCode({ address: computeAddress(deploymentNonce), blockNumber }),
+        rpc.getCode({ address: computeAddress(deploymentNonce), ...block }),
         rpc.call({ data }),
       ]);
       if (!expected.data) throw new Problem("rpc_failed", "eth_call returned no runtime code");

@@ -20,9 +20,25 @@ export interface FeeMarket {
   readonly priorityFee: bigint;
 }
 
-/** Returns the market's price, and at least 25% more than `replaced`, within `limits`. */
-export function computeBid(market: FeeMarket, limits: FeeLimits, replaced?: Bid): Bid {
-  // Execution clients require a replacement to raise both fees by at least 10%.
+export interface BidOptions {
+  /** The highest fee that the account's balance covers. */
+  readonly affordableFee?: bigint;
+  /** The priority fee of the last bid, of any nonce, that was not included in time. */
+  readonly expiredPriorityFee?: bigint;
+}
+
+/**
+ * Returns the market's price, and at least 25% more than `replaced`, within `limits`.
+ *
+ * Execution clients require a replacement to raise both fees by 10%. So a bid either leaves that
+ * margin below both limits, or is the last one for its nonce, and offers both limits.
+ */
+export function computeBid(
+  market: FeeMarket,
+  limits: FeeLimits,
+  replaced?: Bid,
+  { affordableFee = limits.maxFee, expiredPriorityFee = -1n }: BidOptions = {},
+): Bid {
   const raiseFee = (name: keyof Bid): bigint => (replaced ? (replaced[name] * 5n) / 4n + 1n : 0n);
   const maxPriorityFee = getMinimum(
     limits.maxFee,
@@ -31,13 +47,19 @@ export function computeBid(market: FeeMarket, limits: FeeLimits, replaced?: Bid)
   const priorityFee = getMaximum(market.priorityFee, raiseFee("maxPriorityFeePerGas"));
   // Twice the base fee covers five full blocks.
   const fee = getMaximum(2n * market.baseFee + priorityFee, raiseFee("maxFeePerGas"));
-  // A bid that the limits leave no room to replace allows the highest base fee at once.
-  const isReplaceable =
-    priorityFee * 11n <= maxPriorityFee * 10n && fee * 11n <= limits.maxFee * 10n;
-  return {
-    maxFeePerGas: isReplaceable ? fee : limits.maxFee,
-    maxPriorityFeePerGas: getMinimum(priorityFee, maxPriorityFee),
-  };
+  const replaceableFee = (limits.maxFee * 10n) / 11n;
+  const replaceablePriorityFee = (maxPriorityFee * 10n) / 11n;
+  // If producers ignore `replaceablePriorityFee`, trying it for each nonce would cost each a timeout.
+  const isLast = replaced
+    ? priorityFee > replaceablePriorityFee || fee > replaceableFee
+    : priorityFee > replaceablePriorityFee && expiredPriorityFee >= replaceablePriorityFee;
+  const maxFeePerGas = isLast
+    ? getMinimum(getMaximum(fee, affordableFee), limits.maxFee)
+    : getMinimum(fee, replaceableFee);
+  const maxPriorityFeePerGas = isLast
+    ? getMinimum(maxPriorityFee, maxFeePerGas)
+    : getMinimum(priorityFee, replaceablePriorityFee);
+  return { maxFeePerGas, maxPriorityFeePerGas };
 }
 
 function getMinimum(left: bigint, right: bigint): bigint {

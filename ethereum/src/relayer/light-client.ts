@@ -65,9 +65,9 @@ export class LightClient {
   /** Throws `anchor_mismatch` if the contract has another block at `height`. */
   async #isRecorded(
     { height, blockHash }: FinalCertificate,
-    { blockNumber }: AccountState,
+    { block }: AccountState,
   ): Promise<boolean> {
-    const query = { abi, address: this.#address, args: [height], blockNumber } as const;
+    const query = { abi, address: this.#address, args: [height], ...block } as const;
     if (!(await this.#rpc.readContract({ ...query, functionName: "isCertified" }))) return false;
     const recordedHash = await this.#rpc.readContract({ ...query, functionName: "blockHashes" });
     if (recordedHash === `0x${blockHash}`) return true;

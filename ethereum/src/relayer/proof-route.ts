@@ -1,5 +1,6 @@
 /** `PUT /v1/proofs/{height}`: records a final height. It spends gas, so it requires a token. */
 import { createHash, timingSafeEqual } from "node:crypto";
+import type { ErrorRequestHandler } from "express";
 import pLimit from "p-limit";
 import { type ErrorCode, type PelagicClient, PelagicError } from "pelagic-client";
 import { Problem } from "../problem.ts";
@@ -8,6 +9,7 @@ import type { Service } from "../service.ts";
 import type { LightClient } from "./light-client.ts";
 
 const MAX_REQUEST_COUNT = 64;
+const INVALID_HEIGHT_MESSAGE = "height is not an unsigned integer";
 const CLIENT_ERROR_STATUSES: Partial<Record<ErrorCode, number>> = {
   invalid_argument: 400,
   not_final: 404,
@@ -30,7 +32,7 @@ export function addProofRoute(
       return sendError(401, "unauthorized", "expected the bearer token in --proof-token-file");
     }
     if (!/^\d+$/.test(request.params.height)) {
-      return sendError(400, "invalid_argument", "height is not an unsigned integer");
+      return sendError(400, "invalid_argument", INVALID_HEIGHT_MESSAGE);
     }
     if (requestCount === MAX_REQUEST_COUNT) {
       return sendError(429, "backlog_full", `${MAX_REQUEST_COUNT} proofs are already in progress`);
@@ -52,6 +54,14 @@ export function addProofRoute(
       requestCount--;
     }
   });
+  // Express decodes the height before it calls the route.
+  const handleDecodingError: ErrorRequestHandler = (error, _request, response, next) => {
+    if (!(error instanceof URIError)) return next(error);
+    return response
+      .status(400)
+      .json({ error: { code: "invalid_argument", message: INVALID_HEIGHT_MESSAGE } });
+  };
+  app.use(handleDecodingError);
 }
 
 /** Compares digests, which hides the token's length as well as its content. */

@@ -1,4 +1,5 @@
 import { PelagicClient, type TrustAnchor } from "pelagic-client";
+import { fetchResponse } from "pelagic-client/node";
 import type { Endpoint } from "../endpoint.ts";
 import { redactSecrets } from "../redaction.ts";
 import type { Service } from "../service.ts";
@@ -14,7 +15,8 @@ export function createRelayClient(
     endpoints: relays.map(({ origin }, index) => `${origin}/[url-${index + 1}]`),
     fetch: (url, init) => {
       const [, number, target = ""] = /\/\[url-(\d+)\](.*)/.exec(String(url)) ?? [];
-      return (relays[Number(number) - 1] as Endpoint).sendRequest(target, init);
+      // Relays are untrusted, and the global `fetch` decompresses a response without a limit.
+      return (relays[Number(number) - 1] as Endpoint).sendRequest(target, init, fetchResponse);
     },
     onEndpointFailure: ({ endpoint, error }) =>
       service.logWarning({ endpoint: redactSecrets(endpoint), code: error.code }, error.message),

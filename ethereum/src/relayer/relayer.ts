@@ -9,6 +9,7 @@ import { CertificateFollower } from "./certificate-follower.ts";
 import type { LightClient } from "./light-client.ts";
 import { addProofRoute } from "./proof-route.ts";
 import { createRelayClient } from "./relay-client.ts";
+import type { TransactionSender } from "./transaction-sender.ts";
 
 /** How often an idle relayer reads the contract, which a reorganization may have rolled back. */
 const CONTRACT_POLL_INTERVAL_MS = 1000;
@@ -24,7 +25,11 @@ export interface RelayerOptions {
   readonly listen: ListenAddress;
 }
 
-export async function runRelayer(lightClient: LightClient, options: RelayerOptions): Promise<void> {
+export async function runRelayer(
+  lightClient: LightClient,
+  sender: TransactionSender,
+  options: RelayerOptions,
+): Promise<void> {
   const service = new Service("relayer");
   const client = createRelayClient(service, options.anchor, options.url);
   const follower = new CertificateFollower();
@@ -40,24 +45,34 @@ export async function runRelayer(lightClient: LightClient, options: RelayerOptio
     }
   });
 
+  void service.repeatTask("inclusion", STALL_CHECK_INTERVAL_MS, async () => sender.checkPolling());
+
   const contractGauge = service.createGauge("contract_height", "The light client's latestHeight.");
   let nextUpdateTimeMs = 0;
+  /** The lowest height whose update has failed, and may still be included. */
+  let unconfirmedHeight: bigint | undefined;
+  const startInterval = (): void => {
+    nextUpdateTimeMs = performance.now() + options.minIntervalMs;
+    unconfirmedHeight = undefined;
+  };
   void service.repeatTask("updates", 0, async () => {
     const contractHeight = await lightClient.getLatestHeight();
     contractGauge.set(Number(contractHeight));
     // A contract with another anchor can be ahead of this chain, and then needs no update.
     const newest = follower.getNewest();
     if (newest) await lightClient.checkAnchor(newest);
+    if (unconfirmedHeight !== undefined && contractHeight >= unconfirmedHeight) startInterval();
     const delayMs = nextUpdateTimeMs - performance.now();
     if (delayMs > 0) return setTimeout(Math.min(delayMs, CONTRACT_POLL_INTERVAL_MS));
     const certificate = await follower.waitForSuccessor(contractHeight, CONTRACT_POLL_INTERVAL_MS);
     if (certificate === undefined) return;
+    unconfirmedHeight ??= certificate.height;
     const hash = await lightClient.recordCertificate(certificate);
     service.logger.info(
       { height: certificate.height, transaction_hash: hash },
       "recorded a height",
     );
-    nextUpdateTimeMs = performance.now() + options.minIntervalMs;
+    startInterval();
   });
   await follower.followChain(client);
 }

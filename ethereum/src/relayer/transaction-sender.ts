@@ -5,7 +5,7 @@
  * - A transaction takes the account's lowest unused nonce. One that is stuck, even from an earlier
  *   process, is therefore replaced by the next, and none ever waits behind it.
  * - Fees rise above the market's only after `inclusionTimeoutMs`, never after an RPC error.
- * - The nonce and the need for a transaction are read at the same block. A backend that lags
+ * - The nonce and the need for a transaction are read at the same block hash. A backend that lags
  *   therefore yields a used nonce, and cannot cause a second payment.
  */
 import { setTimeout } from "node:timers/promises";
@@ -19,6 +19,7 @@ import {
   type PublicClient,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
+import type { BlockSelector } from "../rpc.ts";
 import { type Bid, computeBid, type FeeLimits } from "./fees.ts";
 
 const MIN_POLL_DELAY_MS = 10;
@@ -36,14 +37,16 @@ export interface SenderOptions {
 }
 
 export interface AccountState {
+  readonly block: BlockSelector;
   readonly blockNumber: bigint;
+  readonly baseFee: bigint;
   /** The lowest unused nonce at that block. */
   readonly nonce: number;
 }
 
 export interface Operation {
   readonly call: { readonly to?: Address; readonly data: Hex };
-  /** Returns whether the chain has the effect of `call` at `state.blockNumber`. */
+  /** Returns whether the chain has the effect of `call` at `state.block`. */
   isApplied(state: AccountState): Promise<boolean>;
 }
 
@@ -59,6 +62,7 @@ export class TransactionSender {
   readonly #options: SenderOptions;
   /** The last bid that was not included within `inclusionTimeoutMs`. */
   #expired: { readonly nonce: number; readonly bid: Bid } | undefined;
+  #pollProblem: Problem | undefined;
 
   constructor(rpc: PublicClient, options: SenderOptions) {
     this.#rpc = rpc;
@@ -69,52 +73,69 @@ export class TransactionSender {
     return this.#options.account.address;
   }
 
+  /** Throws if the last poll for the pending transaction failed. The wait for it continues. */
+  checkPolling(): void {
+    if (this.#pollProblem) throw this.#pollProblem;
+  }
+
   /**
    * Returns once `operation` is applied: with the hash of the transaction that this call sent, or
    * with null if another one applied it or its receipt is unavailable. Calls must not overlap.
    */
   async applyOperation({ call, isApplied }: Operation): Promise<Hash | null> {
     for (let attemptCount = 0; ; attemptCount++) {
-      const { number: blockNumber, baseFeePerGas: baseFee } = await this.#rpc.getBlock();
-      if (blockNumber === null || baseFee === null) {
-        throw new Problem("rpc_failed", "the latest block has no number or no EIP-1559 base fee");
-      }
-      const nonce = await this.#rpc.getTransactionCount({ address: this.address, blockNumber });
-      if (await isApplied({ blockNumber, nonce })) return null;
+      const state = await this.#readAccountState();
+      if (await isApplied(state)) return null;
       if (attemptCount === MAX_ATTEMPT_COUNT) {
         throw new Problem(
           "transaction_failed",
           `${attemptCount} attempts had no effect: the endpoint lags, or another program uses ${this.address}`,
         );
       }
-      const hash = await this.#spendNonce(call, { blockNumber, nonce }, baseFee);
+      const hash = await this.#spendNonce(call, state);
       const receipt = await this.#rpc.getTransactionReceipt({ hash }).catch(() => undefined);
       if (receipt?.status === "success") return hash;
       if (receipt?.status === "reverted") throw new RevertError(hash);
     }
   }
 
-  /** Sends `call`, and returns its hash once it or another transaction has used `nonce`. */
-  async #spendNonce(
-    call: Operation["call"],
-    { blockNumber, nonce }: AccountState,
-    baseFee: bigint,
-  ): Promise<Hash> {
+  async #readAccountState(): Promise<AccountState> {
+    const {
+      hash: blockHash,
+      number: blockNumber,
+      baseFeePerGas: baseFee,
+    } = await this.#rpc.getBlock();
+    if (baseFee === null)
+      throw new Problem("rpc_failed", "the latest block has no EIP-1559 base fee");
+    const block = { blockHash, requireCanonical: true } as const;
+    const nonce = await this.#rpc.getTransactionCount({ address: this.address, ...block });
+    return { block, blockNumber, baseFee, nonce };
+  }
+
+  /** Sends `call`, and returns its hash once `state.nonce` is no longer the lowest unused nonce. */
+  async #spendNonce(call: Operation["call"], state: AccountState): Promise<Hash> {
     const { account, feeLimits, inclusionTimeoutMs } = this.#options;
-    const [chainId, gas, priorityFee] = await Promise.all([
+    const { block, blockNumber, baseFee, nonce } = state;
+    const [chainId, estimatedGas, priorityFee, balance] = await Promise.all([
       this.#rpc.getChainId(),
       this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
       this.#rpc.estimateMaxPriorityFeePerGas(),
+      this.#rpc.getBalance({ address: account.address, ...block }),
     ]);
+    // Another sender's transaction can change the execution path before this one is included.
+    const gas = estimatedGas + estimatedGas / 4n;
     const replaced = this.#expired?.nonce === nonce ? this.#expired.bid : undefined;
-    const bid = computeBid({ baseFee, priorityFee }, feeLimits, replaced);
+    const bid = computeBid({ baseFee, priorityFee }, feeLimits, replaced, {
+      // Rollups also charge the balance for a transaction's data.
+      affordableFee: (balance * 9n) / (10n * gas + 1n),
+      expiredPriorityFee: this.#expired?.bid.maxPriorityFeePerGas,
+    });
     const serializedTransaction = await account.signTransaction({
       ...call,
       ...bid,
       chainId,
       nonce,
-      // Another sender's transaction can change the execution path before this one is included.
-      gas: gas + gas / 4n,
+      gas,
     });
     const hash = keccak256(serializedTransaction);
     let refusal = "";
@@ -122,7 +143,7 @@ export class TransactionSender {
       if (!NONCE_CONFLICT_PATTERN.test(describeError(error))) throw error;
       refusal = `; the endpoint answered: ${describeError(error)}`;
     });
-    if (await this.#waitUntilUsed(nonce)) return hash;
+    if (await this.#waitForNonceChange(state)) return hash;
     this.#expired = { nonce, bid };
     throw new Problem(
       "transaction_failed",
@@ -132,14 +153,32 @@ export class TransactionSender {
     );
   }
 
-  /** Returns false if `nonce` is not known to be used within `inclusionTimeoutMs`. */
-  async #waitUntilUsed(nonce: number): Promise<boolean> {
+  /** Returns false if the lowest unused nonce is not known to change within `inclusionTimeoutMs`. */
+  async #waitForNonceChange(state: AccountState): Promise<boolean> {
     const deadlineMs = performance.now() + this.#options.inclusionTimeoutMs;
-    for (let delayMs = MIN_POLL_DELAY_MS; performance.now() < deadlineMs; delayMs *= 1.5) {
+    let hasChanged = false;
+    for (
+      let delayMs = MIN_POLL_DELAY_MS;
+      !hasChanged && performance.now() < deadlineMs;
+      delayMs *= 1.5
+    ) {
       await setTimeout(Math.min(delayMs, MAX_POLL_DELAY_MS));
-      const request = this.#rpc.getTransactionCount({ address: this.address });
-      if ((await request.catch(() => nonce)) > nonce) return true;
+      try {
+        hasChanged = await this.#hasNonceChanged(state);
+        this.#pollProblem = undefined;
+      } catch (error) {
+        this.#pollProblem = Problem.fromError(error);
+      }
     }
-    return false;
+    this.#pollProblem = undefined;
+    return hasChanged;
+  }
+
+  async #hasNonceChanged({ blockNumber, nonce }: AccountState): Promise<boolean> {
+    const latestNonce = await this.#rpc.getTransactionCount({ address: this.address });
+    if (latestNonce >= nonce) return latestNonce > nonce;
+    // Either a backend lags, or a reorganization has dropped the transaction before the pending one.
+    const latest = await this.#readAccountState();
+    return latest.blockNumber >= blockNumber && latest.nonce !== nonce;
   }
 }
