@@ -7,7 +7,14 @@ import {
   TrustAnchor,
 } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
-import { encodePacked, keccak256, parseGwei, toFunctionSelector, zeroHash } from "viem";
+import {
+  encodePacked,
+  keccak256,
+  numberToHex,
+  parseGwei,
+  toFunctionSelector,
+  zeroHash,
+} from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { waitUntil } from "../../clients/test-support/helpers.ts";
 import { sendJson, startServer } from "../../clients/test-support/mock-server.ts";
@@ -23,6 +30,7 @@ import { createRelayerFixture } from "../test-support/relayer-fixture.ts";
 import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
 
 const TOKEN = "0123456789abcdef";
+const PROOF_REQUEST = { method: "PUT", headers: { authorization: `Bearer ${TOKEN}` } };
 const SENDER = { address: privateKeyToAddress(FUNDED_KEY) };
 
 test("proves older heights on request, and names the cause of each refusal", async (context) => {
@@ -106,8 +114,7 @@ test("keeps its fees while receipt and nonce queries fail", async (context) => {
   const baseFee = (await client.getBlock()).baseFeePerGas as bigint;
   const relayer = startRelayer();
   await waitUntil("several failed polls", () => errorCount > 8);
-  const { problems } = await (await relayer.sendRequest("/readyz")).json();
-  assert.equal(problems.at(-1)?.code, "rpc_failed");
+  assert.match(await relayer.waitForProblem("rpc_failed"), /indexing/);
   assert.deepEqual(
     listTransactions(provider).map((sent) => [sent.maxPriorityFeePerGas, sent.maxFeePerGas]),
     [[parseGwei("1"), parseGwei("1") + 2n * baseFee]],
@@ -132,6 +139,52 @@ test("succeeds when the transaction that it has replaced is included", async (co
   };
   const relayer = startRelayer({ "inclusion-timeout-ms": 100 });
   await relayer.waitForOutput(/(recorded a height)/);
+});
+
+test("raises a pending bid's priority fee after the suggestion has fallen", async (context) => {
+  const { client, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  provider.behavior = (exchange) => {
+    if (exchange.request.method !== "eth_maxPriorityFeePerGas") return forwardRequest(exchange);
+    const suggestion = parseGwei(listTransactions(provider).length === 0 ? "8" : "2");
+    return sendJson(exchange.response, { result: numberToHex(suggestion) });
+  };
+  startRelayer({ "inclusion-timeout-ms": 100 });
+  const replacement = await waitUntil("a replacement", () => listTransactions(provider)[1]);
+  assert.equal(replacement.maxPriorityFeePerGas, parseGwei("10") + 1n);
+});
+
+test("sends the newest certificate after an update has waited for a proof", async (context) => {
+  const { client, finalizeHeight, provider, startRelayer } = await createRelayerFixture(context);
+  const relayer = startRelayer({ "proof-token-file": writeTemporaryFile(context, TOKEN) });
+  await relayer.waitForOutput(/(recorded a height)/);
+  await client.setAutomine(false);
+  const proof = relayer.sendRequest("/v1/proofs/2", PROOF_REQUEST);
+  await waitUntil("the proof's transaction", () => listTransactions(provider).length === 2);
+  for (const height of [6, 7]) {
+    finalizeHeight();
+    await waitUntil(`height ${height}`, async () =>
+      (await relayer.getMetrics()).includes(`_final_height ${height}\n`),
+    );
+  }
+  await client.setIntervalMining({ interval: 1 });
+  assert.equal((await proof).status, 200);
+  assert.equal(await relayer.waitForOutput(/"height":([67]),.*recorded a height/), "7");
+});
+
+test("reports a failed proof until another one succeeds", async (context) => {
+  const { client, startRelayer } = await createRelayerFixture(context);
+  const relayer = startRelayer({
+    "proof-token-file": writeTemporaryFile(context, TOKEN),
+    "stall-timeout-ms": 3_600_000,
+  });
+  await relayer.waitForOutput(/(recorded a height)/);
+  await client.setBalance({ ...SENDER, value: 1n });
+  assert.equal((await relayer.sendRequest("/v1/proofs/2", PROOF_REQUEST)).status, 503);
+  assert.match(await relayer.waitForProblem("rpc_failed"), /funds/i);
+  await client.setBalance({ ...SENDER, value: 10n ** 18n });
+  assert.equal((await relayer.sendRequest("/v1/proofs/2", PROOF_REQUEST)).status, 200);
+  await relayer.waitUntilReady();
 });
 
 test("deploys one contract while receipts are not indexed", async (context) => {
@@ -268,8 +321,7 @@ async function assertProofMismatch(
   relayer: ServiceProcess,
   expectedMessage: RegExp,
 ): Promise<void> {
-  const init = { method: "PUT", headers: { authorization: `Bearer ${TOKEN}` } };
-  const response = await relayer.sendRequest("/v1/proofs/5", init);
+  const response = await relayer.sendRequest("/v1/proofs/5", PROOF_REQUEST);
   const { error } = await response.json();
   assert.deepEqual([response.status, error?.code], [503, "anchor_mismatch"]);
   assert.match(error.message, expectedMessage);

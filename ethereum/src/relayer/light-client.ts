@@ -44,9 +44,13 @@ export class LightClient {
     this.#isAnchorChecked = true;
   }
 
-  /** Returns once the block is recorded, with the result of `TransactionSender.applyOperation`. */
-  recordCertificate(certificate: FinalCertificate): Promise<Hash | null> {
+  /**
+   * Returns once a block is recorded, with the result of `TransactionSender.applyOperation`. It calls
+   * `selectCertificate` once no other transaction is pending.
+   */
+  recordCertificate(selectCertificate: () => FinalCertificate): Promise<Hash | null> {
     return this.#runExclusively(async () => {
+      const certificate = selectCertificate();
       await this.checkAnchor(certificate);
       const args = encodeCertificateArguments(certificate.encoded);
       const call = { abi, functionName: "submitCertificate", args } as const;

@@ -9,6 +9,9 @@ import type { Service } from "../service.ts";
 import type { LightClient } from "./light-client.ts";
 
 const MAX_REQUEST_COUNT = 64;
+/** No further request may come, so a failed proof is a problem for this long. Alerts take a minute. */
+const PROBLEM_DURATION_MS = 120_000;
+const PROBLEM_CHECK_INTERVAL_MS = 100;
 const INVALID_HEIGHT_MESSAGE = "height is not an unsigned integer";
 const CLIENT_ERROR_STATUSES: Partial<Record<ErrorCode, number>> = {
   invalid_argument: 400,
@@ -16,7 +19,7 @@ const CLIENT_ERROR_STATUSES: Partial<Record<ErrorCode, number>> = {
 };
 
 export function addProofRoute(
-  { app, logger }: Service,
+  service: Service,
   client: PelagicClient,
   lightClient: LightClient,
   token: string | undefined,
@@ -24,6 +27,11 @@ export function addProofRoute(
   // Only one proof waits for the account, so proofs delay the newest height by one transaction.
   const runExclusively = pLimit(1);
   let requestCount = 0;
+  let failure: { readonly problem: Problem; readonly timeMs: number } | undefined;
+  void service.repeatTask("proofs", PROBLEM_CHECK_INTERVAL_MS, async () => {
+    if (failure && performance.now() - failure.timeMs < PROBLEM_DURATION_MS) throw failure.problem;
+  });
+  const { app, logger } = service;
   app.put("/v1/proofs/:height", async (request, response) => {
     const sendError = (status: number, code: string, message: string): unknown =>
       response.status(status).json({ error: { code, message: redactSecrets(message) } });
@@ -43,12 +51,17 @@ export function addProofRoute(
       const proof = {
         height: Number(certificate.height),
         block_hash: certificate.blockHash,
-        transaction_hash: await runExclusively(() => lightClient.recordCertificate(certificate)),
+        transaction_hash: await runExclusively(() =>
+          lightClient.recordCertificate(() => certificate),
+        ),
       };
+      failure = undefined;
       logger.info(proof, "proved a height");
       return response.json(proof);
     } catch (error) {
-      const { code, message } = error instanceof PelagicError ? error : Problem.fromError(error);
+      const problem = error instanceof PelagicError ? error : Problem.fromError(error);
+      if (problem instanceof Problem) failure = { problem, timeMs: performance.now() };
+      const { code, message } = problem;
       return sendError(CLIENT_ERROR_STATUSES[code as ErrorCode] ?? 503, code, message);
     } finally {
       requestCount--;

@@ -64,10 +64,14 @@ export async function runRelayer(
     if (unconfirmedHeight !== undefined && contractHeight >= unconfirmedHeight) startInterval();
     const delayMs = nextUpdateTimeMs - performance.now();
     if (delayMs > 0) return setTimeout(Math.min(delayMs, CONTRACT_POLL_INTERVAL_MS));
-    const certificate = await follower.waitForSuccessor(contractHeight, CONTRACT_POLL_INTERVAL_MS);
-    if (certificate === undefined) return;
-    unconfirmedHeight ??= certificate.height;
-    const hash = await lightClient.recordCertificate(certificate);
+    const successor = await follower.waitForSuccessor(contractHeight, CONTRACT_POLL_INTERVAL_MS);
+    if (successor === undefined) return;
+    let certificate = successor;
+    const hash = await lightClient.recordCertificate(() => {
+      certificate = follower.getNewest() ?? successor;
+      unconfirmedHeight ??= certificate.height;
+      return certificate;
+    });
     service.logger.info(
       { height: certificate.height, transaction_hash: hash },
       "recorded a height",

@@ -61,7 +61,7 @@ export class TransactionSender {
   readonly #rpc: PublicClient;
   readonly #options: SenderOptions;
   /** The last bid that was not included within `inclusionTimeoutMs`. */
-  #expired: { readonly nonce: number; readonly bid: Bid } | undefined;
+  #expired: { readonly nonce: number; readonly bid: Bid; readonly priorityFee: bigint } | undefined;
   #pollProblem: Problem | undefined;
 
   constructor(rpc: PublicClient, options: SenderOptions) {
@@ -116,7 +116,7 @@ export class TransactionSender {
   async #spendNonce(call: Operation["call"], state: AccountState): Promise<Hash> {
     const { account, feeLimits, inclusionTimeoutMs } = this.#options;
     const { block, blockNumber, baseFee, nonce } = state;
-    const [chainId, estimatedGas, priorityFee, balance] = await Promise.all([
+    const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([
       this.#rpc.getChainId(),
       this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
       this.#rpc.estimateMaxPriorityFeePerGas(),
@@ -124,8 +124,11 @@ export class TransactionSender {
     ]);
     // Another sender's transaction can change the execution path before this one is included.
     const gas = estimatedGas + estimatedGas / 4n;
-    const replaced = this.#expired?.nonce === nonce ? this.#expired.bid : undefined;
-    const bid = computeBid({ baseFee, priorityFee }, feeLimits, replaced, {
+    const replaced = this.#expired?.nonce === nonce ? this.#expired : undefined;
+    // The default limit follows the suggestion, and must not fall below the pending bid.
+    const priorityFee =
+      replaced && replaced.priorityFee > suggestedFee ? replaced.priorityFee : suggestedFee;
+    const bid = computeBid({ baseFee, priorityFee }, feeLimits, replaced?.bid, {
       // Rollups also charge the balance for a transaction's data.
       affordableFee: (balance * 9n) / (10n * gas + 1n),
       expiredPriorityFee: this.#expired?.bid.maxPriorityFeePerGas,
@@ -144,7 +147,7 @@ export class TransactionSender {
       refusal = `; the endpoint answered: ${describeError(error)}`;
     });
     if (await this.#waitForNonceChange(state)) return hash;
-    this.#expired = { nonce, bid };
+    this.#expired = { nonce, bid, priorityFee };
     throw new Problem(
       "transaction_failed",
       `transaction ${hash} was not included within ${inclusionTimeoutMs} ms at up to ` +
