@@ -193,9 +193,12 @@ def check_isolation() -> None:
         ("pelagic-node", "/run/credentials/pelagic-node.service/identity.json"),
         ("pelagic-adapter", "/run/credentials/pelagic-adapter.service/chain-token"),
         ("pelagic-relayer", "/run/credentials/pelagic-relayer.service/relayer-key"),
+        *(("root", f"/etc/pelagic/{name}.env") for name in ("relay", "adapter", "relayer")),
     ]
     for service, user_id in user_ids.items():
         assert get_property(service, "NRestarts") == "0", service
+        command_line = Path(f"/proc/{get_property(service, 'MainPID')}/cmdline").read_text()
+        assert "://" not in command_line, command_line
         for owner, path in secrets:
             output = run_shell(
                 f"setpriv --reuid {user_id} --regid {user_id} --clear-groups wc {path} 2>&1 || true"
@@ -216,10 +219,13 @@ def check_keygen_keeps_keys() -> None:
 
 
 def check_reinstallation() -> None:
-    """Neither a reload nor a package upgrade restarts the validator."""
+    """Neither a reload nor a package upgrade restarts the validator. An upgrade protects the URLs."""
+    settings = Path("/etc/pelagic/relay.env")
+    settings.chmod(0o644)
     process_id = get_property("pelagic-node", "MainPID")
     run_shell("systemctl reload pelagic-node; dpkg --install pelagic_*.deb")
     assert get_property("pelagic-node", "MainPID") == process_id
+    assert settings.stat().st_mode & 0o007 == 0
 
 
 def check_duplicate_stays_stopped() -> None:
