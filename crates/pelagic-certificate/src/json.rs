@@ -6,27 +6,41 @@
 use alloc::string::{String, ToString};
 use alloc::vec::Vec;
 
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
 use crate::{Certificate, CertificateError, TrustAnchor, VERSION, decode_hex};
 
 #[derive(Deserialize)]
 #[serde(expecting = "a certificate object")]
 struct CertificateJson {
-    chain_id: Option<String>,
-    version: Option<u64>,
-    epoch: Option<u64>,
-    height: Option<u64>,
-    round: Option<u64>,
-    view: Option<u64>,
-    block_hash: Option<String>,
-    parent_hash: Option<String>,
-    committee_root: Option<String>,
-    transcript_root: Option<String>,
-    committee_size: Option<u64>,
-    signer_bitmap: Option<String>,
-    signature: Option<String>,
-    receipt: Option<String>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    chain_id: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    version: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    epoch: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    height: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    round: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    view: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    block_hash: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    parent_hash: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    committee_root: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    transcript_root: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    committee_size: Option<Option<u64>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    signer_bitmap: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    signature: Option<Option<String>>,
+    #[serde(default, deserialize_with = "deserialize_present")]
+    receipt: Option<Option<String>>,
     encoded: String,
 }
 
@@ -85,7 +99,9 @@ impl Certificate {
 
 impl CertificateJson {
     fn into_certificate(self, anchor: &TrustAnchor) -> Result<Certificate, CertificateError> {
-        if let Some(chain_id) = self.chain_id.filter(|chain_id| chain_id != anchor.get_chain_id()) {
+        let chain_id =
+            self.chain_id.map(|value| value.ok_or(CertificateError::FieldMismatch { field: "chain_id" }));
+        if let Some(chain_id) = chain_id.transpose()?.filter(|chain_id| chain_id != anchor.get_chain_id()) {
             return Err(CertificateError::ChainIdMismatch {
                 chain_id,
                 expected: anchor.get_chain_id().into(),
@@ -102,7 +118,7 @@ impl CertificateJson {
             ("committee_size", self.committee_size, body.committee_size.into()),
         ];
         for (field, value, expected) in integer_fields {
-            if value.is_some_and(|value| value != expected) {
+            if value.is_some_and(|value| value != Some(expected)) {
                 return Err(CertificateError::FieldMismatch { field });
             }
         }
@@ -116,12 +132,20 @@ impl CertificateJson {
             ("receipt", self.receipt, certificate.receipt.as_slice().as_flattened()),
         ];
         for (field, value, expected) in hex_fields {
-            if value.is_some_and(|value| decode_hex(&value).as_deref() != Ok(expected)) {
+            // Only a missing receipt is empty, and so agrees with `null`.
+            if value.is_some_and(|value| decode_hex(&value.unwrap_or_default()).as_deref() != Ok(expected)) {
                 return Err(CertificateError::FieldMismatch { field });
             }
         }
         Ok(certificate)
     }
+}
+
+/// Tells a `null`, which is `Some(None)`, from an absent field.
+fn deserialize_present<'a, D: Deserializer<'a>, T: Deserialize<'a>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 fn parse_document<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, CertificateError> {

@@ -164,6 +164,9 @@ fn rejects_json_whose_fields_differ_from_encoded() {
     assert_eq!(document.as_object().unwrap().len(), 15);
     for (name, value) in document.as_object().unwrap().iter().filter(|(name, _)| *name != "encoded") {
         let mut changed = document.clone();
+        changed[name] = Value::Null;
+        let result = Certificate::parse_json(&changed.to_string(), &anchor);
+        assert!(matches!(result, Err(FieldMismatch { field }) if field == name), "{name}: {result:?}");
         changed[name] = value.as_u64().map_or(json!("00"), |integer| json!(integer + 1));
         match Certificate::parse_json(&changed.to_string(), &anchor).unwrap_err() {
             FieldMismatch { field } => assert_eq!(field, name),

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use http_body_util::Either;
+use hyper::Version;
 use hyper::header::HeaderValue;
+use pelagic_certificate::encode_hex;
 use pelagic_history::RoundLocation;
 
 use crate::ApiError;
@@ -52,19 +54,24 @@ pub(crate) async fn serve_range(
     from: u64,
     limit: u64,
     format: Format,
+    version: Version,
 ) -> Result<ApiResponse, ApiError> {
     state.chain.check_from_height(from)?;
     let count = match state.chain.prepare_range(from, limit).await? {
         Some(heights) => heights.end() - from + 1,
         None => state.chain.check_ready().map(|()| 0)?,
     };
-    let body = RangeBody::new(
+    let mut body = RangeBody::new(
         Arc::clone(state.chain.get_history()?),
         Arc::clone(&state.page_cache),
         from,
         count,
         format,
     )?;
+    // HTTP/1.0 has no chunks, so only a length tells an aborted body from a complete one.
+    if version == Version::HTTP_10 {
+        body.measure_size()?;
+    }
     let body = match state.response_cache.get_body(&body) {
         Some(bytes) => Either::Left(bytes.into()),
         None => Either::Right(body),
@@ -82,7 +89,9 @@ pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Re
     };
     match location {
         RoundLocation::Found { height } => serve_certificate(state, height, format, IMMUTABLE).await,
-        RoundLocation::Skipped { next_height } => Err(ApiError::round_skipped(round, next_height)),
+        RoundLocation::Skipped { next_height } => {
+            Err(ApiError::round_skipped(round, next_height, read_skip_proof(state, next_height).await?))
+        }
         RoundLocation::Pending => {
             state.chain.check_ready()?;
             Err(ApiError::not_found("round_pending", format!("round {round} is pending")))
@@ -92,6 +101,20 @@ pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Re
             format!("the heights around round {round} are not yet stored here"),
         )),
     }
+}
+
+/// Returns the hex of the certificate at `next_height`, after that of its predecessor if it has one.
+async fn read_skip_proof(state: &State, next_height: u64) -> Result<Vec<String>, ApiError> {
+    let history = state.chain.get_history()?;
+    let from = next_height.saturating_sub(1).max(history.get_anchor().get_first_height());
+    let mut proof = Vec::new();
+    for height in from..=next_height {
+        state.chain.prepare_range(height, 1).await?;
+        if history.visit_range(height, 1, |encoded| proof.push(encode_hex(encoded)))? == 0 {
+            return Err(ApiError::history_unavailable(height));
+        }
+    }
+    Ok(proof)
 }
 
 /// Lists the newest ranges of servable heights, so that a relay asks only for those.

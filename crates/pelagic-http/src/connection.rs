@@ -1,33 +1,28 @@
 //! Accepts connections and serves HTTP/1.1 on them until they close or become streams.
 
 use std::convert::Infallible;
-use std::io::{self, Write};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use http_body_util::Either;
+use hyper::Request;
 use hyper::body::Incoming;
-use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 
-use crate::ApiError;
-use crate::headers::encode_closing_head;
+use crate::excess_connections::ExcessConnections;
 use crate::limits::ConnectionPermit;
-use crate::routes::{Outcome, route_operational, route_request};
+use crate::routes::{Outcome, route_request};
 use crate::state::State;
 use crate::stream::start_stream;
 
 /// Larger request headers get a 431.
-const MAX_HEADER_SIZE: usize = 32 * 1024;
-/// How many connections beyond each limit may stay open at once, and for how long, to send one request.
-const MAX_EXCESS_CONNECTIONS: usize = 32;
-const EXCESS_CONNECTION_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const MAX_HEADER_SIZE: usize = 32 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns a builder of HTTP/1.1 connections that answer 431 and close when the request line and headers
@@ -41,9 +36,7 @@ pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
 
 /// Accepts connections and spreads them over the request threads' `runtimes`.
 pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>, runtimes: Vec<Handle>) {
-    // Separate, so that an address over its own limit cannot displace the health checks of a full server.
-    let [server_permits, address_permits] =
-        [(); 2].map(|()| Arc::new(Semaphore::new(MAX_EXCESS_CONNECTIONS)));
+    let mut excess_connections = ExcessConnections::default();
     for runtime in runtimes.iter().cycle() {
         let (socket, address) = match listener.accept().await {
             Ok(connection) => connection,
@@ -58,18 +51,7 @@ pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>,
         let Ok(socket) = socket.into_std() else { continue };
         match state.limiter.admit_connection(address.ip()) {
             Ok(permit) => drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit))),
-            Err(error) => {
-                let permits = if is_server_full(&error) { &server_permits } else { &address_permits };
-                match Arc::clone(permits).try_acquire_owned() {
-                    Ok(permit) => drop(runtime.spawn(serve_excess_connection(
-                        Arc::clone(&state),
-                        socket,
-                        error,
-                        permit,
-                    ))),
-                    Err(_) => write_refusal(socket, error),
-                }
-            }
+            Err(error) => excess_connections.add_connection(&state, socket, address.ip(), error).await,
         }
     }
 }
@@ -113,39 +95,4 @@ async fn serve_requests(state: &State, socket: &mut TcpStream, permit: &Connecti
         _ = connection => None,
         next_height = start_receiver.recv() => next_height,
     }
-}
-
-fn is_server_full(refusal: &ApiError) -> bool {
-    refusal.get_status() == StatusCode::SERVICE_UNAVAILABLE
-}
-
-/// Answers one request with `refusal`. A full server is still alive, so it answers its monitors.
-async fn serve_excess_connection(
-    state: Arc<State>,
-    socket: std::net::TcpStream,
-    refusal: ApiError,
-    _permit: OwnedSemaphorePermit,
-) -> io::Result<()> {
-    let (state, refusal) = (&state, &refusal);
-    let service = service_fn(|request: Request<Incoming>| async move {
-        let result = match (request.method(), request.uri().path()) {
-            (&Method::GET | &Method::HEAD, path @ ("/healthz" | "/metrics")) if is_server_full(refusal) => {
-                route_operational(state, path).await
-            }
-            _ => Err(refusal.clone()),
-        };
-        Ok::<_, Infallible>(result.unwrap_or_else(|error| error.into_response().map(Either::Left)))
-    });
-    let connection = create_connection_builder(MAX_HEADER_SIZE)
-        .keep_alive(false)
-        .serve_connection(TokioIo::new(TcpStream::from_std(socket)?), service);
-    tokio::time::timeout(EXCESS_CONNECTION_TIMEOUT, connection).await?.map_err(io::Error::other)
-}
-
-/// Writes `refusal` and closes `socket`. Its unread request resets it, so the client may lose the response.
-fn write_refusal(mut socket: std::net::TcpStream, refusal: ApiError) {
-    let body = refusal.encode_body();
-    let mut response = refusal.into_response();
-    response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
-    let _ = socket.write_all(&[encode_closing_head(&response), body.into_bytes()].concat());
 }

@@ -17,12 +17,14 @@ pub struct ApiError {
     code: &'static str,
     message: String,
     next_height: Option<u64>,
+    /// The hex of the certificates that enclose a skipped round.
+    proof: Vec<String>,
 }
 
 impl ApiError {
     /// Creates an error with a stable `code` for programs and a `message` for people.
     pub fn new(status: StatusCode, code: &'static str, message: impl Into<String>) -> Self {
-        Self { status, code, message: message.into(), next_height: None }
+        Self { status, code, message: message.into(), next_height: None, proof: Vec::new() }
     }
 
     /// Creates a 404 error.
@@ -71,15 +73,16 @@ impl ApiError {
         Self::unavailable("history_unavailable", format!("height {height} is final but not yet stored here"))
     }
 
-    pub(crate) fn round_skipped(round: u64, next_height: u64) -> Self {
+    pub(crate) fn round_skipped(round: u64, next_height: u64, proof: Vec<String>) -> Self {
         let message = format!("round {round} was skipped; height {next_height} has the next certified round");
-        Self { next_height: Some(next_height), ..Self::not_found("round_skipped", message) }
+        Self { next_height: Some(next_height), proof, ..Self::not_found("round_skipped", message) }
     }
 
     pub(crate) fn encode_body(&self) -> String {
         let mut body = json!({"error": {"code": self.code, "message": self.message}});
         if let Some(next_height) = self.next_height {
             body["error"]["next_height"] = next_height.into();
+            body["error"]["proof"] = json!(self.proof);
         }
         body.to_string()
     }

@@ -20,6 +20,7 @@ mod chain_view;
 mod config;
 mod connection;
 mod error;
+mod excess_connections;
 mod headers;
 mod host;
 mod limits;

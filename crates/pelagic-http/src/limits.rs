@@ -59,10 +59,7 @@ impl Limiter {
     }
 
     fn get_budget(&self, address: IpAddr) -> Arc<RequestBudget> {
-        let key = match address {
-            IpAddr::V4(_) => address,
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        };
+        let key = compute_address_key(address);
         let now = Instant::now();
         let mut addresses = self.addresses.lock();
         if addresses.len() == addresses.capacity() {
@@ -81,6 +78,14 @@ impl Limiter {
     fn count_refusal(&self, status: StatusCode, code: &'static str, message: String) -> ApiError {
         self.metrics.refusals.inc();
         ApiError::new(status, code, message)
+    }
+}
+
+/// Returns the IPv4 address or IPv6 /64 whose limits apply to `address`.
+pub(crate) fn compute_address_key(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 

@@ -67,6 +67,15 @@ impl RangeBody {
         Ok(body)
     }
 
+    /// Makes the size known, by encoding the body once more if necessary.
+    pub(crate) fn measure_size(&mut self) -> Result<(), ApiError> {
+        if self.remaining_size.is_none() {
+            let sizes = self.clone().map(|result| result.map(|bytes| bytes.len() as u64));
+            self.remaining_size = Some(sizes.sum::<Result<_, _>>()?);
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_key(&self) -> RangeKey {
         (self.encoding, self.from, self.count)
     }

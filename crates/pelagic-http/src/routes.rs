@@ -90,7 +90,7 @@ async fn route_resource(
                 limit => limit.unwrap_or(DEFAULT_RANGE_LIMIT).min(MAX_RANGE_LIMIT),
             };
             permit.add_request_cost((limit / CERTIFICATES_PER_REQUEST) as usize);
-            serve_range(state, from, limit, format).await
+            serve_range(state, from, limit, format, request.version).await
         }
         ("certificates", height) => serve_height(state, parse_integer("height", height)?, format).await,
         ("rounds", round) => serve_round(state, parse_integer("round", round)?, format).await,

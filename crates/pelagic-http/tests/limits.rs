@@ -1,12 +1,16 @@
 //! Checks the connection, rate, size and time limits.
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::num::NonZeroU32;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_http::ServerConfig;
+use pelagic_http::{ApiError, Host, ServerConfig, async_trait};
 use pelagic_test_support::*;
+use serde_json::Value;
 
 fn start_origin(configure: impl FnOnce(&mut ServerConfig)) -> Origin {
     Origin::start_with(&TestChain::new(1, 4).anchor, configure)
@@ -138,4 +142,80 @@ fn bounds_the_kernel_memory_of_clients_that_do_not_read() {
         let queued_size = socket.read_to_end(&mut Vec::new()).unwrap() - received_size;
         assert!(queued_size <= 192 << 10, "{queued_size}");
     }
+}
+
+#[test]
+fn protocol_errors_allow_any_origin() {
+    let too_many_headers = format!("GET /healthz HTTP/1.1\r\n{}\r\n", "name: value\r\n".repeat(101));
+    for origin in [start_origin(|_| {}), start_origin(|config| config.max_connections = 0)] {
+        for (request, status) in
+            [("GET /healthz HTTP/1.1\r\nno colon\r\n\r\n", 400), (&too_many_headers, 431)]
+        {
+            let response = exchange_bytes(&origin, request.as_bytes());
+            assert!(
+                response.starts_with(&format!("HTTP/1.1 {status}")) && response.ends_with("\r\n\r\n"),
+                "{response}"
+            );
+            assert_eq!(response.matches("\r\naccess-control-allow-origin: *\r\n").count(), 1, "{response}");
+        }
+    }
+}
+
+/// A host whose health check outlasts the time that an excess connection has for its request.
+struct SlowHost;
+
+#[async_trait]
+impl Host for SlowHost {
+    async fn get_status(&self) -> Value {
+        StaticHost.get_status().await
+    }
+
+    async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
+        StaticHost.get_epoch(epoch).await
+    }
+
+    async fn check_health(&self) -> Result<(), ApiError> {
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        Ok(())
+    }
+
+    async fn render_metrics(&self) -> String {
+        String::new()
+    }
+}
+
+#[test]
+fn full_server_answers_its_monitors_among_idle_connections() {
+    let origin = Origin::start_with_host(&TestChain::new(1, 4).anchor, Arc::new(SlowHost), |config| {
+        config.max_connections = 0
+    });
+    for path in ["metrics", "healthz"] {
+        let _idle_sockets =
+            [(); 100].map(|()| TcpStream::connect(origin.server.get_local_address()).unwrap());
+        let response = exchange_bytes(&origin, format!("GET /{path} HTTP/1.1\r\n\r\n").as_bytes());
+        assert!(response.starts_with("HTTP/1.1 200"), "{path}: {response}");
+    }
+}
+
+#[test]
+fn range_over_http_1_0_has_a_length_or_fails() {
+    let chain = TestChain::new(1, 400);
+    let origin = Origin::start(&chain.anchor);
+    origin.publish_certificates(&chain.build_unsigned_range(1..=1000));
+    let records =
+        File::options().write(true).open(origin.directory.path().join("certificates-v1-305.bin")).unwrap();
+    records.write_all_at(b"corrupt", 699 * 309 + 50).unwrap();
+    let fetch_range = |limit| {
+        exchange_bytes(
+            &origin,
+            format!("GET /v1/certificates?from=1&limit={limit} HTTP/1.0\r\n\r\n").as_bytes(),
+        )
+    };
+    let response = fetch_range(300);
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    assert!(
+        head.contains(&format!("content-length: {}\r\n", body.len())) && head.contains("immutable"),
+        "{head}"
+    );
+    assert!(fetch_range(1000).starts_with("HTTP/1.0 503"));
 }

@@ -136,3 +136,33 @@ fn uses_the_second_relay_while_the_first_is_behind_or_stopped() {
     drop(behind);
     assert_eq!(fetch_statuses("/v1/certificates/latest"), [200; 4]);
 }
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn leaves_a_hung_or_failing_relay_within_the_timeout_of_a_client() {
+    let (_, origin, _) = start_servers();
+    let hung = MockServer::start(|_| MockResponse::from_silence());
+    let failing = MockServer::start(|_| MockResponse::from_status(500, b""));
+    for path in ["/v1/certificates/3", "/v1/certificates/stream"] {
+        let nginx = Proxy(Nginx::start(&[&hung.url, &failing.url, &origin.url]));
+        let output = nginx.build_curl_command(path).args(["--head", "--max-time", "5"]).output().unwrap();
+        assert!(output.stdout.starts_with(b"HTTP/2 200"), "{path}: {output:?}");
+    }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn every_response_allows_any_origin_once() {
+    let (_, _origin, nginx) = start_servers();
+    for path in [
+        "/v1/certificates/3",
+        "/v1/certificates/latest",
+        "/v1/certificates/stream",
+        "/v1/epochs/0",
+        "/metrics",
+    ] {
+        let head =
+            String::from_utf8(nginx.build_curl_command(path).arg("--head").output().unwrap().stdout).unwrap();
+        assert_eq!(head.matches("access-control-allow-origin: *").count(), 1, "{path}: {head}");
+    }
+}

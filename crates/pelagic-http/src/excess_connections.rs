@@ -1,0 +1,145 @@
+//! Connections beyond a limit. Each gets one response: a refusal, or the answer to a full server's monitor.
+
+use std::convert::Infallible;
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use http_body_util::Either;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_LENGTH;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::ApiError;
+use crate::connection::{MAX_HEADER_SIZE, create_connection_builder};
+use crate::headers::encode_closing_head;
+use crate::limits::compute_address_key;
+use crate::routes::route_operational;
+use crate::socket::ResponseSocket;
+use crate::state::State;
+
+/// How many connections beyond each limit may stay open at once.
+const MAX_EXCESS_CONNECTIONS: usize = 32;
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Above the 3 s that a validator's health check may take.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The lists are oldest first. They are separate, so that an address over its own limit displaces no health check.
+#[derive(Default)]
+pub(crate) struct ExcessConnections {
+    over_server_limit: Vec<Connection>,
+    over_address_limit: Vec<Connection>,
+}
+
+struct Connection {
+    address_key: IpAddr,
+    has_request: Arc<AtomicBool>,
+    /// Dropping it ends `task`.
+    close_sender: oneshot::Sender<Infallible>,
+    task: JoinHandle<io::Result<()>>,
+}
+
+impl ExcessConnections {
+    /// Serves `socket` on the current runtime, after closing another connection if there are too many.
+    pub(crate) async fn add_connection(
+        &mut self,
+        state: &Arc<State>,
+        socket: std::net::TcpStream,
+        address: IpAddr,
+        refusal: ApiError,
+    ) {
+        let connections =
+            if is_server_full(&refusal) { &mut self.over_server_limit } else { &mut self.over_address_limit };
+        if connections.len() >= MAX_EXCESS_CONNECTIONS {
+            // In a burst, the requests of the accepted connections are still unread.
+            tokio::task::yield_now().await;
+        }
+        connections.retain(|connection| !connection.task.is_finished());
+        if connections.len() >= MAX_EXCESS_CONNECTIONS {
+            let Connection { close_sender, task, .. } =
+                connections.remove(select_eviction_index(connections));
+            drop(close_sender);
+            let _ = task.await;
+        }
+        let ((close_sender, close_receiver), has_request) = (oneshot::channel(), Arc::default());
+        let task = tokio::spawn(serve_connection(
+            Arc::clone(state),
+            socket,
+            refusal,
+            Arc::clone(&has_request),
+            close_receiver,
+        ));
+        connections.push(Connection {
+            address_key: compute_address_key(address),
+            has_request,
+            close_sender,
+            task,
+        });
+    }
+}
+
+/// Selects the oldest connection of the address that has the most, and one without a request if possible.
+fn select_eviction_index(connections: &[Connection]) -> usize {
+    let compute_rank = |&index: &usize| {
+        let Connection { address_key, has_request, .. } = &connections[index];
+        let connection_count = connections.iter().filter(|other| other.address_key == *address_key).count();
+        (connection_count, !has_request.load(Ordering::Relaxed))
+    };
+    (0..connections.len()).rev().max_by_key(compute_rank).expect("`connections` is not empty")
+}
+
+fn is_server_full(refusal: &ApiError) -> bool {
+    refusal.get_status() == StatusCode::SERVICE_UNAVAILABLE
+}
+
+/// Answers one request with `refusal`. A full server is still alive, so it answers its monitors.
+async fn serve_connection(
+    state: Arc<State>,
+    socket: std::net::TcpStream,
+    refusal: ApiError,
+    has_request: Arc<AtomicBool>,
+    close_receiver: oneshot::Receiver<Infallible>,
+) -> io::Result<()> {
+    let (state, refusal, has_request) = (&state, &refusal, &has_request);
+    let service = service_fn(|request: Request<Incoming>| async move {
+        has_request.store(true, Ordering::Relaxed);
+        let result = match (request.method(), request.uri().path()) {
+            (&Method::GET | &Method::HEAD, path @ ("/healthz" | "/metrics")) if is_server_full(refusal) => {
+                route_operational(state, path).await
+            }
+            _ => Err(refusal.clone()),
+        };
+        Ok::<_, Infallible>(result.unwrap_or_else(|error| error.into_response().map(Either::Left)))
+    });
+    let mut socket = TcpStream::from_std(socket)?;
+    let connection = create_connection_builder(MAX_HEADER_SIZE)
+        .keep_alive(false)
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .serve_connection(TokioIo::new(ResponseSocket::new(&mut socket, &state.body_files)), service);
+    let is_evicted = tokio::select! {
+        biased;
+        _ = timeout(RESPONSE_TIMEOUT, connection) => false,
+        _ = close_receiver => true,
+    };
+    if is_evicted && !has_request.load(Ordering::Relaxed) {
+        write_refusal(socket.into_std()?, refusal.clone());
+    }
+    Ok(())
+}
+
+/// Writes `refusal` and closes `socket`. Its unread request resets it, so the client may lose the response.
+fn write_refusal(mut socket: std::net::TcpStream, refusal: ApiError) {
+    let body = refusal.encode_body();
+    let mut response = refusal.into_response();
+    response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+    let _ = socket.write_all(&[encode_closing_head(&response), body.into_bytes()].concat());
+}
