@@ -27,8 +27,7 @@ export class TrustAnchor {
   /** Validates `source`: the text of `anchor.json`, or its parsed contents. */
   constructor(source: string | TrustAnchorJson) {
     try {
-      // `trim` also removes a byte order mark.
-      const json: unknown = typeof source === "string" ? JSON.parse(source.trim()) : source;
+      const json: unknown = typeof source === "string" ? parseAnchorText(source) : source;
       this.chainId = getString(json, "chain_id");
       const chainIdBytes = utf8ToBytes(this.chainId);
       if (chainIdBytes.length < 1 || chainIdBytes.length > MAX_CHAIN_ID_SIZE) {
@@ -58,6 +57,16 @@ export class TrustAnchor {
   /** Returns the last height of `epoch`. */
   computeHandoffHeight(epoch: bigint): bigint {
     return this.firstHeight + (epoch + 1n) * this.epochLength - 1n;
+  }
+}
+
+/** The error of `JSON.parse` would quote `text`, which may be a key file given by mistake. */
+function parseAnchorText(text: string): unknown {
+  try {
+    // `trim` also removes a byte order mark.
+    return JSON.parse(text.trim());
+  } catch {
+    throw new SyntaxError("the text is not valid JSON");
   }
 }
 

@@ -49,6 +49,12 @@ export interface WatchOptions extends RequestOptions {
   readonly from?: bigint | number;
 }
 
+interface WatchState {
+  readonly signal: AbortSignal | undefined;
+  /** When the caller last asked for another height, or undefined until it has received one. */
+  resumedAtMs: number | undefined;
+}
+
 export class PelagicClient {
   readonly anchor: TrustAnchor;
   readonly #endpoints: EndpointSet;
@@ -103,6 +109,8 @@ export class PelagicClient {
     }
     const call = new Call(signal);
     const range: FinalCertificate[] = [];
+    let shortPageCount = 0;
+    let end: FinalCertificate | undefined;
     try {
       while (range.length < limit) {
         const height = firstHeight + BigInt(range.length);
@@ -119,6 +127,17 @@ export class PelagicClient {
           this.#pageSource,
         );
         range.push(...page);
+        // A short page may be truncated, so it does not end the range. But a chain that grows during
+        // each request never gives an empty page, so after two short ones the latest height ends it.
+        if (page.length < pageSize) shortPageCount++;
+        if (shortPageCount < 2 || range.length === limit) continue;
+        end ??= await this.#selectLatest(call, undefined).catch((error) => {
+          if (!(error instanceof EndpointsError)) throw error;
+          return undefined;
+        });
+        if (!end || height + BigInt(page.length) <= end.height) continue;
+        if (this.#computeFreshDurationMs() < 0) await this.#fetchLatest(call);
+        break;
       }
     } catch (error) {
       if (!isNotFinal(error)) throw error;
@@ -151,30 +170,35 @@ export class PelagicClient {
    * is wrong, or no endpoint has a certificate that satisfies `freshness`.
    */
   async *watch({ from, signal }: WatchOptions = {}): AsyncGenerator<FinalCertificate, never> {
-    let parent = from === undefined ? await this.#waitForLatest(signal) : undefined;
+    const state: WatchState = { signal, resumedAtMs: undefined };
+    let parent = from === undefined ? await this.#waitForLatest(state) : undefined;
     let nextHeight = parent
       ? parent.height + 1n
       : this.#parseHeight(from as bigint | number, "from");
     let backlogEndHeight = -1n;
     let stream: MergedStream | undefined;
-    if (parent) yield parent;
+    if (parent) {
+      yield parent;
+      state.resumedAtMs = performance.now();
+    }
     try {
       for (;;) {
         if (nextHeight > backlogEndHeight)
           stream ??= new MergedStream(this.anchor, this.#endpoints, nextHeight, parent);
         const certificates = await (stream?.readBatch(this.#computeFreshDurationMs(), signal) ??
-          this.#waitForPage(nextHeight, backlogEndHeight, parent, signal));
+          this.#waitForPage(nextHeight, backlogEndHeight, parent, state));
         const backlogEnd = stream?.backlogEnd;
         if (backlogEnd) {
           stream?.close();
           [stream, backlogEndHeight] = [undefined, backlogEnd.height];
         }
         await this.#raiseHighWaterMark(backlogEnd ?? certificates.at(-1));
-        if (this.#computeFreshDurationMs() < 0) await this.#waitForLatest(signal);
+        if (this.#computeFreshDurationMs() < 0) await this.#waitForLatest(state);
         for (const certificate of certificates) {
           signal?.throwIfAborted();
           [parent, nextHeight] = [certificate, certificate.height + 1n];
           yield certificate;
+          state.resumedAtMs = performance.now();
         }
       }
     } finally {
@@ -182,8 +206,21 @@ export class PelagicClient {
     }
   }
 
-  #waitForLatest(signal: AbortSignal | undefined): Promise<FinalCertificate> {
-    return this.#retryCall(signal, (call) => this.#fetchLatest(call));
+  /** A slow caller lets the client's certificate expire, so a short outage is not yet `too_old`. */
+  #waitForLatest(state: WatchState): Promise<FinalCertificate> {
+    const maxOutageMs = Math.min(this.#freshness?.maxAgeMs ?? 0, this.#endpoints.timeoutMs);
+    const deadlineMs = (state.resumedAtMs ?? -Infinity) + maxOutageMs;
+    return this.#retryCall(
+      state,
+      (call) => this.#fetchLatest(call),
+      ({ failures }) => {
+        if (
+          performance.now() >= deadlineMs ||
+          failures.every(({ error }) => error.code === "too_old")
+        )
+          throw new EndpointsError(failures, "too_old");
+      },
+    );
   }
 
   /** Returns the next page of the final heights `from` to `lastHeight`. */
@@ -191,31 +228,36 @@ export class PelagicClient {
     from: bigint,
     lastHeight: bigint,
     parent: FinalCertificate | undefined,
-    signal: AbortSignal | undefined,
+    state: WatchState,
   ): Promise<FinalCertificate[]> {
     const pageSize = Math.min(Number(lastHeight - from) + 1, PAGE_SIZE);
-    return this.#retryCall(signal, (call) =>
-      this.#runQuery(
-        call,
-        (context) => queryPage(context, from, pageSize, parent),
-        this.#pageSource,
-      ),
+    return this.#retryCall(
+      state,
+      (call) =>
+        this.#runQuery(
+          call,
+          (context) => queryPage(context, from, pageSize, parent),
+          this.#pageSource,
+        ),
+      () => this.#waitForLatest(state),
     );
   }
 
-  /** Repeats `runCall` until it succeeds. A client that holds no fresh certificate cannot wait. */
+  /** Repeats `runCall` until it succeeds. Without a fresh certificate, `onExpiry` runs first. */
   async #retryCall<Result>(
-    signal: AbortSignal | undefined,
+    { signal, resumedAtMs }: WatchState,
     runCall: (call: Call) => Promise<Result>,
+    onExpiry: (error: EndpointsError) => unknown,
   ): Promise<Result> {
     const backoff = new Backoff();
     for (;;) {
       try {
         return await runCall(new Call(signal, { retriesUnavailable: !this.#freshness }));
       } catch (error) {
-        if (!(error instanceof EndpointsError) || isMisconfiguration(error.failures)) throw error;
+        if (!(error instanceof EndpointsError)) throw error;
+        if (resumedAtMs === undefined && isMisconfiguration(error.failures)) throw error;
         this.#freshness?.requirePlausibleClock(this.#highestVerified);
-        if (this.#computeFreshDurationMs() < 0) throw new EndpointsError(error.failures, "too_old");
+        if (this.#computeFreshDurationMs() < 0) await onExpiry(error);
         await sleep(
           backoff.takeDelayMs(error.failures.every(({ error }) => isOverload(error))),
           signal,
@@ -224,24 +266,28 @@ export class PelagicClient {
     }
   }
 
-  async #fetchLatest(call: Call): Promise<FinalCertificate> {
+  #fetchLatest(call: Call): Promise<FinalCertificate> {
+    return this.#selectLatest(call, this.#freshness);
+  }
+
+  async #selectLatest(call: Call, freshness: Freshness | undefined): Promise<FinalCertificate> {
     const certificate = await this.#runQuery(call, async (context) => {
       const latest = await fetchLatest(context, () => call.lateEndpoints.add(context.endpoint));
       const { gracePeriodMs } = this.#endpoints;
       return {
         rank: latest.height,
-        isConclusive: this.#freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false,
+        isConclusive: freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false,
         verifyResult: async (isSuspect) => {
           if (isSuspect) await screenCertificate(this.anchor, latest);
           const verified = await verifySingle(this.anchor, latest);
-          this.#freshness?.requireFresh(verified);
+          freshness?.requireFresh(verified);
           return verified;
         },
       };
     });
     await this.#raiseHighWaterMark(certificate);
     // This fails the call and not the endpoint: by a slow clock, a stale endpoint looks fresh.
-    this.#freshness?.requirePlausibleClock(this.#highestVerified);
+    freshness?.requirePlausibleClock(this.#highestVerified);
     // A concurrent call may have returned a higher certificate in the meantime.
     return this.#highestVerified ?? certificate;
   }

@@ -18,27 +18,27 @@ export interface FreshnessOptions {
 export class Freshness {
   readonly #genesisTimeMs: number;
   readonly #roundIntervalMs: number;
-  readonly #maxAgeMs: number;
+  readonly maxAgeMs: number;
 
   constructor({ genesisTimeMs, roundIntervalMs, maxAgeMs }: FreshnessOptions) {
     const maximum = Number.MAX_SAFE_INTEGER;
     this.#genesisTimeMs = parseMilliseconds(genesisTimeMs, "genesisTimeMs", 0, maximum);
     this.#roundIntervalMs = parseMilliseconds(roundIntervalMs, "roundIntervalMs");
-    this.#maxAgeMs = parseMilliseconds(maxAgeMs, "maxAgeMs", 1, maximum);
+    this.maxAgeMs = parseMilliseconds(maxAgeMs, "maxAgeMs", 1, maximum);
   }
 
   /** Returns the time until `certificate` is too old, negative if it is not fresh. */
   computeRemainingMs(certificate: Certificate): number {
     if (this.#isFarFuture(certificate.round)) return -1;
-    return this.#maxAgeMs - this.#computeAgeMs(certificate.round);
+    return this.maxAgeMs - this.#computeAgeMs(certificate.round);
   }
 
   requireFresh({ height, round }: Certificate): void {
     const ageMs = this.#computeAgeMs(round);
-    if (ageMs <= this.#maxAgeMs) return;
+    if (ageMs <= this.maxAgeMs) return;
     throw new PelagicError(
       "too_old",
-      `latest height ${height} is ${ageMs} ms old, but maxAgeMs is ${this.#maxAgeMs}`,
+      `latest height ${height} is ${ageMs} ms old, but maxAgeMs is ${this.maxAgeMs}`,
     );
   }
 
@@ -57,7 +57,7 @@ export class Freshness {
   }
 
   #isFarFuture(round: bigint): boolean {
-    return -this.#computeAgeMs(round) > Math.max(this.#maxAgeMs, MIN_CLOCK_TOLERANCE_MS);
+    return -this.#computeAgeMs(round) > Math.max(this.maxAgeMs, MIN_CLOCK_TOLERANCE_MS);
   }
 
   #computeAgeMs(round: bigint): number {

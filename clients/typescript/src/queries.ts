@@ -111,16 +111,17 @@ export async function queryRound(
     const code = getErrorField(error, "code");
     if (code === "round_pending") throw createMissingError("round", round, finalRound);
     if (code !== "round_skipped") throw error;
-    return querySkippedRound(context, round, getErrorField(error, "next_height"));
+    return querySkippedRound(context, round, error);
   }
 }
 
 async function querySkippedRound(
   context: QueryContext,
   round: bigint,
-  nextHeightField: unknown,
+  error: unknown,
 ): Promise<Answer<RoundOutcome>> {
   const { anchor } = context;
+  const nextHeightField = getErrorField(error, "next_height");
   const nextHeight = Number.isSafeInteger(nextHeightField)
     ? BigInt(nextHeightField as number)
     : -1n;
@@ -128,7 +129,16 @@ async function querySkippedRound(
     throw new PelagicError("malformed_response", "next_height is not a height of this chain");
   }
   const previousCount = nextHeight === anchor.firstHeight ? 0 : 1;
-  const proof = await fetchPage(context, nextHeight - BigInt(previousCount), previousCount + 1);
+  const [from, count] = [nextHeight - BigInt(previousCount), previousCount + 1];
+  const encodings = getErrorField(error, "proof");
+  // Releases before 0.3 send no proof.
+  const proof = Array.isArray(encodings)
+    ? parsePage(
+        encodings.map((encoded) => ({ encoded })),
+        from,
+        count,
+      )
+    : await fetchPage(context, from, count);
   const isEnclosed =
     proof.slice(0, previousCount).every((previous) => previous.round < round) &&
     proof.slice(previousCount).some((next) => next.round > round);
@@ -161,7 +171,10 @@ async function fetchPage(
 ): Promise<UnverifiedCertificate[]> {
   const path = `/v1/certificates?from=${from}&limit=${limit}`;
   const json = await fetchJson(context, path, limit * MAX_CERTIFICATE_JSON_LENGTH);
-  const entries = getProperty(json, "certificates");
+  return parsePage(getProperty(json, "certificates"), from, limit);
+}
+
+function parsePage(entries: unknown, from: bigint, limit: number): UnverifiedCertificate[] {
   if (!Array.isArray(entries) || entries.length > limit) {
     throw new PelagicError(
       "malformed_response",

@@ -6,6 +6,9 @@ const RETRY_DELAYS_MS = { minimum: 100, maximum: 800 };
 /** With jitter, the first delay after a refusal is at least its `Retry-After`. */
 const OVERLOAD_DELAYS_MS = { minimum: 2000, maximum: 8000 };
 const TIME_SLICE_MS = 8;
+const TICK_INTERVAL_MS = 50;
+/** A timer that is later than this shows that the event loop was blocked, or the process suspended. */
+export const MAX_TIMER_DELAY_MS = 50;
 
 /** A computation that yields wherever it may be suspended. */
 export type Steps<Result> = Generator<void, Result>;
@@ -66,6 +69,26 @@ export class Condition {
       this.#resumeWaiter = resumeWaiter;
     });
     signal?.throwIfAborted();
+  }
+}
+
+/** Measures the time in which a response could have been read: it nearly stops with the event loop. */
+export class RunningClock {
+  #timeMs = 0;
+  #readAtMs = performance.now();
+  readonly #timer = setInterval(() => this.measureTimeMs(), TICK_INTERVAL_MS);
+
+  /** Returns the time since the start, in which each pause counts as one tick. */
+  measureTimeMs(): number {
+    const intervalMs = performance.now() - this.#readAtMs;
+    const isPause = intervalMs > TICK_INTERVAL_MS + MAX_TIMER_DELAY_MS;
+    this.#readAtMs += intervalMs;
+    this.#timeMs += isPause ? TICK_INTERVAL_MS : intervalMs;
+    return this.#timeMs;
+  }
+
+  stopTimer(): void {
+    clearInterval(this.#timer);
   }
 }
 

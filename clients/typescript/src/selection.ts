@@ -8,7 +8,7 @@
  */
 import type { EndpointSet } from "./endpoints.ts";
 import { type EndpointFailure, PelagicError } from "./errors.ts";
-import { Backoff, Condition, sleep } from "./scheduling.ts";
+import { Backoff, Condition, RunningClock, sleep } from "./scheduling.ts";
 import { isOverload, type RequestContext } from "./transport.ts";
 
 const MIN_HEDGE_DELAY_MS = 100;
@@ -63,6 +63,8 @@ export class Selection<Result> {
   readonly #endpoints: EndpointSet;
   readonly #call: Call;
   readonly #fetchAnswer: AnswerFetcher<Result>;
+  /** All times of the selection are on this clock. */
+  readonly #clock = new RunningClock();
   readonly #completion = new Condition();
   readonly #pending = new Map<string, AbortController>();
   readonly #unverified = new Set<Response<Result>>();
@@ -87,15 +89,15 @@ export class Selection<Result> {
     const { endpoint: preferredEndpoint } = source;
     // Only a download that keeps progressing lasts this long.
     const recheckIntervalMs = 2 * this.#endpoints.timeoutMs;
-    let recheckAtMs = performance.now() + recheckIntervalMs;
-    let hedgeAtMs = performance.now() + source.hedgeDelayMs;
-    signal?.throwIfAborted();
-    if (preferredEndpoint) void this.#runRequest(preferredEndpoint);
+    let recheckAtMs = this.#clock.measureTimeMs() + recheckIntervalMs;
+    let hedgeAtMs = this.#clock.measureTimeMs() + source.hedgeDelayMs;
     try {
+      signal?.throwIfAborted();
+      if (preferredEndpoint) void this.#runRequest(preferredEndpoint);
       for (;;) {
         signal?.throwIfAborted();
         this.#reportErrors();
-        const nowMs = performance.now();
+        const nowMs = this.#clock.measureTimeMs();
         const hasConclusive = [...this.#unverified].some(({ answer }) => answer.isConclusive);
         if (
           hedgeAtMs < Infinity &&
@@ -122,9 +124,10 @@ export class Selection<Result> {
         }
         const timesMs = [hedgeAtMs, graceEndMs, recheckAtMs, this.#computeSuspectTimeMs()];
         const wakeAtMs = Math.min(...timesMs.filter((timeMs) => timeMs > nowMs));
-        await this.#completion.waitForNotification(wakeAtMs - performance.now(), signal);
+        await this.#completion.waitForNotification(wakeAtMs - this.#clock.measureTimeMs(), signal);
       }
     } finally {
+      this.#clock.stopTimer();
       for (const controller of this.#pending.values()) controller.abort();
     }
   }
@@ -229,9 +232,10 @@ export class Selection<Result> {
       const answer = await this.#fetchWithRetries(
         this.#endpoints.createContext(endpoint, controller.signal),
       );
-      this.#unverified.add({ endpoint, answer, receivedAtMs: performance.now() });
+      this.#unverified.add({ endpoint, answer, receivedAtMs: this.#clock.measureTimeMs() });
     } catch (error) {
-      if (isNotFinal(error)) this.#firstAnswerMs = Math.min(this.#firstAnswerMs, performance.now());
+      if (isNotFinal(error))
+        this.#firstAnswerMs = Math.min(this.#firstAnswerMs, this.#clock.measureTimeMs());
       this.#errors.push([endpoint, error]);
     }
     this.#pending.delete(endpoint);

@@ -2,6 +2,7 @@
 import { createParser } from "eventsource-parser";
 import { getProperty } from "./encoding.ts";
 import { PelagicError } from "./errors.ts";
+import { MAX_TIMER_DELAY_MS } from "./scheduling.ts";
 
 /** The limit on one certificate's JSON, which has under 2,000 characters at 1,000 validators. */
 export const MAX_CERTIFICATE_JSON_LENGTH = 8192;
@@ -124,8 +125,14 @@ class Exchange {
     this.startTimer();
   }
 
+  /** A timeout that ends while the event loop is blocked is extended once: data may be waiting. */
   startTimer(): void {
-    this.#timer = setTimeout(this.#abortRequest, this.#context.timeoutMs);
+    const { timeoutMs } = this.#context;
+    const deadlineMs = performance.now() + timeoutMs;
+    this.#timer = setTimeout(() => {
+      if (performance.now() - deadlineMs <= MAX_TIMER_DELAY_MS) this.#abortRequest();
+      else this.#timer = setTimeout(this.#abortRequest, timeoutMs);
+    }, timeoutMs);
   }
 
   stopTimer(): void {

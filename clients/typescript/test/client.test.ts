@@ -5,6 +5,7 @@ import type { ServerResponse } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { inspect } from "node:util";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { type ClientOptions, type ErrorCode, PelagicClient, WebStorageStore } from "pelagic-client";
@@ -282,6 +283,13 @@ test("rejects invalid arguments before any request", async (context) => {
   }
   const optionsWithoutAnchor = { endpoints: ["http://127.0.0.1"] } as unknown as ClientOptions;
   assert.throws(() => new PelagicClient(optionsWithoutAnchor), { code: "invalid_anchor" });
+});
+
+test("quotes nothing of an anchor that is not JSON", () => {
+  assert.throws(
+    () => new PelagicClient({ anchor: "c0ffee00c0ffee00", endpoints: ["http://127.0.0.1"] }),
+    (error) => !inspect(error).includes("c0ffee"),
+  );
 });
 
 test("keeps the high-water mark in Web Storage, beside other items", async () => {

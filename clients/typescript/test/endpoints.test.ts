@@ -236,3 +236,52 @@ test("takes no other 404 for a statement about the chain", async (context) => {
   await assert.rejects(client.getRound(2), expected);
   await assert.rejects(client.getLatest(), expected);
 });
+
+for (const options of [{ gracePeriodMs: 1500 }, { timeoutMs: 1500 }]) {
+  test(`does not count a blocked event loop toward ${Object.keys(options)}`, async (context) => {
+    const blockEventLoop: Handler = (url, response) => {
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1600);
+      handleHealthy(url, response);
+    };
+    const handlers = [createChainHandler(chain, 1), replyLast(blockEventLoop)];
+    const { client } = await startClient(context, handlers, options);
+    assert.equal((await client.getCertificate(20)).height, 20n);
+  });
+}
+
+test("ends a range although the chain grows during each request", async (context) => {
+  let finalHeight = 5;
+  const { client } = await startClient(context, [
+    (url, response) => createChainHandler(chain, ++finalHeight)(url, response),
+  ]);
+  assert.deepEqual(listHeights(await client.getRange(1, 30)), listIntegers(1, 9));
+});
+
+test("completes a range from one endpoint that truncates every page", async (context) => {
+  const truncatePages: Handler = (url, response) =>
+    createChainHandler(chain, Math.min(Number(url.searchParams.get("from") ?? 6), 6))(
+      url,
+      response,
+    );
+  const { client } = await startClient(context, [truncatePages]);
+  assert.deepEqual(listHeights(await client.getRange(1, 30)), listIntegers(1, 6));
+});
+
+test("takes the proof of a skipped round from the first response", async (context) => {
+  const getStatus = async (proof: unknown[]): Promise<string> => {
+    const error = { code: "round_skipped", next_height: 4, proof };
+    const { client, codes } = await startClient(context, [replyWith({ error }, 404)]);
+    return client.getRound(7).then(
+      ({ status }) => status,
+      () => codes.join(),
+    );
+  };
+  assert.equal(await getStatus([chain.getEncoded(3), chain.getEncoded(4)]), "skipped");
+  assert.equal(
+    await getStatus([forgedChain.getEncoded(3), chain.getEncoded(4)]),
+    "invalid_signature",
+  );
+  assert.equal(await getStatus([chain.getEncoded(2), chain.getEncoded(4)]), "unexpected_height");
+  assert.equal(await getStatus([chain.getEncoded(3)]), "unexpected_round");
+  assert.equal(await getStatus([null, 4]), "malformed_response");
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { collectItems, listHeights } from "../../test-support/helpers.ts";
-import { createChainHandler } from "../../test-support/mock-server.ts";
+import { createChainHandler, type Handler } from "../../test-support/mock-server.ts";
 import { listIntegers } from "../../test-support/test-chain.ts";
 import {
   chain,
@@ -139,3 +139,27 @@ test("rejects invalid durations", async (context) => {
     });
   }
 });
+
+for (const code of ["upstream_unavailable", "unknown_path"]) {
+  test(`continues a slow caller's backlog after a short outage with ${code}`, async (context) => {
+    const maxAgeMs = 100_000;
+    let [finalHeight, failureCount] = [102, 0];
+    const handleRequest: Handler = (url, response) =>
+      (failureCount-- > 0
+        ? replyWith({ error: { code } }, 503)
+        : createChainHandler(chain, finalHeight))(url, response);
+    const { client } = await startClient(
+      context,
+      [handleRequest, replyWith({ error: { code } }, 503)],
+      {
+        freshness: { ...freshness, maxAgeMs },
+      },
+    );
+    setClock(context, finalHeight, 0);
+    const watcher = client.watch({ from: 1 });
+    for (const _ of listIntegers(1, 100)) await watcher.next();
+    [finalHeight, failureCount] = [300, 2];
+    setClock(context, finalHeight, 0);
+    assert.deepEqual(listHeights(await collectItems(watcher, 2)), [101, 102]);
+  });
+}

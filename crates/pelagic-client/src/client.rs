@@ -87,7 +87,7 @@ impl Client {
             let _ = self.query_latest(last_height).await;
         }
         let mut certificates = Vec::new();
-        // A short page may be a truncated one, so only an empty page ends the range.
+        let (mut short_page_count, mut end_height) = (0, None);
         while let (limit @ 1.., Some(from)) =
             (limit - certificates.len(), from.checked_add(certificates.len() as u64))
         {
@@ -95,7 +95,24 @@ impl Client {
             if page.is_empty() {
                 break;
             }
+            short_page_count += usize::from(page.len() < limit.min(PAGE_SIZE));
+            let (is_complete, page_end) = (page.len() == limit, page[page.len() - 1].body.height);
             certificates.extend(page);
+            // A short page may be a truncated one, so it does not end the range. But a chain that grows during each
+            // request never gives an empty page, so after two short ones the latest height ends it.
+            if is_complete || short_page_count < 2 {
+                continue;
+            }
+            if end_height.is_none() {
+                end_height =
+                    self.query_latest(last_height).await.flatten().ok().map(|latest| latest.body.height);
+            }
+            if end_height.is_some_and(|height| page_end >= height) {
+                if self.get_fresh_duration().is_none() {
+                    self.find_latest_height().await?;
+                }
+                break;
+            }
         }
         if let Some(certificate) = certificates.last() {
             self.raise_high_water_mark(certificate).await?;
@@ -168,14 +185,21 @@ impl Client {
 
     /// Returns the latest height, after checking its age. On an empty chain, it returns the first height.
     pub(crate) async fn find_latest_height(&self) -> Result<u64, ClientError> {
-        match self.query_latest(None).await {
-            Ok(Ok(certificate)) => self.check_age(&certificate).map(|_| certificate.body.height),
-            Ok(Err(_)) if self.options.freshness.is_none() => Ok(self.get_anchor().get_first_height()),
-            Ok(Err(error)) | Err(error) => {
-                self.verifier.get_highest().map(|highest| self.check_age(&highest)).transpose()?;
-                Err(error)
-            }
+        self.query_latest_height().await.map_err(|error| self.select_age_error(error))
+    }
+
+    /// Like [`Self::find_latest_height`], but a failure of the endpoints stays that.
+    pub(crate) async fn query_latest_height(&self) -> Result<u64, ClientError> {
+        match self.query_latest(None).await? {
+            Ok(certificate) => self.check_age(&certificate).map(|_| certificate.body.height),
+            Err(_) if self.options.freshness.is_none() => Ok(self.get_anchor().get_first_height()),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Returns why the highest verified certificate is not fresh, or else `error`.
+    pub(crate) fn select_age_error(&self, error: ClientError) -> ClientError {
+        self.verifier.get_highest().and_then(|highest| self.check_age(&highest).err()).unwrap_or(error)
     }
 
     /// Runs `query`, and accepts an answer that `is_absent` only if a fresh certificate agrees with it (Q5).

@@ -1,6 +1,7 @@
 //! The URL of a node or relay, and unverified HTTP requests to it.
 
 use std::fmt;
+use std::pin::pin;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,14 +9,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
-use hyper::header::{ACCEPT, AUTHORIZATION, USER_AGENT};
+use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
 use hyper::{Request, StatusCode};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Deserialize;
+use tokio::time::Instant;
 
 use crate::base_url::BaseUrl;
 use crate::connector::{Connector, create_connector};
+use crate::running_clock::MAX_TIMER_DELAY;
 use crate::{EndpointError, InvalidEndpoint, estimate_decoded_size};
 
 /// Holds any page of certificates, and any epoch document.
@@ -44,10 +47,20 @@ struct ErrorDocument {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct ErrorDetails {
+pub(crate) struct ErrorDetails {
     code: String,
     message: String,
     next_height: Option<u64>,
+    /// For `round_skipped`, the hex of the certificates that enclose the round.
+    pub(crate) proof: Vec<String>,
+    #[serde(skip)]
+    status: u16,
+}
+
+impl From<ErrorDetails> for EndpointError {
+    fn from(ErrorDetails { status, code, message, next_height, .. }: ErrorDetails) -> Self {
+        Self::Status { status, code, message, next_height }
+    }
 }
 
 impl Endpoint {
@@ -116,6 +129,25 @@ impl Endpoint {
         path: &str,
         media_type: &'static str,
     ) -> Result<Incoming, EndpointError> {
+        Ok(self.send_request(path, media_type).await??)
+    }
+
+    /// Fetches the JSON body at `path`, or the details of an error response, with no timeout.
+    pub(crate) async fn fetch_outcome(
+        &self,
+        path: &str,
+    ) -> Result<Result<Bytes, ErrorDetails>, EndpointError> {
+        match self.send_request(path, "application/json").await? {
+            Ok(body) => collect_body(body, MAX_RESPONSE_SIZE, Duration::MAX).await.map(Ok),
+            Err(details) => Ok(Err(details)),
+        }
+    }
+
+    async fn send_request(
+        &self,
+        path: &str,
+        media_type: &'static str,
+    ) -> Result<Result<Incoming, ErrorDetails>, EndpointError> {
         #[cfg(feature = "https")]
         crate::connector::check_root_certificates(&self.base_url.text)?;
         let mut request = Request::get(format!("{}{path}", self.base_url.text))
@@ -128,14 +160,21 @@ impl Endpoint {
             self.pool.request(request).await.map_err(|error| EndpointError::from_transport(&error))?;
         let status = response.status();
         if status == StatusCode::OK {
-            return Ok(response.into_body());
+            // A maintenance page or a captive portal is an outage, and no answer of the endpoint.
+            if response
+                .headers()
+                .get(CONTENT_TYPE)
+                .is_some_and(|value| value.as_bytes().starts_with(b"text/html"))
+            {
+                return Err(EndpointError::Connection { message: "the response is an HTML page".into() });
+            }
+            return Ok(Ok(response.into_body()));
         }
         // A proxy's error page is not JSON, and has only a status to report.
         let body =
             collect_body(response.into_body(), MAX_ERROR_SIZE, Duration::MAX).await.unwrap_or_default();
-        let ErrorDetails { code, message, next_height } =
-            serde_json::from_slice::<ErrorDocument>(&body).unwrap_or_default().error;
-        Err(EndpointError::Status { status: status.as_u16(), code, message, next_height })
+        let details = serde_json::from_slice::<ErrorDocument>(&body).unwrap_or_default().error;
+        Ok(Err(ErrorDetails { status: status.as_u16(), ..details }))
     }
 }
 
@@ -159,11 +198,17 @@ impl fmt::Debug for Endpoint {
     }
 }
 
+/// If the process is paused when `timeout` ends, it is extended once: the response may be waiting in the socket.
 pub(crate) async fn run_with_timeout<T>(
     timeout: Duration,
     request: impl Future<Output = Result<T, EndpointError>>,
 ) -> Result<T, EndpointError> {
-    tokio::time::timeout(timeout, request).await.map_err(|_| EndpointError::Timeout { timeout })?
+    let (mut request, start) = (pin!(request), Instant::now());
+    let mut result = tokio::time::timeout(timeout, &mut request).await;
+    if result.is_err() && start.elapsed().saturating_sub(timeout) > MAX_TIMER_DELAY {
+        result = tokio::time::timeout(timeout, request).await;
+    }
+    result.map_err(|_| EndpointError::Timeout { timeout })?
 }
 
 /// Reads at most `limit` bytes. Each [`PROGRESS_SIZE`] of them must arrive within `timeout`.

@@ -1,15 +1,17 @@
 //! Sends one query to several endpoints concurrently, and selects the best valid answer (Q4).
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::pin::pin;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::hedge_delay::MIN_HEDGE_DELAY;
+use crate::running_clock::{RunningClock, TICK_INTERVAL};
 use crate::{ClientError, ClientOptions, Endpoint, EndpointError};
 
 /// How good an answer is, in ascending order.
@@ -55,8 +57,8 @@ pub(crate) struct EndpointSet {
     request_timeout: Duration,
     grace_period: Duration,
     preferred_index: AtomicUsize,
-    /// By endpoint index, a request that missed its grace period. Until it ends, no query waits for that
-    /// endpoint. It keeps running, so that a late certificate still exposes stale answers afterwards.
+    /// By endpoint index, a request that missed its grace period. It keeps running, so that a late certificate
+    /// still exposes stale answers afterwards.
     overdue_requests: Mutex<BTreeMap<usize, AbortHandle>>,
 }
 
@@ -99,9 +101,16 @@ impl EndpointSet {
         let mut failures = BTreeMap::new();
         let mut failed_indices = Vec::new();
         let mut race_start: Option<Instant> = None;
-        let mut grace_end = pin!(sleep(Duration::MAX));
-        let mut is_in_grace_period = false;
-        while !requests.tasks.is_empty() && (!is_in_grace_period || self.has_awaited_request(&requests)) {
+        // It runs from `race_start`, and `grace_end` is one of its durations.
+        let mut clock: Option<RunningClock> = None;
+        let mut grace_end: Option<Duration> = None;
+        while !requests.tasks.is_empty() && (grace_end.is_none() || !requests.first_attempts.is_empty()) {
+            let running_duration = clock.as_mut().map_or(Duration::ZERO, RunningClock::measure_duration);
+            if grace_end.is_some_and(|end| running_duration >= end) {
+                self.record_overdue_requests(requests);
+                break;
+            }
+            let tick_delay = grace_end.map_or(TICK_INTERVAL, |end| TICK_INTERVAL.min(end - running_duration));
             let completion = tokio::select! {
                 biased;
                 completion = join_next_task(&mut requests.tasks) => Some(completion),
@@ -113,10 +122,7 @@ impl EndpointSet {
                     }
                     None
                 }
-                () = &mut grace_end, if is_in_grace_period => {
-                    self.record_overdue_requests(requests);
-                    break;
-                }
+                () = sleep(tick_delay), if clock.is_some() => continue,
             };
             let race_duration = race_start.map(|start| start.elapsed());
             if let Some((index, attempt)) = completion {
@@ -142,16 +148,15 @@ impl EndpointSet {
                     }
                     break;
                 }
-                Some((Rank::Provisional(_), ..)) if !is_in_grace_period => {
-                    is_in_grace_period = true;
-                    grace_end.set(sleep(compute_remaining_grace(
-                        self.grace_period,
-                        race_duration.unwrap_or_default(),
-                    )));
+                Some((Rank::Provisional(_), ..)) if grace_end.is_none() => {
+                    let duration = clock.as_mut().map_or(Duration::ZERO, RunningClock::measure_duration);
+                    grace_end =
+                        Some(duration.saturating_add(compute_remaining_grace(self.grace_period, duration)));
                 }
                 _ => {}
             }
             race_start.get_or_insert_with(Instant::now);
+            clock.get_or_insert_with(RunningClock::start);
             for index in unasked.drain(..) {
                 self.send_request(&mut requests, &query, index, false);
             }
@@ -172,20 +177,16 @@ impl EndpointSet {
         }
     }
 
-    fn has_awaited_request<Q: Query>(&self, requests: &Requests<Q>) -> bool {
-        let overdue_requests = self.lock_overdue_requests();
-        requests.first_attempts.keys().any(|index| !overdue_requests.contains_key(index))
-    }
-
     fn record_overdue_requests<Q: Query>(&self, mut requests: Requests<Q>) {
-        requests.tasks.detach_all();
-        self.lock_overdue_requests().append(&mut requests.first_attempts);
-    }
-
-    fn lock_overdue_requests(&self) -> MutexGuard<'_, BTreeMap<usize, AbortHandle>> {
         let mut overdue_requests = self.overdue_requests.lock().expect("no holder of the lock panics");
         overdue_requests.retain(|_, handle| !handle.is_finished());
-        overdue_requests
+        for (index, handle) in requests.first_attempts {
+            match overdue_requests.entry(index) {
+                Entry::Vacant(entry) => _ = entry.insert(handle),
+                Entry::Occupied(_) => handle.abort(),
+            }
+        }
+        requests.tasks.detach_all();
     }
 }
 

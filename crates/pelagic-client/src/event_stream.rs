@@ -26,26 +26,24 @@ impl EventStream {
         Ok(Self { body, decoder: EventDecoder::default(), next_height: from, error: None })
     }
 
-    /// Returns at least one certificate, unless the stream makes no progress for `timeout`.
+    /// Returns the next certificates, or none if the stream carries only heartbeats for `timeout`.
     pub(crate) async fn read_certificates(
         &mut self,
         anchor: &TrustAnchor,
         timeout: Duration,
-        is_heartbeat_progress: bool,
     ) -> Result<Vec<Certificate>, EndpointError> {
-        let mut certificates = Vec::new();
-        while certificates.is_empty() {
-            run_with_timeout(timeout, async {
-                loop {
-                    self.read_chunk(anchor, &mut certificates).await?;
-                    if is_heartbeat_progress || !certificates.is_empty() {
-                        return Ok(());
-                    }
-                }
-            })
-            .await?;
+        let (mut certificates, mut has_heartbeat) = (Vec::new(), false);
+        let read_chunks = async {
+            while certificates.is_empty() {
+                self.read_chunk(anchor, &mut certificates).await?;
+                has_heartbeat = true;
+            }
+            Ok(())
+        };
+        match run_with_timeout(timeout, read_chunks).await {
+            Err(EndpointError::Timeout { .. }) if has_heartbeat => Ok(Vec::new()),
+            result => result.map(|()| certificates),
         }
-        Ok(certificates)
     }
 
     async fn read_chunk(

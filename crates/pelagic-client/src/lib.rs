@@ -48,6 +48,7 @@ mod json_size;
 mod merged_stream;
 mod options;
 mod queries;
+mod running_clock;
 mod verifier;
 mod watcher;
 

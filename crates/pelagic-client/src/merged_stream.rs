@@ -1,7 +1,6 @@
 //! Follows several endpoints at once, and verifies each height once, from whichever has it first (Q3, Q4).
 
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -48,7 +47,8 @@ enum Event {
 struct Merger {
     verifier: Arc<Verifier>,
     options: ClientOptions,
-    /// With no other endpoint, a stream that only carries heartbeats is the best there is.
+    /// With no other endpoint, a stream that only carries heartbeats is no failure. It is still reopened: a load
+    /// balancer may have a server that follows the chain.
     is_heartbeat_progress: bool,
     stream_count: usize,
     /// The first height not yet verified. Its lock is held until the verified heights are in `events`.
@@ -109,7 +109,10 @@ impl Merger {
         let mut source = self.idle_sources.lock().await.pop_front().expect("each task has an endpoint");
         loop {
             source.backoff.wait_for_attempt().await;
-            let Err(error) = self.follow_endpoint(&source.endpoint).await;
+            let Err(error) = self.follow_endpoint(&source.endpoint).await else {
+                source.backoff.record_failure(false);
+                continue;
+            };
             source.backoff.record_failure(error.is_overload());
             let failure = Event::Failure { index: source.index, endpoint: source.endpoint.clone(), error };
             let _ = self.events.send(failure).await;
@@ -119,7 +122,7 @@ impl Merger {
         }
     }
 
-    async fn follow_endpoint(&self, endpoint: &Endpoint) -> Result<Infallible, EndpointError> {
+    async fn follow_endpoint(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
         let (mut check, mut stream) =
             (pin!(self.check_backlog(endpoint)), pin!(self.follow_stream(endpoint)));
         // A slow check continues beside the stream.
@@ -155,13 +158,18 @@ impl Merger {
         Ok(())
     }
 
-    async fn follow_stream(&self, endpoint: &Endpoint) -> Result<Infallible, EndpointError> {
+    async fn follow_stream(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
         let ClientOptions { request_timeout, stall_timeout, .. } = self.options;
         let (anchor, from) = (self.verifier.get_anchor(), *self.next_height.lock().await);
         let mut stream = run_with_timeout(request_timeout, EventStream::open(endpoint, from)).await?;
         loop {
-            let certificates =
-                stream.read_certificates(anchor, stall_timeout, self.is_heartbeat_progress).await?;
+            let certificates = stream.read_certificates(anchor, stall_timeout).await?;
+            if certificates.is_empty() {
+                return self
+                    .is_heartbeat_progress
+                    .then_some(())
+                    .ok_or(EndpointError::Timeout { timeout: stall_timeout });
+            }
             self.merge_certificates(&certificates).await?;
         }
     }

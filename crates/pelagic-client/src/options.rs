@@ -22,8 +22,8 @@ pub struct ClientOptions {
     /// How long after the request the other endpoints may improve on an answer that may be stale, such as
     /// "not final". A slow first answer extends it by up to its own duration. The default is 750 ms.
     pub grace_period: Duration,
-    /// How long a stream may carry no certificate before it counts as failed and is reopened. With one
-    /// endpoint, heartbeats keep the stream open. The default is 5 s.
+    /// How long a stream may carry no certificate before it is reopened. That counts as a failure, unless
+    /// there is one endpoint and it sends heartbeats. The default is 5 s.
     pub stall_timeout: Duration,
     /// How many endpoints a [`Watcher`](crate::Watcher) follows at once. Further endpoints, in order,
     /// replace those that fail. The default is 16.

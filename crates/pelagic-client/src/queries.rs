@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate};
+use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate, decode_hex};
 
 use crate::endpoint::run_with_timeout;
 use crate::endpoint_set::{Query, Rank};
@@ -185,6 +185,30 @@ impl RoundQuery {
         let is_consistent = certified_round.cmp(&round) == expected_order;
         is_consistent.then_some(()).ok_or(EndpointError::UnexpectedRound { round, certified_round })
     }
+
+    /// Checks that `next_height` and its predecessor enclose the round. `proof` ends with the hex of their certificates,
+    /// unless the server is older than release 0.3.
+    async fn check_skipped_round(
+        &self,
+        endpoint: &Endpoint,
+        next_height: u64,
+        mut proof: Vec<String>,
+    ) -> Result<(), EndpointError> {
+        let verifier = &self.context.verifier;
+        let previous = (next_height > verifier.get_anchor().get_first_height())
+            .then(|| (next_height - 1, Ordering::Less));
+        for (height, expected_order) in [(next_height, Ordering::Greater)].into_iter().chain(previous) {
+            let certificate = match proof.pop() {
+                Some(text) => verifier.verify_certificate(Certificate::decode(
+                    &decode_hex(&text).map_err(EndpointError::from_malformed)?,
+                )?)?,
+                None => self.context.fetch_height(endpoint, height).await?,
+            };
+            check_height(&certificate, height)?;
+            self.check_round(&certificate, expected_order)?;
+        }
+        Ok(())
+    }
 }
 
 impl Query for RoundQuery {
@@ -200,20 +224,18 @@ impl Query for RoundQuery {
         if is_retry {
             context.wait_for_catch_up(endpoint).await;
         }
-        match context.fetch_verified(endpoint, &format!("/v1/rounds/{}", self.round)).await {
-            Ok(certificate) => {
+        let path = format!("/v1/rounds/{}", self.round);
+        let outcome = run_with_timeout(context.request_timeout, endpoint.fetch_outcome(&path)).await?;
+        let proof = outcome.as_ref().err().map(|details| details.proof.clone()).unwrap_or_default();
+        match outcome.map_err(EndpointError::from) {
+            Ok(body) => {
+                let certificate = context.verify_body(&body)?;
                 self.check_round(&certificate, Ordering::Equal)?;
                 Ok((Rank::Conclusive, RoundOutcome::Certified(certificate)))
             }
             // Two consecutive heights whose rounds enclose `round` prove that it was skipped.
             Err(EndpointError::Status { next_height: Some(next_height), .. }) => {
-                self.check_round(&context.fetch_height(endpoint, next_height).await?, Ordering::Greater)?;
-                if next_height > context.verifier.get_anchor().get_first_height() {
-                    self.check_round(
-                        &context.fetch_height(endpoint, next_height - 1).await?,
-                        Ordering::Less,
-                    )?;
-                }
+                self.check_skipped_round(endpoint, next_height, proof).await?;
                 Ok((Rank::Conclusive, RoundOutcome::Skipped))
             }
             Err(error) if error.get_code() == Some("round_pending") => {
@@ -288,6 +310,10 @@ impl QueryContext {
         // Unlike negotiated bytes, JSON may come from a cache.
         let body =
             run_with_timeout(self.request_timeout, endpoint.fetch_body(path, "application/json")).await?;
-        self.verifier.verify_certificate(Certificate::parse(&body, self.verifier.get_anchor())?)
+        self.verify_body(&body)
+    }
+
+    fn verify_body(&self, body: &[u8]) -> Result<FinalCertificate, EndpointError> {
+        self.verifier.verify_certificate(Certificate::parse(body, self.verifier.get_anchor())?)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use pelagic_certificate::FinalCertificate;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::endpoint_set::join_next_task;
 use crate::merged_stream::MergedStream;
@@ -24,6 +24,9 @@ pub struct Watcher {
     /// At most one query for a page, likewise.
     page_query: JoinSet<Result<Vec<FinalCertificate>, ClientError>>,
     query_backoff: Backoff,
+    has_delivered: bool,
+    /// When the caller first asked for a height beyond the delivered ones.
+    wait_start: Option<Instant>,
 }
 
 impl Watcher {
@@ -37,6 +40,8 @@ impl Watcher {
             latest_query: JoinSet::new(),
             page_query: JoinSet::new(),
             query_backoff: Backoff::default(),
+            has_delivered: false,
+            wait_start: None,
         }
     }
 
@@ -60,11 +65,13 @@ impl Watcher {
     async fn wait_for_certificates(&mut self) -> Result<(), ClientError> {
         self.next_height.map_or(Ok(()), |height| self.client.check_height(height))?;
         while self.verified.is_empty() {
+            let wait_start = *self.wait_start.get_or_insert_with(Instant::now);
             let (Some(from), Some(fresh_duration)) = (self.next_height, self.client.get_fresh_duration())
             else {
                 let client = self.client.clone();
-                let query = async move { client.find_latest_height().await };
-                let latest_height = run_query(&mut self.latest_query, &mut self.query_backoff, query).await?;
+                let query = async move { client.query_latest_height().await };
+                let result = run_query(&mut self.latest_query, &mut self.query_backoff, query).await;
+                let latest_height = result.map_err(|error| self.select_error(error, wait_start))?;
                 self.next_height.get_or_insert(latest_height);
                 continue;
             };
@@ -73,7 +80,19 @@ impl Watcher {
                 self.next_height = Some(from.saturating_add(self.verified.len() as u64));
             }
         }
+        (self.has_delivered, self.wait_start) = (true, None);
         Ok(())
+    }
+
+    /// A slow caller lets the client's certificate expire, so a short outage does not show that the chain is old.
+    fn select_error(&self, error: ClientError, wait_start: Instant) -> ClientError {
+        let options = &self.client.options;
+        let max_outage = options.freshness.map(|freshness| freshness.max_age.min(options.request_timeout));
+        if self.has_delivered && Some(wait_start.elapsed()) < max_outage {
+            error
+        } else {
+            self.client.select_age_error(error)
+        }
     }
 
     /// Returns zero or more certificates from height `from`. Cancelling it loses nothing.

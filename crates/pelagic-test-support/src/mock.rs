@@ -35,6 +35,14 @@ impl MockResponse {
         Self { bytes: text.into_bytes(), keeps_open: true }
     }
 
+    /// Returns a 200 response with the HTML page `text`.
+    pub fn from_html(text: &str) -> Self {
+        Self {
+            bytes: format!("HTTP/1.1 200 OK\r\ncontent-type: text/html\r\n\r\n{text}").into_bytes(),
+            keeps_open: false,
+        }
+    }
+
     /// Returns no bytes at all, on a connection that stays open.
     pub fn from_silence() -> Self {
         Self { bytes: Vec::new(), keeps_open: true }

@@ -14,7 +14,7 @@ use pelagic_devnet::files::encode_json;
 use pelagic_devnet::manifest::Manifest;
 use pelagic_node::files::{read_anchor_file, read_json_file};
 use serde_json::Value;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::devnet::DEFAULT_DIRECTORY;
 use crate::exit::UsageContext;
@@ -25,7 +25,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the first server is the only one asked for its status.
 const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct ServerArguments {
     /// A node or relay; repeat it for redundancy [default: the nodes of the devnet in --directory]
     #[arg(
@@ -41,7 +41,7 @@ pub struct ServerArguments {
     directory: PathBuf,
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 struct ClientArguments {
     /// The trust anchor [default: that of the devnet in --directory]
     #[arg(long, value_name = "FILE", env = "PELAGIC_ANCHOR")]
@@ -102,7 +102,7 @@ fn parse_height(text: &str) -> Result<HeightChoice> {
     Ok(HeightChoice::Exact(text.parse().context("expected a height or `latest`")?))
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct WatchArguments {
     /// The first height [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
@@ -165,7 +165,7 @@ impl ClientArguments {
         let freshness = self.select_freshness().mark_usage_error()?;
         let options =
             ClientOptions { high_water_mark_path: Some(path), freshness, ..ClientOptions::default() };
-        Ok(Client::new(anchor.clone(), endpoints, options)?)
+        Client::new(anchor.clone(), endpoints, options).mark_usage_error()
     }
 
     fn select_freshness(&self) -> Result<Option<Freshness>> {
@@ -233,11 +233,13 @@ pub fn run_get(arguments: &GetArguments) -> Result<()> {
 }
 
 pub fn run_watch(arguments: &WatchArguments) -> Result<()> {
-    let anchor = arguments.client.read_anchor()?;
+    let (anchor, arguments) = (arguments.client.read_anchor()?, arguments.clone());
     run_requests(async {
         let shutdown = listen_for_shutdown()?;
+        // Standard output and standard error can block, so the thread that awaits the signal writes to neither.
+        let output = spawn_blocking(move || run_requests(print_stream(&arguments, &anchor)));
         tokio::select! {
-            result = print_stream(arguments, &anchor) => result,
+            result = output => result?,
             () = shutdown => Ok(()),
         }
     })
@@ -248,14 +250,16 @@ async fn print_stream(arguments: &WatchArguments, anchor: &TrustAnchor) -> Resul
     let mut next_height = arguments.from;
     let mut watcher = arguments.client.create_client(anchor, endpoints.clone())?.watch(next_height);
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
+    let mut has_printed = false;
     while remaining_count > 0 {
         match watcher.next_certificate().await {
             Ok(certificate) => {
                 print_certificate(&certificate, anchor, arguments.format)?;
                 next_height = Some(certificate.body.height + 1);
                 remaining_count -= 1;
+                has_printed = true;
             }
-            Err(error) if !is_transient(&error) => return Err(error.into()),
+            Err(error) if !is_transient(&error, has_printed) => return Err(error.into()),
             Err(error) => {
                 tracing::warn!("retrying: {error}");
                 // The nodes of a devnet are replaced over time.
@@ -275,9 +279,11 @@ async fn print_stream(arguments: &WatchArguments, anchor: &TrustAnchor) -> Resul
 }
 
 /// Returns whether some endpoint may deliver later. One that lies cannot end the watch by itself.
-fn is_transient(error: &ClientError) -> bool {
+/// `has_printed` shows that the URLs and the anchor are right.
+fn is_transient(error: &ClientError, has_printed: bool) -> bool {
     let mut causes = error.get_failures().iter().map(|(_, cause)| cause);
     causes.any(|cause| match cause {
+        _ if has_printed => true,
         EndpointError::Stale { .. } => true,
         EndpointError::NoRootCertificates | EndpointError::Status { status: 401, .. } => false,
         _ => !cause.is_invalid_response() && cause.get_code() != Some("unknown_path"),

@@ -79,3 +79,13 @@ async fn clock_that_is_an_hour_slow_fails_the_answers_that_depend_on_it() {
     }
     assert_eq!(client.get_range(2, 2).await.unwrap(), CHAIN.sign_range(2..=3));
 }
+
+#[tokio::test]
+async fn short_outage_is_not_too_old_for_a_slow_caller() {
+    let (origin, fresh_duration) = (start_origin(3), Duration::from_secs(5));
+    let mut watcher = create_fresh_client(&[&origin.url], 3, HOUR / 2 - fresh_duration).watch(Some(3));
+    assert_next_heights(&mut watcher, [3]).await;
+    tokio::time::sleep(fresh_duration).await;
+    origin.server.set_ready(false);
+    assert_eq!(get_failure(watcher.next_certificate().await).get_code(), Some("catching_up"));
+}

@@ -1,7 +1,10 @@
 //! One healthy endpoint is enough, whatever the others do (Q4).
 
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use pelagic_certificate::encode_hex;
 
 use super::*;
 
@@ -65,9 +68,9 @@ async fn conclusive_answers_and_streams_wait_for_no_other_endpoint() {
 }
 
 #[tokio::test]
-async fn silent_endpoint_costs_one_grace_period_for_many_calls() {
+async fn silent_endpoint_costs_each_query_only_the_grace_period() {
     let (silent, origin) = (start_silent_server(), start_origin(3));
-    let options = ClientOptions { grace_period: TIMEOUT / 40, ..build_options() };
+    let options = ClientOptions { grace_period: TIMEOUT / 1000, ..build_options() };
     let client = create_client_with(&[&silent.url, &origin.url], options).unwrap();
     expect_completion(async {
         for _ in 0..40 {
@@ -78,6 +81,105 @@ async fn silent_endpoint_costs_one_grace_period_for_many_calls() {
         }
     })
     .await;
+}
+
+#[tokio::test]
+async fn endpoint_gets_the_grace_period_after_a_lost_request() {
+    let stale = start_origin(1);
+    let healthy = MockServer::start(|target| match target {
+        "/v1/certificates/10" => MockResponse::from_silence(),
+        _ => {
+            std::thread::sleep(Duration::from_millis(100));
+            encode_response(&sign_heights(&[20]))
+        }
+    });
+    let options = ClientOptions { grace_period: Duration::from_secs(3), ..build_options() };
+    let client = create_client_with(&[&stale.url, &healthy.url], options).unwrap();
+    client.get_certificate(10).await.unwrap();
+    assert_eq!(client.get_certificate(20).await.unwrap(), Some(CHAIN.sign_height(20)));
+}
+
+#[tokio::test]
+async fn blocked_runtime_ends_neither_the_grace_period_nor_a_request() {
+    let (stale, duration) = (start_origin(1), Duration::from_secs(3));
+    let (request_sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let healthy = MockServer::start(move |_| {
+        let (release_sender, release) = std::sync::mpsc::channel::<()>();
+        request_sender.send(release_sender).unwrap();
+        let _ = release.recv();
+        encode_response(&sign_heights(&[20]))
+    });
+    let options = ClientOptions { grace_period: duration, request_timeout: duration, ..build_options() };
+    let client = create_client_with(&[&stale.url, &healthy.url], options).unwrap();
+    let (certificate, ()) = tokio::join!(client.get_certificate(20), async {
+        let _release_sender = requests.recv().await;
+        std::thread::sleep(duration + Duration::from_millis(200));
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    });
+    assert_eq!(certificate.unwrap(), Some(CHAIN.sign_height(20)));
+}
+
+#[tokio::test]
+async fn skipped_round_needs_one_request() {
+    let (origin, request_count) = (start_origin(12), Arc::new(AtomicUsize::new(0)));
+    let counter = Arc::clone(&request_count);
+    let proxy = start_slow_server(&origin, move |_| _ = counter.fetch_add(1, Ordering::Relaxed));
+    for round in [0, 10] {
+        assert_eq!(create_client(&[&proxy.url]).get_round(round).await.unwrap(), RoundOutcome::Skipped);
+    }
+    assert_eq!(request_count.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn rejects_an_invalid_proof_of_a_skipped_round() {
+    for (previous, expected) in [
+        (forge_height(9), CertificateError::InvalidSignature { height: 9 }.into()),
+        (CHAIN.sign_height(8).into_inner(), EndpointError::UnexpectedHeight { height: 8, expected: 9 }),
+    ] {
+        let proof = [previous.encode(), CHAIN.sign_height(10).encode()].map(|bytes| encode_hex(&bytes));
+        let error = json!({"code": "round_skipped", "next_height": 10, "proof": proof});
+        let server = MockServer::start(move |_| MockResponse::from_error(404, error.clone()));
+        assert_eq!(get_failure(create_client(&[&server.url]).get_round(10).await), expected);
+    }
+}
+
+#[tokio::test]
+async fn range_ends_although_the_chain_grows_during_each_request() {
+    let origin = Arc::new(start_origin(5));
+    let publisher = Arc::clone(&origin);
+    let proxy = start_slow_server(&origin, move |_| {
+        publisher
+            .publish_certificates(&[CHAIN.sign_height(publisher.history.get_highest_height().unwrap() + 1)]);
+    });
+    assert_eq!(create_client(&[&proxy.url]).get_range(1, 30).await.unwrap().len(), 9);
+}
+
+#[tokio::test]
+async fn range_is_complete_from_one_endpoint_that_truncates_every_page() {
+    let truncating = MockServer::start(|target| {
+        let height = target.split(['=', '&']).nth(1).map_or(6, |from| from.parse().unwrap());
+        encode_response(&sign_heights(&[height])[..usize::from(height <= 6)])
+    });
+    assert_eq!(create_client(&[&truncating.url]).get_range(1, 30).await.unwrap(), CHAIN.sign_range(1..=6));
+}
+
+#[tokio::test]
+async fn watcher_reopens_its_only_stream_while_that_carries_only_heartbeats() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let event = format!("data: {}\n\n", CHAIN.sign_height(1).to_json("test-chain"));
+        for (text, mut socket) in ["", &event].into_iter().zip(listener.incoming().flatten()) {
+            socket.peek(&mut [0]).unwrap();
+            write!(socket, "HTTP/1.1 200 OK\r\n\r\n{text}").unwrap();
+            while socket.write_all(b":\n\n").is_ok() {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+    });
+    let options = ClientOptions { stall_timeout: Duration::from_secs(3), ..build_options() };
+    let mut watcher = create_client_with(&[&url], options).unwrap().watch(Some(1));
+    expect_completion(assert_next_heights(&mut watcher, [1])).await;
 }
 
 #[tokio::test]

@@ -1,12 +1,19 @@
 //! `get`, `watch`, `status` and `relay` against stale, silent and TLS servers.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use pelagic_test_support::{EventReader, MockResponse, MockServer, Nginx, Origin, TestChain, fetch_url};
+use pelagic_test_support::{
+    ChildGuard, EventReader, MockResponse, MockServer, Nginx, Origin, TestChain, fetch_url, wait_until,
+};
+use rustix::process::Signal;
 
 use crate::support::PortBlock;
-use crate::support::process::{Process, Workspace};
+use crate::support::process::{Process, Workspace, send_signal};
 
 fn start_origin(workspace: &Workspace, last_height: u64) -> (TestChain, Origin) {
     let chain = TestChain::new(1, 4);
@@ -162,4 +169,50 @@ fn commands_reach_a_server_through_nginx_only_with_a_trusted_certificate() {
         stream.assert_heights([height]);
         watch.wait_for_output(&format!("\"height\":{height},"));
     }
+}
+
+#[test]
+fn unusable_high_water_mark_is_a_usage_error() {
+    let workspace = Workspace::new();
+    let (_, origin) = start_origin(&workspace, 3);
+    workspace.write_file("mark", "{");
+    for name in ["get", "watch"] {
+        let command = format!("{name} --anchor anchor.json --url {} --high-water-mark mark", origin.url);
+        workspace.expect_failure(&command, 2, "the file is corrupt");
+    }
+}
+
+#[test]
+fn watch_retries_through_maintenance_pages() {
+    let workspace = Workspace::new();
+    let (chain, _) = start_origin(&workspace, 1);
+    let (request_count, page) = (AtomicUsize::new(0), "<p>Maintenance</p>".repeat(2000));
+    let server = MockServer::start(move |_| match request_count.fetch_add(1, Ordering::Relaxed) {
+        0 => MockResponse::from_html(&page),
+        1 => MockResponse::from_events([&*chain.sign_height(1)]).truncate_end(0),
+        2 => MockResponse::from_body(&page),
+        _ => MockResponse::from_events([&*chain.sign_height(2)]),
+    });
+    let output = workspace
+        .expect_success(&format!("watch --from 1 --count 2 --anchor anchor.json --url {}", server.url));
+    assert_eq!(output.lines().count(), 2);
+}
+
+#[test]
+fn watch_obeys_a_signal_while_its_output_is_blocked() {
+    let workspace = Workspace::new();
+    let (_, origin) = start_origin(&workspace, 3);
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 64]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let arguments = format!("watch --anchor anchor.json --high-water-mark mark --url {}", origin.url);
+    let mut watch =
+        ChildGuard(workspace.build_command(&arguments).stdout(OwnedFd::from(writer)).spawn().unwrap());
+    wait_until(|| workspace.join("mark").exists());
+    // The write follows the mark's `fsync`. An earlier signal passes too, but tests less.
+    std::thread::sleep(Duration::from_millis(500));
+    send_signal(watch.0.id(), Signal::TERM);
+    wait_until(|| watch.0.try_wait().unwrap().is_some());
+    assert!(watch.0.wait().unwrap().success());
 }
