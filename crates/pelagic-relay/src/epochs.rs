@@ -17,12 +17,15 @@ pub(crate) fn find_committee_root(history: &History, epoch: u64) -> Result<Optio
     else {
         return Ok(None);
     };
-    let ranges = history.get_ranges();
-    let Some(range) = ranges.iter().find(|range| *range.start() <= last && *range.end() >= first) else {
-        return Ok(None);
-    };
-    let certificate = history.read_certificate(first.max(*range.start()))?;
-    Ok(certificate.map(|certificate| certificate.body.committee_root))
+    // A corrupt record reads as missing.
+    for height in
+        history.get_ranges().iter().flat_map(|range| first.max(*range.start())..=last.min(*range.end()))
+    {
+        if let Some(certificate) = history.read_certificate(height)? {
+            return Ok(Some(certificate.body.committee_root));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the `committee_root` of `document`, if that describes `epoch` and agrees with its own members.

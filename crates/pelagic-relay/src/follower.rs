@@ -12,6 +12,7 @@ use crate::store::Store;
 /// Up to this many missed heights are fetched in order, so that subscribers see no pause. Beyond
 /// it, the relay serves the latest height first and leaves the rest to backfill.
 const MAX_IN_ORDER_GAP: u64 = 5000;
+const LAG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
@@ -70,9 +71,32 @@ async fn follow_connection(
         catch_up_in_order(store, index, source, latest.body.height).await?;
         store_delivery(store, index, vec![latest]).await?;
     }
+    tokio::select! {
+        result = store_stream(store, index, client) => result,
+        result = poll_lagging_upstream(store, index, client) => Ok(result?),
+    }
+}
+
+async fn store_stream(store: &Store, index: usize, client: &Client) -> Result<Infallible, FollowError> {
     let mut watcher = client.watch(Some(get_next_height(store)));
     loop {
         store_delivery(store, index, watcher.next_certificates().await?).await?;
+    }
+}
+
+/// The stream starts above the relay's height, so it does not show when a lagging upstream reaches that.
+async fn poll_lagging_upstream(
+    store: &Store,
+    index: usize,
+    client: &Client,
+) -> Result<Infallible, HistoryError> {
+    loop {
+        tokio::time::sleep(LAG_POLL_INTERVAL).await;
+        if !store.progress.get_snapshot().is_current(index)
+            && let Ok(latest) = client.get_latest().await
+        {
+            store_delivery(store, index, vec![latest]).await?;
+        }
     }
 }
 

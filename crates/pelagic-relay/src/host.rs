@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use pelagic_certificate::decode_hex_array;
 use pelagic_client::Endpoint;
 use pelagic_history::History;
 use pelagic_http::{ApiError, Host, async_trait, encode_metrics};
@@ -96,9 +95,7 @@ impl Host for RelayHost {
             (format!("/v1/epochs/{epoch}"), self.select_upstreams(|index| snapshot.is_connected(index)));
         match self.epochs.get_document(&path, &upstreams, is_valid).await {
             Ok(mut document) => {
-                // A cached document may precede the epoch's first certificate.
-                let root = document["committee_root"].as_str().and_then(|root| decode_hex_array(root).ok());
-                document["members_verified"] = (root == certified_root).into();
+                document["members_verified"] = certified_root.is_some().into();
                 Ok(document)
             }
             Err(ProxyError::NotFound) if certified_root.is_none() => Err(unknown_epoch),
@@ -165,7 +162,7 @@ fn find_own_problem(snapshot: &Snapshot, now: Instant) -> Option<Problem> {
     let age = snapshot.get_upstream_age(now);
     if age > LIVENESS_TIMEOUT {
         let message = format!(
-            "every upstream of this relay has been unreachable, retired or behind for {} s",
+            "every upstream of this relay has been unreachable, cut off, retired or behind for {} s",
             age.as_secs()
         );
         return Some(Problem { code: UPSTREAMS_LOST.into(), message });

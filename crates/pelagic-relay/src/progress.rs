@@ -186,7 +186,7 @@ impl Snapshot {
         now - self.last_advance_time
     }
 
-    fn is_current(&self, index: usize) -> bool {
+    pub(crate) fn is_current(&self, index: usize) -> bool {
         let min_height = self.final_height.map(|height| height.saturating_sub(MAX_CURRENT_LAG));
         self.is_connected(index) && self.upstreams[index].height >= min_height
     }
@@ -256,6 +256,16 @@ mod tests {
             (10, json!({"state": "active", "role": "relay", "upstream_age_ms": 5001}), false),
             (10, json!({"state": "active", "role": "relay", "upstream_age_ms": u64::MAX}), false),
             (10, json!([]), false),
+            (10, json!({"state": "active", "final_height": 10}), true),
+            (10, json!({"state": "active", "final_height": 11}), false),
+            (10, json!({"state": "active", "committee_size": 10, "reachable_members": 4}), true),
+            (
+                10,
+                json!({"state": "active", "committee_size": 10, "reachable_members": 3, "connected_peers": 9}),
+                false,
+            ),
+            (10, json!({"state": "active", "committee_size": 10, "connected_peers": 3}), true),
+            (10, json!({"state": "active", "committee_size": 10, "connected_peers": 2}), false),
         ];
         for (height, status, expected) in cases {
             assert_eq!(is_live_with(height, status.clone()), expected, "{height} {status}");

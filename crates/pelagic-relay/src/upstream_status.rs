@@ -62,7 +62,7 @@ impl UpstreamStatus {
             document["upstream_age_ms"].as_u64().map(Duration::from_millis)
         } else {
             let is_behind = problems.iter().any(|problem| problem.code == BEHIND);
-            (document["state"] == "active" && !is_behind).then_some(Duration::ZERO)
+            (document["state"] == "active" && !is_behind && !is_cut_off(document)).then_some(Duration::ZERO)
         };
         let final_height = document["final_height"].as_u64();
         if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
@@ -77,4 +77,15 @@ impl UpstreamStatus {
             forwarded_problems: problems,
         }
     }
+}
+
+/// Returns whether the members that a validator does not reach are a quorum, and so may finalize without it.
+fn is_cut_off(document: &Value) -> bool {
+    // Releases before 0.3 report only their connections.
+    let connected_count = document["connected_peers"].as_u64().map(|count| count.saturating_add(1));
+    let counts =
+        document["reachable_members"].as_u64().or(connected_count).zip(document["committee_size"].as_u64());
+    counts.is_some_and(|(reachable_count, committee_size)| {
+        reachable_count <= committee_size.saturating_sub(1) / 3
+    })
 }

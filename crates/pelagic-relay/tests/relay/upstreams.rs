@@ -3,7 +3,8 @@
 use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Barrier, Mutex};
+use std::time::Duration;
 
 use pelagic_http::{ApiError, Host, async_trait};
 
@@ -195,4 +196,85 @@ fn forwards_a_large_status_and_no_oversized_one() {
     let relay = RunningRelay::start_ready(&directory, &upstreams.each_ref().map(|origin| &*origin.url));
     wait_until(|| relay.fetch_path("/v1/status").parse_json()["final_age_ms"].as_u64() > Some(1500));
     wait_until(|| relay.fetch_path("/v1/status").parse_json()["recent_ceremonies"] == expected);
+}
+
+#[test]
+fn lagging_upstream_becomes_live_when_it_catches_up_in_a_stall() {
+    let (current, lagging, directory) = (start_origin(20), start_origin(10), TempDir::new().unwrap());
+    drop(RunningRelay::start_ready(&directory, &[&current.url]));
+    let relay = RunningRelay::start_ready(&directory, &[&current.url, &lagging.url]);
+    wait_until(|| fetch_metric(&lagging.url, "pelagic_http_subscribers") == 1);
+    lagging.publish_certificates(&CHAIN.sign_range(11..=20));
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_live_upstreams") == 2);
+}
+
+#[test]
+fn relay_behind_a_partitioned_validator_is_unready_and_forwards_no_blame() {
+    let (origin, validator) = start_validator(json!({"state": "active"}));
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    let problem = json!({"code": "no_quorum", "message": "1 of 10 members are reachable"});
+    *validator.0.lock().unwrap() =
+        json!({"state": "active", "committee_size": 10, "reachable_members": 1, "problems": [problem]});
+    wait_for_lost_upstreams(&relay);
+    assert_eq!(relay.fetch_path("/v1/status").parse_json()["problems"].as_array().unwrap().len(), 1);
+    relay.fetch_path("/v1/members").assert_error(503, "upstream_unavailable");
+}
+
+/// Starts a proxy for the documents of `upstream`. It answers the targets for which `intercept` returns a response.
+fn start_document_proxy(
+    upstream: &MockServer,
+    intercept: impl Fn(&str) -> Option<MockResponse> + Send + Sync + 'static,
+) -> MockServer {
+    let url = upstream.url.clone();
+    MockServer::start(move |target| match intercept(target) {
+        Some(response) => response,
+        None if target.contains("stream") => MockResponse::from_events([]),
+        None => MockResponse::from_body(fetch_url(format!("{url}{target}")).body),
+    })
+}
+
+#[test]
+fn denial_of_a_lagging_upstream_does_not_hide_a_slow_epoch_document() {
+    let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
+    let lagging = start_document_proxy(&upstream, |target| {
+        target.contains("epochs").then(|| MockResponse::from_error(404, json!({"code": "unknown_epoch"})))
+    });
+    let slow = start_document_proxy(&upstream, |target| {
+        if target.contains("epochs") {
+            std::thread::sleep(Duration::from_millis(850));
+        }
+        None
+    });
+    let relay = RunningRelay::start_ready(&directory, &[&lagging.url, &slow.url]);
+    assert_eq!(relay.fetch_path("/v1/epochs/0").status, 200);
+}
+
+#[test]
+fn slow_epoch_document_delays_no_other() {
+    let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
+    let barrier = Barrier::new(2);
+    let proxy = start_document_proxy(&upstream, move |target| {
+        if target.contains("epochs") {
+            barrier.wait();
+        }
+        None
+    });
+    let relay = &RunningRelay::start_ready(&directory, &[&proxy.url]);
+    std::thread::scope(|scope| {
+        for path in ["/v1/epochs/0", "/v1/epochs/1"] {
+            scope.spawn(move || assert_eq!(relay.fetch_path(path).status, 200));
+        }
+    });
+}
+
+#[test]
+fn checks_an_epoch_document_although_the_first_record_of_its_epoch_is_corrupt() {
+    let (origin, forger, directory) = (start_origin(3), start_epoch_upstream(2, 2), TempDir::new().unwrap());
+    drop(RunningRelay::start_ready(&directory, &[&origin.url]));
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url, &forger.url]);
+    let records =
+        File::options().write(true).open(directory.path().join("history/certificates-v1-305.bin")).unwrap();
+    records.write_all_at(b"corrupt", 50).unwrap();
+    relay.fetch_path("/v1/epochs/0").assert_error(503, "upstream_unavailable");
 }
