@@ -56,14 +56,15 @@ enum Connection {
 }
 
 impl Progress {
-    pub(crate) fn new(upstream_count: usize, final_height: Option<u64>) -> Self {
+    /// `synced_height` exceeds `final_height` if the highest records have been lost.
+    pub(crate) fn new(upstream_count: usize, final_height: Option<u64>, synced_height: Option<u64>) -> Self {
         Self(Mutex::new(Snapshot {
             has_caught_up: false,
             final_height,
             upstreams: vec![Upstream::default(); upstream_count],
             upstream_error_count: 0,
             invalid_response_count: 0,
-            reported_height: final_height,
+            reported_height: final_height.max(synced_height),
             report_time: None,
             start_time: Instant::now(),
             last_advance_time: Instant::now(),
@@ -234,7 +235,7 @@ mod tests {
 
     /// Returns whether an upstream at `height` is live after reporting `status` for a minute, at height 10.
     fn is_live_with(height: u64, status: Value) -> bool {
-        let (progress, start) = (Progress::new(1, Some(10)), Instant::now());
+        let (progress, start) = (Progress::new(1, Some(10), None), Instant::now());
         progress.record_report(0, Some(height));
         progress.record_delivery(0, Some(height), start);
         let now = start + Duration::from_secs(60);

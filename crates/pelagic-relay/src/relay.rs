@@ -67,7 +67,11 @@ impl Relay {
         let history = Arc::new(History::open(options.data_directory.join("history"), anchor)?);
         let address = options.listen;
         let listener = bind_listener(address).map_err(|cause| RelayError::Listen { address, cause })?;
-        let progress = Arc::new(Progress::new(options.upstreams.len(), history.get_highest_height()));
+        let progress = Arc::new(Progress::new(
+            options.upstreams.len(),
+            history.get_highest_height(),
+            history.get_highest_synced_height(),
+        ));
         let host = RelayHost::new(Arc::clone(&history), Arc::clone(&progress), &options.upstreams);
         let server = Server::start(listener, config, Arc::new(host)).map_err(RelayError::Start)?;
         server.attach_history(Arc::clone(&history));
@@ -96,6 +100,7 @@ impl Relay {
         });
         let Err(error) = tokio::select! {
             (result, ..) = futures_util::future::select_all(upstream_tasks) => result,
+            result = store.scrub_history() => result,
             never = store.publish_readiness() => Ok(never),
         };
         Err(error.into())

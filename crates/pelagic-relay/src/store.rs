@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::FinalCertificate;
-use pelagic_history::{History, HistoryError};
+use pelagic_history::{History, HistoryError, Scrubber};
 use pelagic_http::Server;
 
 use crate::progress::Progress;
 
+const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(5);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Store {
@@ -33,6 +34,18 @@ impl Store {
         self.server.publish_height(height);
         self.progress.record_stored_height(height);
         Ok(())
+    }
+
+    /// Rereads the history until storage fails. A corrupt record becomes missing, and backfill repairs it.
+    pub(crate) async fn scrub_history(&self) -> Result<Infallible, HistoryError> {
+        let (mut scrubber, mut delay) = (Scrubber::default(), FIRST_SCRUB_DELAY);
+        loop {
+            tokio::time::sleep(delay).await;
+            let history = Arc::clone(&self.history);
+            let scrub = move || scrubber.scrub_records(&history).map(|delay| (scrubber, delay));
+            (scrubber, delay) =
+                tokio::task::spawn_blocking(scrub).await.expect("the scrub does not panic")?;
+        }
     }
 
     /// Lets the server answer `latest` once the relay has caught up (U2).

@@ -146,6 +146,31 @@ fn withholds_latest_after_restart_until_an_upstream_is_as_high() {
 }
 
 #[test]
+fn withholds_latest_after_the_loss_of_its_highest_records() {
+    let (origin, lagging, directory) = (start_origin(40), start_origin(39), TempDir::new().unwrap());
+    drop(RunningRelay::start_ready(&directory, &[&origin.url]));
+    let records =
+        File::options().write(true).open(directory.path().join("history/certificates-v1-305.bin")).unwrap();
+    records.write_all_at(b"corrupt", 39 * 309 + 50).unwrap();
+    let relay = RunningRelay::start(&directory, &[&lagging.url]);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 2);
+    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+    lagging.publish_certificates(&[CHAIN.sign_height(40)]);
+    wait_until(|| relay.fetch_latest_height() == 40);
+}
+
+#[test]
+fn repairs_a_corrupt_record_that_no_client_reads() {
+    let (origin, directory) = (start_origin(40), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    let records =
+        File::options().write(true).open(directory.path().join("history/certificates-v1-305.bin")).unwrap();
+    records.write_all_at(b"corrupt", 50).unwrap();
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_corrupt_records_total") == 1);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == 0);
+}
+
+#[test]
 fn serves_latest_first_and_backfills_what_upstreams_have() {
     let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
     origin.publish_certificates(&CHAIN.sign_range(19_990..=20_010));
