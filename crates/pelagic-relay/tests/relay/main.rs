@@ -148,10 +148,13 @@ fn withholds_latest_after_restart_until_an_upstream_is_as_high() {
 #[test]
 fn withholds_latest_after_the_loss_of_its_highest_records() {
     let (origin, lagging, directory) = (start_origin(40), start_origin(39), TempDir::new().unwrap());
-    drop(RunningRelay::start_ready(&directory, &[&origin.url]));
+    let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
+    drop(origin);
     let records =
         File::options().write(true).open(directory.path().join("history/certificates-v1-305.bin")).unwrap();
     records.write_all_at(b"corrupt", 39 * 309 + 50).unwrap();
+    relay.fetch_path("/v1/certificates/40").assert_error(503, "history_unavailable");
+    drop(relay);
     let relay = RunningRelay::start(&directory, &[&lagging.url]);
     wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 2);
     relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
