@@ -58,4 +58,4 @@ Details that followed from power loss:
   `find_damaged_heights` separates damage from sectors that were never written.
 
 The power-loss test zeroes every subset of the unsynced pages. It assumes that a disk writes a 512-byte sector
-atomically, since a new record shares a sector with a synced neighbor.
+atomically, since a new record shares a sector with a synced neighbor. `torn-writes.md` removes that assumption.

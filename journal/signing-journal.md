@@ -70,7 +70,8 @@ So did a zeroed last block, with every commit in it. The options, none of which 
 
 That position is never ahead of the disk, so it gives no false alarm, and it catches any kind of damage. It costs one buffered
 `pwrite` per commit, which was not timed. It misses only a double fault: a power loss before the kernel has written the file
-back, and damage to the commits of just that interval.
+back, and damage to the commits of just that interval. That fault was later shown on real processes, and the file is now
+synced (`torn-writes.md`).
 
 The audit found another rollback: with `journal-0` and `format.json` removed, a new random generation competed with the outdated
 one in `journal-1`. Both files are now created together. A process test damages every file of a data directory in six ways.

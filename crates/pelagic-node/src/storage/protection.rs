@@ -112,7 +112,9 @@ fn write_if_changed(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Refuses a `data_directory` that a reboot or the replacement of a container discards, wholly or in part.
 pub(crate) fn refuse_volatile_storage(config: &NodeConfig) -> Result<(), NodeError> {
-    if config.allow_volatile_storage {
+    if config.allow_volatile_storage
+        || std::env::var_os(ALLOW_VOLATILE_VARIABLE).is_some_and(|value| value == "1")
+    {
         return Ok(());
     }
     let paths = ["", "secrets", "blobs", "rosters", "history"].map(|name| config.data_directory.join(name));
@@ -125,10 +127,7 @@ pub(crate) fn refuse_volatile_storage(config: &NodeConfig) -> Result<(), NodeErr
 }
 
 /// Returns the type of the file system of `path`, if a reboot or the replacement of a container discards it.
-pub(crate) fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
-    if std::env::var_os(ALLOW_VOLATILE_VARIABLE).is_some_and(|value| value == "1") {
-        return Ok(None);
-    }
+fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
     let statistics = rustix::fs::statfs(path).map_err(std::io::Error::from).add_context("read", path)?;
     Ok(match statistics.f_type {
         TMPFS_MAGIC => Some("tmpfs"),
