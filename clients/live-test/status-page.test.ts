@@ -72,8 +72,14 @@ test("follows a devnet through a cut-off relay, a stall and the recovery", async
     for (const page of [nodePage, relayPage, phonePage]) {
       assert.match(await page.innerText("#notice-title"), /^Finality has stalled/);
     }
+
+    signalNodes(3, "SIGSTOP");
+    for (const page of [nodePage, relayPage]) {
+      await waitForText(page, "#connection", "Cut off");
+      assert.deepEqual(await readRows(page, "#members .faulty"), []);
+    }
   } finally {
-    signalNodes(2, "SIGCONT");
+    signalNodes(3, "SIGCONT");
   }
   for (const page of [nodePage, relayPage, cutOffPage])
     await waitForText(page, "#connection", "Live");

@@ -29,6 +29,8 @@ export interface Status {
   readonly member_index?: number | null;
   readonly has_share?: boolean;
   readonly connected_peers?: number;
+  readonly reachable_members?: number;
+  readonly committee_size?: number;
   readonly collector_index?: number;
   readonly collector_indices?: readonly number[];
   readonly share_holder_margin?: number | null;

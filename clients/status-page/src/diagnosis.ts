@@ -19,6 +19,7 @@ const SERVER_FAULTS: readonly Heading[] = [
   ["upgrade_unconfirmed", "Upgrading", "This validator's upgrade is unconfirmed"],
   ["upstreams_lost", "Cut off", "This relay is cut off from the chain"],
   ["peers_lost", "Cut off", "This validator reaches no other member"],
+  ["partitioned", "Cut off", "This validator is cut off from most members"],
   ["catching_up", "Catching up", "This server is catching up"],
   ["behind", "Behind", "This server is behind the chain"],
 ];
@@ -100,6 +101,8 @@ export function diagnoseState(observations: Observations): Diagnosis {
   const problems = listProblems(status);
   if (isOld && !findHeading([...SERVER_FAULTS, ...CHAIN_FAULTS], problems))
     problems.push(inferProblem(status, latest));
+  if (problems.some(({ code }) => code === "no_quorum"))
+    problems.unshift(...inferPartition(status));
   const causes = listCauses(status, problems);
   const serverFault = findHeading(SERVER_FAULTS, problems);
   // The genesis ceremony is reported as `catching_up`.
@@ -139,13 +142,26 @@ function findHeading(
   return headings.find(([key]) => problems.some(({ code }) => code === key));
 }
 
-/** Returns the reported problems, after those that the rest of `status` implies. */
-function listProblems({ state, problems = [], connected_peers: peerCount }: Status): Problem[] {
+function listProblems({ state, problems = [] }: Status): Problem[] {
   if (state === "retired")
     return [{ code: "retired", message: "it has left the committee, and can be shut down" }];
-  if (peerCount === 0 && problems.some(({ code }) => code === "no_quorum"))
-    return [{ code: "peers_lost", message: "check its network and its peer port" }, ...problems];
   return [...problems];
+}
+
+/** Returns how many members a validator reaches, with itself if it is one. */
+function countReachableMembers(status: Status): number {
+  if (status.role === "relay") return Infinity;
+  const ownCount = Number(status.member_index !== null);
+  return status.reachable_members ?? (status.connected_peers ?? Infinity) + ownCount;
+}
+
+/** If the members that a validator does not reach are a quorum, they may be finalizing without it. */
+function inferPartition(status: Status): Problem[] {
+  const { committee_size: size, connected_peers: peerCount } = status;
+  const message = "check its network and its peer port";
+  if (peerCount === 0) return [{ code: "peers_lost", message }];
+  const isPartitioned = size && size - countReachableMembers(status) >= computeQuorum(size);
+  return isPartitioned ? [{ code: "partitioned", message }] : [];
 }
 
 function describeAge({ height }: FinalCertificate, { durationMs, isLowerBound }: Age): string {
@@ -159,14 +175,15 @@ function describeAnchor({ chainId, firstHeight, epochLength, groupKey }: TrustAn
 
 /** Explains a stall for which the server reports no cause. */
 function inferProblem(status: Status, { committeeSize, height }: FinalCertificate): Problem {
-  const { role, state, connected_peers: peerCount = committeeSize } = status;
+  const { role, state, connected_peers: peerCount } = status;
   const quorum = computeQuorum(committeeSize);
   if (role === "relay" && peerCount === 0) {
     return { code: "upstreams_lost", message: "no upstream is connected" };
   }
   if (state === "recovering") return { code: "catching_up", message: "it has just started" };
-  if (role !== "relay" && peerCount + 1 < quorum) {
-    const message = `this server reaches ${peerCount + 1} of ${committeeSize} members, and the quorum is ${quorum}`;
+  const reachableCount = countReachableMembers(status);
+  if (reachableCount < quorum) {
+    const message = `this server reaches ${reachableCount} of ${committeeSize} members, and the quorum is ${quorum}`;
     return { code: "no_quorum", message };
   }
   if ((status.final_height ?? 0) > height) {

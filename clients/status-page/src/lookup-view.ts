@@ -12,6 +12,18 @@ import { formatInteger, formatSentence } from "./format.ts";
 
 const LAYOUT_TIMEOUT_MS = 10_000;
 
+type VerdictClass = "accent" | "faulty" | "note";
+
+/** The result of the last lookup. `isAbsent` marks the server's unprovable "not final yet". */
+let verdict: { className: VerdictClass; text: string; isAbsent: boolean } | undefined;
+let server = { followsChain: false, hasOtherAnchor: false };
+
+/** Shows the last result only as far as the server can still speak for the chain. */
+export function updateLookupServer(state: typeof server): void {
+  server = state;
+  renderLookup();
+}
+
 export function enableLookupForm(client: PelagicClient): void {
   const input = getElement<HTMLInputElement>("lookup-height");
   let controller: AbortController | undefined;
@@ -64,7 +76,8 @@ async function lookUpHeight(
       : client.getCertificate(BigInt(digits), { signal }));
     if (!signal.aborted) renderCertificate(certificate, client.anchor.fingerprint);
   } catch (error) {
-    if (!signal.aborted) renderVerdict("faulty", describeError(error));
+    const isAbsent = error instanceof PelagicError && error.code === "not_final";
+    if (!signal.aborted) renderVerdict("faulty", describeError(error), isAbsent);
   }
 }
 
@@ -76,7 +89,28 @@ function describeError(error: unknown): string {
   );
 }
 
-function renderVerdict(className: "accent" | "faulty" | "note", text: string): void {
+function renderVerdict(className: VerdictClass, text: string, isAbsent = false): void {
+  verdict = { className, text, isAbsent };
+  renderLookup();
+}
+
+function renderLookup(): void {
+  if (server.hasOtherAnchor) {
+    setVerdict(
+      "faulty",
+      "This server has another trust anchor. Accept it above to verify its heights.",
+    );
+  } else if (verdict?.isAbsent && !server.followsChain) {
+    setVerdict(
+      "faulty",
+      "This server lacks that height, and cannot tell whether it is final. Use another server.",
+    );
+  } else if (verdict) {
+    setVerdict(verdict.className, verdict.text);
+  }
+}
+
+function setVerdict(className: VerdictClass, text: string): void {
   setText("lookup-verdict", text);
   getElement("lookup-verdict").className = className;
   getElement("lookup-result").hidden = className !== "accent";

@@ -21,7 +21,7 @@ import { diagnoseState } from "./diagnosis.ts";
 import { enableCopyButtons, getElement } from "./dom.ts";
 import { renderIntegration } from "./integration-view.ts";
 import { LatencyChart } from "./latency-view.ts";
-import { enableLookupForm } from "./lookup-view.ts";
+import { enableLookupForm, updateLookupServer } from "./lookup-view.ts";
 import { assessMembers } from "./member-health.ts";
 import { renderMemberTable, renderSignerGrid } from "./member-view.ts";
 import { StatusMonitor } from "./status-monitor.ts";
@@ -102,6 +102,7 @@ function renderPage(): void {
   renderDiagnosis(diagnosis);
   document.body.classList.toggle("unreachable", requestError !== undefined);
   getElement("accept-anchor").hidden = !anchorChange;
+  updateLookupServer({ followsChain: chainView !== "unobserved", hasOtherAnchor: !!anchorChange });
   renderMemberTable(members, chainView);
   table.renderRows(certificates);
   chart.renderChart();

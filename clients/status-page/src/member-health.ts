@@ -5,6 +5,8 @@ import { WINDOW_SIZE } from "./chain-follower.ts";
 import { formatInteger } from "./format.ts";
 
 const MIN_PARTICIPATION = 0.5;
+/** For how long a vote outweighs a failed probe, unless two rounds are longer. */
+const MIN_VOTE_LIFETIME_MS = 10_000;
 
 /** A server that does not follow the committee has `unobserved` members, and can blame none. */
 export type ChainView = "genesis" | "live" | "stalled" | "unobserved";
@@ -24,7 +26,7 @@ export function assessMembers(
   { epoch, members }: MemberList,
   certificates: readonly FinalCertificate[],
   chainView: ChainView,
-  status: Pick<Status, "collector_indices" | "member_index"> = {},
+  status: Partial<Status> = {},
 ): MemberHealth[] {
   // An index names another member in another epoch.
   const bitmaps = certificates
@@ -39,12 +41,16 @@ export function assessMembers(
     chainView === "stalled" &&
     isCollector &&
     members.some(({ last_vote_height }) => (last_vote_height ?? 0) > finalHeight);
+  const roundIntervalMs = status.round_interval_ms ?? 0;
+  const voteLifetimeMs = Math.max(MIN_VOTE_LIFETIME_MS, 2 * roundIntervalMs);
 
   const findFault = (member: Member, lastVoteHeight: number): string | undefined => {
     if (chainView === "unobserved") return undefined;
     // A member that only this server cannot reach still appears in some bitmaps, though not in each.
     const hasRecentVote = lastVoteHeight > Math.max(finalHeight - WINDOW_SIZE, -1);
-    if (chainView === "live" && hasRecentVote && member.has_share !== false) return undefined;
+    const voteAgeMs = (status.final_age_ms ?? 0) + (finalHeight - lastVoteHeight) * roundIntervalMs;
+    const isSigning = hasRecentVote && (member.reachable !== false || voteAgeMs < voteLifetimeMs);
+    if (chainView === "live" && isSigning && member.has_share !== false) return undefined;
     if (member.reachable === false) return "Unreachable";
     if (chainView === "genesis") return undefined;
     if (member.has_share === false) return "No share";

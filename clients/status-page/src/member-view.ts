@@ -79,7 +79,7 @@ function describeState(
   return member.reachable ? "Reachable" : "Unknown";
 }
 
-/** A number selects an index, and any other text is searched for. */
+/** A number selects an index, and any other text is searched for; in a state, from the start of a word. */
 function matchesFilter(
   { index, member, fault }: MemberHealth,
   state: string,
@@ -88,5 +88,6 @@ function matchesFilter(
   if (/^\d{1,3}$/.test(filter)) return index === Number(filter);
   if (filter === "not signing") return fault !== undefined;
   const { address, transport_key, version, dealing } = member;
-  return [address, transport_key, version, dealing, state].join(" ").toLowerCase().includes(filter);
+  if (` ${state.toLowerCase()}`.includes(` ${filter}`)) return true;
+  return [address, transport_key, version, dealing].join(" ").toLowerCase().includes(filter);
 }

@@ -303,3 +303,67 @@ test("names absent members from the epoch document, within their epoch only", as
   await waitForText(page, "#members", "joiner:7400");
   assert.deepEqual(await readFaults(page), []);
 });
+
+test("lets no partitioned validator blame members or deny a height", async (context) => {
+  const status = { committee_size: 400, connected_peers: 399, problems: [NO_QUORUM] };
+  const documents = { "v1/members": createCommittee((index) => ({ reachable: index < 133 })) };
+  const server = new PageServer({
+    ageMs: 60_000,
+    documents,
+    status: { ...status, reachable_members: 134 },
+  });
+  const page = await server.openPage(context, undefined, "#height=99");
+  await waitForText(page, "#notice-title", "no quorum");
+  await waitForText(page, "#lookup-verdict", "not final yet");
+  server.status = { ...status, reachable_members: 133 };
+  await waitForText(page, "#notice-title", "cut off from most members");
+  await waitForText(page, "#lookup-verdict", "cannot tell whether it is final");
+  assert.deepEqual(await readFaults(page), []);
+});
+
+test("does not count a joiner among the members that it reaches", async (context) => {
+  const status = { state: "joining", member_index: null, connected_peers: 266 };
+  const page = await new PageServer({ ageMs: 60_000, status }).openPage(context);
+  await waitForText(page, "#notice-causes", "266 of 400");
+});
+
+test("names an unreachable member after two long rounds without its vote", async (context) => {
+  const members = createMemberList({
+    8: { reachable: false, last_vote_height: 96 },
+    9: { reachable: false, last_vote_height: 97 },
+  });
+  const server = new PageServer({
+    chain: smallChain,
+    status: { round_interval_ms: 600_000 },
+    documents: { "v1/members": members },
+  });
+  const page = await server.openPage(context);
+  await waitForText(page, "#member-summary", /^1 of 10 not signing/);
+  assert.deepEqual(await readFaults(page), ["8 host-8:7400 Unreachable"]);
+});
+
+test("filters the reachable members from the unreachable ones", async (context) => {
+  const documents = { "v1/members": createCommittee((index) => ({ reachable: index < 250 })) };
+  const page = await new PageServer({ ageMs: 60_000, documents }).openPage(context);
+  await waitForText(page, "#member-summary", "150 of 400");
+  for (const [filter, expectedCount] of [
+    ["Reachable", 250],
+    ["unreach", 150],
+  ] as const) {
+    await page.fill("#member-filter", filter);
+    assert.equal(await page.locator("#members tr").count(), expectedCount, filter);
+  }
+});
+
+test("answers no lookup until a changed anchor is accepted", async (context) => {
+  const server = new PageServer();
+  const page = await server.openPage(context);
+  await waitForText(page, "#lookup-verdict", "Height 98 is final");
+  const chain = new TestChain(2, MARKUP);
+  Object.assign(server, { chain, anchor: chain.anchor, finalHeight: 3 });
+  await waitForText(page, "#notice-title", "trust anchor has changed");
+  assert.equal(await page.isHidden("#lookup-result"), true);
+  await page.fill("#lookup-height", "50");
+  await Promise.all([page.waitForResponse(/certificates\/50/), page.click("#lookup-submit")]);
+  assert.match(await page.innerText("#lookup-verdict"), /another trust anchor/);
+});

@@ -140,6 +140,11 @@ impl Progress {
         let mut snapshot = self.0.lock();
         let age = status.as_ref().and_then(|status| status.upstream_age);
         snapshot.upstreams[index].status_time = age.and_then(|age| request_time.checked_sub(age));
+        if status.as_ref().is_some_and(|status| status.is_cut_off) {
+            // A validator needs seconds to notice a partition, so its statuses since the last height are void.
+            let last_advance_time = Some(snapshot.last_advance_time);
+            snapshot.upstreams[index].live_time = snapshot.upstreams[index].live_time.min(last_advance_time);
+        }
         snapshot.upstreams[index].status = status.map(Arc::new);
         snapshot.apply_statuses();
     }
@@ -242,6 +247,18 @@ mod tests {
         progress.record_delivery(0, Some(height), now);
         progress.record_status(0, Some(UpstreamStatus::new(&status)), now);
         progress.get_snapshot().is_live(0, now)
+    }
+
+    #[test]
+    fn partition_voids_the_statuses_since_the_last_height() {
+        let (progress, now) = (Progress::new(1, Some(10), None), Instant::now() + Duration::from_secs(6));
+        progress.record_report(0, Some(10));
+        for (reachable_count, expected) in [(10, true), (1, false)] {
+            let status =
+                json!({"state": "active", "committee_size": 10, "reachable_members": reachable_count});
+            progress.record_status(0, Some(UpstreamStatus::new(&status)), now);
+            assert_eq!(progress.get_snapshot().is_live(0, now), expected);
+        }
     }
 
     #[test]

@@ -44,6 +44,7 @@ pub(crate) struct UpstreamStatus {
     /// How long ago the upstream was, or had heard from, an active validator. Relays pass on the age, and
     /// not a flag, so that those in a cycle cannot keep each other live.
     pub(crate) upstream_age: Option<Duration>,
+    pub(crate) is_cut_off: bool,
     pub(crate) final_height: Option<u64>,
     pub(crate) forwarded_fields: Map<String, Value>,
     pub(crate) forwarded_problems: Vec<Problem>,
@@ -58,20 +59,22 @@ impl UpstreamStatus {
 
     pub(crate) fn new(document: &Value) -> Self {
         let mut problems = Vec::<Problem>::deserialize(&document["problems"]).unwrap_or_default();
+        let is_cut_off = document["role"] != "relay" && is_cut_off(document);
         let upstream_age = if document["role"] == "relay" {
             document["upstream_age_ms"].as_u64().map(Duration::from_millis)
         } else {
             let is_behind = problems.iter().any(|problem| problem.code == BEHIND);
-            (document["state"] == "active" && !is_behind && !is_cut_off(document)).then_some(Duration::ZERO)
+            (document["state"] == "active" && !is_behind && !is_cut_off).then_some(Duration::ZERO)
         };
         let final_height = document["final_height"].as_u64();
         if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
-            return Self { upstream_age, final_height, ..Self::default() };
+            return Self { upstream_age, is_cut_off, final_height, ..Self::default() };
         }
-        problems.retain(|problem| FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
+        problems.retain(|problem| !is_cut_off && FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
         let copy_field = |field: &str| Some((field.to_owned(), document.get(field)?.clone()));
         Self {
             upstream_age,
+            is_cut_off,
             final_height,
             forwarded_fields: FORWARDED_FIELDS.into_iter().filter_map(copy_field).collect(),
             forwarded_problems: problems,
