@@ -65,6 +65,8 @@ export class PelagicClient {
   /** The highest height that this client has stored. One that it has only loaded may not be durable. */
   #durableHeight = -1n;
   #highestVerified: FinalCertificate | undefined;
+  /** The highest verified certificate whose height is durable. */
+  #highestStored: FinalCertificate | undefined;
 
   constructor(options: ClientOptions) {
     const { anchor, store, freshness } = options;
@@ -289,7 +291,7 @@ export class PelagicClient {
     // This fails the call and not the endpoint: by a slow clock, a stale endpoint looks fresh.
     freshness?.requirePlausibleClock(this.#highestVerified);
     // A concurrent call may have returned a higher certificate in the meantime.
-    return this.#highestVerified ?? certificate;
+    return this.#highestStored ?? certificate;
   }
 
   /**
@@ -372,13 +374,14 @@ export class PelagicClient {
   async #raiseHighWaterMark(certificate: FinalCertificate | undefined): Promise<void> {
     if (!certificate) return;
     const { height } = certificate;
+    // Concurrent queries must reject stale answers however long the store takes.
+    if (height > this.#highWaterMark) this.#highWaterMark = height;
+    if (height > (this.#highestVerified?.height ?? -1n)) this.#highestVerified = certificate;
     if (height > this.#durableHeight) {
-      let mark = this.#highWaterMark;
-      if (height > mark) mark = height;
+      const mark = this.#highWaterMark;
       await this.#store?.raiseHeight(this.anchor.fingerprint, mark);
       if (mark > this.#durableHeight) this.#durableHeight = mark;
     }
-    if (height > this.#highWaterMark) this.#highWaterMark = height;
-    if (height > (this.#highestVerified?.height ?? -1n)) this.#highestVerified = certificate;
+    if (height > (this.#highestStored?.height ?? -1n)) this.#highestStored = certificate;
   }
 }

@@ -10,7 +10,12 @@ import { existsSync } from "node:fs";
 import { mkdir, open, readdir, realpath, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
 import { getProperty } from "./encoding.ts";
-import { formatPrefix, type HighWaterMarkStore, parseMarkerHeights } from "./high-water-mark.ts";
+import {
+  formatPrefix,
+  type HighWaterMarkStore,
+  parseMarkerHeights,
+  selectHighest,
+} from "./high-water-mark.ts";
 
 const MARKER_PREFIX = "height-";
 const MAX_LISTING_COUNT = 100;
@@ -31,8 +36,7 @@ export class DirectoryStore implements HighWaterMarkStore {
     const height = await readMarker(this.#getMarkerDirectory(key));
     // Releases 0.1 and 0.2 keep their markers in the directory itself.
     const names = (await listDirectory(this.#directory)) ?? [];
-    const legacyHeight = parseMarkerHeights(names, formatPrefix(key)).at(-1);
-    return (legacyHeight ?? -1n) > (height ?? -1n) ? legacyHeight : height;
+    return selectHighest(height, parseMarkerHeights(names, formatPrefix(key)).at(-1));
   }
 
   async raiseHeight(key: string, height: bigint): Promise<void> {

@@ -83,6 +83,7 @@ export async function queryPage(
   return {
     rank: last.height,
     isConclusive: page.length === limit,
+    isIncomplete: page.length < limit && last.height < context.mark,
     async verifyResult(isSuspect) {
       // A forged page outranks the valid ones only by a last height that is not final.
       if (isSuspect) await screenCertificate(context.anchor, last);

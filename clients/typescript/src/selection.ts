@@ -18,6 +18,8 @@ export interface Answer<Result> {
   /** Orders the answers to one request; the highest is the best. */
   readonly rank: bigint;
   readonly isConclusive: boolean;
+  /** Whether a better answer is known to exist. This one then starts no grace period. */
+  readonly isIncomplete?: boolean;
   /** Returns the result, or throws a `PelagicError`. `isSuspect` tells that this is likely. */
   verifyResult(isSuspect: boolean): Promise<Result>;
 }
@@ -161,7 +163,7 @@ export class Selection<Result> {
         result: await answer.verifyResult(isSuspect),
       };
       suspects.delete(endpoint);
-      this.#firstAnswerMs = Math.min(this.#firstAnswerMs, receivedAtMs);
+      if (!answer.isIncomplete) this.#firstAnswerMs = Math.min(this.#firstAnswerMs, receivedAtMs);
       return this.#best;
     } catch (error) {
       const failure = this.#endpoints.reportFailure(endpoint, error);

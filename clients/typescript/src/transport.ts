@@ -149,7 +149,8 @@ class Exchange {
     const { fetch, endpoint, authorization } = this.#context;
     const headers = { accept, ...(authorization && { authorization }) };
     // An untrusted endpoint must not direct the client's requests to another host.
-    const options = { headers, redirect: "error" as const };
+    // A browser's cache may hold the immutable responses of an earlier chain at the same URL.
+    const options = { headers, redirect: "error", cache: "no-store" } as const;
     const response = await this.#translateFailure(
       fetch(endpoint + path, { ...options, signal: this.#controller.signal }),
     );

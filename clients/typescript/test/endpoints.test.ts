@@ -285,3 +285,41 @@ test("takes the proof of a skipped round from the first response", async (contex
   assert.equal(await getStatus([chain.getEncoded(3)]), "unexpected_round");
   assert.equal(await getStatus([null, 4]), "malformed_response");
 });
+
+test("waits beyond the grace period for a page, if a shorter one ends below the mark", async (context) => {
+  let pageCount = 0;
+  const countPages: Handler = (url, response) => {
+    if (url.searchParams.has("from")) pageCount++;
+    sendOneHeightPerRequest(url, response);
+  };
+  const { client } = await startClient(context, [countPages, replyLast(replyLast(handleHealthy))], {
+    gracePeriodMs: 0,
+  });
+  await client.getRange(121, 1);
+  pageCount = 0;
+  assert.deepEqual(listHeights(await client.getRange(1, 10)), listIntegers(1, 10));
+  assert.ok(pageCount <= 1, `the range took ${pageCount} pages`);
+});
+
+test("rejects a stale empty page while the store is still writing a higher mark", async (context) => {
+  let allCodes: string[] = [];
+  const store = {
+    loadHeight: async () => undefined,
+    raiseHeight: async () =>
+      void (await waitUntil("the end of the grace period", () => allCodes.length)),
+  };
+  const { client, codes } = await startClient(
+    context,
+    [
+      createChainHandler(chain, 1),
+      (url, ...rest) =>
+        (url.searchParams.has("from") ? replyAfterFailure(handleHealthy) : handleHealthy)(
+          url,
+          ...rest,
+        ),
+    ],
+    { gracePeriodMs: 3000, store },
+  );
+  allCodes = codes;
+  assert.deepEqual(listHeights(await client.getRange(2, 5)), listIntegers(2, 5));
+});
