@@ -22,3 +22,5 @@ upstream that has followed the chain since the start. An upstream's first report
 | --- | --- |
 | wait for every upstream | exact, but one dead upstream would keep the relay out of service |
 | **every upstream, or a live one** | chosen. If the fastest upstream is down, a live one can trail it by a few seconds of heights |
+
+The first test also passes without the synced height, because the history now restores its last records from copies.

@@ -10,8 +10,11 @@ use pelagic_http::{IpNet, LOOPBACK_NETWORKS, ServerConfig};
 use crate::RelayError;
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
-/// File descriptors kept for the history, the upstreams, the threads, cached bodies and refusals.
-const RESERVED_DESCRIPTOR_COUNT: usize = 200;
+/// File descriptors kept for the history, the listener, cached bodies and refusals.
+const FIXED_DESCRIPTOR_COUNT: usize = 144;
+const DESCRIPTORS_PER_THREAD: usize = 4;
+/// For the stream, and concurrent pages, polls and documents.
+const DESCRIPTORS_PER_UPSTREAM: usize = 14;
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 
 /// The settings of a relay.
@@ -40,7 +43,7 @@ pub struct RelayOptions {
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
 
-    /// Connections beyond this count get a 503 [default: the file descriptor limit, less 200]
+    /// Connections beyond this count get a 503 [default: the file descriptor limit, less a reserve]
     #[arg(long, value_name = "COUNT")]
     pub max_connections: Option<NonZeroUsize>,
 
@@ -76,14 +79,16 @@ impl RelayOptions {
     pub(crate) fn build_server_config(&self) -> Result<ServerConfig, RelayError> {
         let descriptor_limit =
             rlimit::increase_nofile_limit(MAX_DESCRIPTOR_COUNT).map_err(RelayError::Start)?;
-        let capacity = (descriptor_limit as usize).saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+        let core_count = std::thread::available_parallelism().map_err(RelayError::Start)?;
+        let thread_count = self.threads.unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT));
+        let capacity = (descriptor_limit as usize)
+            .saturating_sub(FIXED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_UPSTREAM * self.upstreams.len())
+            .saturating_sub(DESCRIPTORS_PER_THREAD.saturating_mul(thread_count.get()));
         let max_connections = self.max_connections.map_or(capacity.max(1), NonZeroUsize::get);
         if max_connections > capacity {
             return Err(RelayError::TooFewDescriptors { max_connections, descriptor_limit });
         }
-        let core_count = std::thread::available_parallelism().map_err(RelayError::Start)?;
-        let defaults =
-            ServerConfig::for_relay(self.threads.unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT)));
+        let defaults = ServerConfig::for_relay(thread_count);
         Ok(ServerConfig {
             max_connections,
             max_connections_per_address: self
