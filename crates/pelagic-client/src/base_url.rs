@@ -28,7 +28,10 @@ impl FromStr for BaseUrl {
     type Err = InvalidEndpoint;
 
     fn from_str(url: &str) -> Result<Self, InvalidEndpoint> {
-        let build_error = |reason| InvalidEndpoint { redacted_url: redact_url(url), reason };
+        // A text without a scheme may be the middle of a password that was split at its commas.
+        let redact_text =
+            || if url.contains("://") || url.contains('@') { redact_url(url) } else { "***".into() };
+        let build_error = |reason| InvalidEndpoint { redacted_url: redact_text(), reason };
         let (prefix, user_info, location) = split_url(url.trim());
         // In `http://a:1/b@c`, the host is `a` by the standard, but the user may have meant `c`.
         if user_info.is_some_and(|text| text.contains(['/', '?', '#'])) {

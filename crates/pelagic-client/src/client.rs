@@ -127,7 +127,13 @@ impl Client {
         };
         let outcome =
             self.query_with_freshness(query_round, |outcome| *outcome == RoundOutcome::Pending).await?;
-        if let RoundOutcome::Certified(certificate) = &outcome {
+        let certificate = match &outcome {
+            RoundOutcome::Certified(certificate) => Some(certificate.clone()),
+            // It is at least as high as the proof.
+            RoundOutcome::Skipped => self.verifier.get_highest(),
+            RoundOutcome::Pending => None,
+        };
+        if let Some(certificate) = &certificate {
             self.raise_high_water_mark(certificate).await?;
         }
         Ok(outcome)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use pelagic_certificate::{Certificate, FinalCertificate};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::endpoint::run_with_timeout;
 use crate::event_stream::EventStream;
@@ -77,7 +77,10 @@ impl MergedStream {
             events: sender,
             idle_sources: Mutex::new(endpoints.iter().cloned().enumerate().map(create_source).collect()),
         });
-        let tasks = (0..stream_count).map(|_| Arc::clone(&merger).follow_sources()).collect();
+        let mut tasks: JoinSet<_> = (0..stream_count).map(|_| Arc::clone(&merger).follow_sources()).collect();
+        if stream_count < endpoints.len() {
+            tasks.spawn(merger.poll_idle_sources());
+        }
         Self { events, endpoint_count: endpoints.len(), failures: BTreeMap::new(), _tasks: tasks }
     }
 
@@ -122,7 +125,21 @@ impl Merger {
         }
     }
 
+    /// Asks the idle endpoints for a backlog, in turn. Streams that lag, but never stall, would keep them idle.
+    async fn poll_idle_sources(self: Arc<Self>) {
+        for poll_count in 0usize.. {
+            sleep(self.options.stall_timeout).await;
+            let idle_sources = self.idle_sources.lock().await;
+            let endpoint = idle_sources[poll_count % idle_sources.len()].endpoint.clone();
+            drop(idle_sources);
+            let _ = self.check_backlog(&endpoint).await;
+        }
+    }
+
     async fn follow_endpoint(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
+        if self.stream_count == 1 {
+            return self.follow_stream(endpoint).await;
+        }
         let (mut check, mut stream) =
             (pin!(self.check_backlog(endpoint)), pin!(self.follow_stream(endpoint)));
         // A slow check continues beside the stream.
@@ -139,9 +156,6 @@ impl Merger {
     /// Ends the merged stream if `endpoint` proves a long backlog. It fails only if `endpoint` is overloaded:
     /// one that is catching up has no latest height, but serves a stream.
     async fn check_backlog(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
-        if self.stream_count == 1 {
-            return Ok(());
-        }
         let request = endpoint.fetch_body("/v1/certificates/latest", "application/json");
         let body = match run_with_timeout(self.options.request_timeout, request).await {
             Err(error) if error.is_overload() => return Err(error),

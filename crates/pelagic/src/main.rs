@@ -103,6 +103,10 @@ fn main() -> ExitCode {
 
 /// Removes the credentials of any URL that `error` quotes.
 fn redact_arguments(mut error: clap::Error) -> clap::Error {
+    // A list of URLs is split at each comma, so the value may be the middle of a password.
+    if std::error::Error::source(&error).is_some_and(|cause| cause.is::<pelagic_client::InvalidEndpoint>()) {
+        error.insert(ContextKind::InvalidValue, ContextValue::String("***".into()));
+    }
     for kind in [ContextKind::InvalidValue, ContextKind::InvalidArg, ContextKind::InvalidSubcommand] {
         if let Some(ContextValue::String(text)) = error.get(kind)
             && (text.contains("://") || text.contains('@'))

@@ -91,3 +91,11 @@ async fn latest_is_not_below_the_result_of_a_concurrent_call() {
     });
     assert_eq!(latest.unwrap().body.height, 5);
 }
+
+#[tokio::test]
+async fn skipped_round_raises_the_mark_to_its_proof() {
+    let (origin, directory) = (start_origin(12), tempfile::tempdir().unwrap());
+    let path = directory.path().join("mark");
+    assert_eq!(open_client(&origin.url, &path).get_round(10).await.unwrap(), RoundOutcome::Skipped);
+    assert_eq!(open_client(&origin.url, &path).get_high_water_mark(), Some(10));
+}

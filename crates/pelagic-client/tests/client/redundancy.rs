@@ -285,3 +285,21 @@ async fn watcher_waits_for_the_first_certificate_of_a_chain() {
     origin.publish_certificates(&CHAIN.sign_range(1..=2));
     assert_next_heights(&mut watcher, 1..=2).await;
 }
+
+#[tokio::test]
+async fn watcher_uses_an_idle_endpoint_that_is_far_ahead_of_its_streams() {
+    let (lagging, current) = (start_origin(1), start_origin(200));
+    let (max_stream_count, stall_timeout) = (NonZeroUsize::MIN, Duration::from_secs(2));
+    let options = ClientOptions { max_stream_count, stall_timeout, ..build_options() };
+    let mut watcher = create_client_with(&[&lagging.url, &current.url], options).unwrap().watch(Some(1));
+    let publish_slowly = async {
+        for height in 2.. {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            lagging.publish_certificates(&[CHAIN.sign_height(height)]);
+        }
+    };
+    tokio::select! {
+        () = expect_completion(assert_next_heights(&mut watcher, 1..=200)) => {}
+        () = publish_slowly => unreachable!(),
+    }
+}

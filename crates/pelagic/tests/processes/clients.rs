@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pelagic_test_support::{
-    ChildGuard, EventReader, MockResponse, MockServer, Nginx, Origin, TestChain, fetch_url, wait_until,
+    ChildGuard, EventReader, MockResponse, MockServer, Nginx, Origin, TestChain, fetch_metric, fetch_url,
+    wait_until,
 };
 use rustix::process::Signal;
 
@@ -89,6 +90,7 @@ fn commands_authenticate_and_show_no_credentials() {
         (format!("watch --anchor anchor.json --url {wrong_url}"), 1),
         (format!("status --url {url}?a"), 2),
         (format!("status --url {}", url.replace('@', ",secret@")), 2),
+        ("status --url http://user:12,secret,x@127.0.0.1".into(), 2),
         (format!("status {url}"), 2),
         (format!("get {url}"), 2),
         (format!("get --url{url}"), 2),
@@ -215,4 +217,20 @@ fn watch_obeys_a_signal_while_its_output_is_blocked() {
     send_signal(watch.0.id(), Signal::TERM);
     wait_until(|| watch.0.try_wait().unwrap().is_some());
     assert!(watch.0.wait().unwrap().success());
+}
+
+#[test]
+fn relay_reserves_file_descriptors_for_its_threads() {
+    let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
+    let ((_, origin), address) = (start_origin(&workspace, 3), format!("127.0.0.1:{}", ports.base_port));
+    let mut command = Command::new("sh");
+    command.args(["-c", "ulimit -n 1024 && exec \"$0\" \"$@\"", env!("CARGO_BIN_EXE_pelagic")]);
+    command.args("relay --anchor anchor.json --data-directory relay --threads 64".split(' '));
+    command.args(["--listen", &address, "--upstream", &origin.url]).current_dir(workspace.join(""));
+    let mut relay = Process::spawn(command, &workspace.join("log"));
+    relay.wait_for_output("relay has caught up");
+    let open_count = std::fs::read_dir(format!("/proc/{}/fd", relay.get_pid())).unwrap().count() as u64;
+    let max_connections = fetch_metric(&format!("http://{address}"), "pelagic_http_max_connections");
+    let (excess_connection_count, body_file_count) = (64, 32);
+    assert!(open_count + max_connections + excess_connection_count + body_file_count <= 1024, "{open_count}");
 }
