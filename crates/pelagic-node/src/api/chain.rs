@@ -20,9 +20,7 @@ use pelagic_certificate::Certificate;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{ApiError, create_connection_builder};
 use pelagic_protocol::types::store::read_stored_certificate;
-use pelagic_protocol::{
-    Block, BlockError, Orphan, PublicIdentity, RosterError, Store, Verdict, check_peer_address,
-};
+use pelagic_protocol::{Block, BlockError, Orphan, PublicIdentity, RosterError, Verdict, check_peer_address};
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
@@ -35,6 +33,7 @@ use crate::api::rosters::{Refusal, Rosters};
 use crate::diagnostics::ChainFeed;
 use crate::files::{FileError, read_text_file};
 use crate::runtime::commands::{DriverHandle, Stopped};
+use crate::storage::DataDirectory;
 use crate::transport::{PeerMonitor, accept_connection};
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -126,7 +125,6 @@ fn parse_epoch(text: &str) -> Result<u64, ApiError> {
 pub(crate) struct ChainApi {
     token: ChainToken,
     driver: DriverHandle,
-    store: Arc<dyn Store>,
     rosters: Arc<Rosters>,
     roster_permits: Semaphore,
     monitor: Arc<PeerMonitor>,
@@ -138,7 +136,6 @@ impl ChainApi {
     pub(crate) fn new(
         token: ChainToken,
         driver: DriverHandle,
-        store: Arc<dyn Store>,
         rosters: Arc<Rosters>,
         monitor: Arc<PeerMonitor>,
         chain_clock: Arc<ChainClock>,
@@ -147,7 +144,6 @@ impl ChainApi {
         Self {
             token,
             driver,
-            store,
             rosters,
             roster_permits: Semaphore::new(MAX_CONCURRENT_ROSTERS),
             monitor,
@@ -232,6 +228,13 @@ impl ChainApi {
 
     async fn list_blocks(&self) -> Result<Value, ApiError> {
         let (final_height, blocks) = self.driver.list_blocks().await?;
+        // No power loss may take back a reported height.
+        let sync_history = |directory: &DataDirectory| {
+            let Some(history) = directory.get_history() else { return Ok(None) };
+            history.sync()?;
+            Ok::<_, NodeError>(history.get_highest_synced_height())
+        };
+        let final_height = final_height.min(self.rosters.access_disk(sync_history).await?);
         Ok(json!({"final_height": final_height, "blocks": blocks}))
     }
 
@@ -264,13 +267,10 @@ impl ChainApi {
 
     /// Returns the certificate of the final `height`, or a retryable error while the history lacks it.
     async fn read_certificate(&self, height: u64) -> Result<Certificate, ApiError> {
-        let store = self.store.clone();
-        let task = tokio::task::spawn_blocking(move || read_stored_certificate(&*store, height));
-        let stored = task
-            .await
-            .map_err(|_| Stopped)?
-            .map_err(|error| self.driver.stop_node(Err(NodeError::Storage(error))))
-            .map_err(|()| Stopped)?;
+        let read_certificate = move |directory: &DataDirectory| {
+            read_stored_certificate(directory, height).map_err(NodeError::Storage)
+        };
+        let stored = self.rosters.access_disk(read_certificate).await?;
         stored.ok_or_else(|| {
             let message =
                 format!("height {height} is final, but its certificate is still being fetched; retry later");

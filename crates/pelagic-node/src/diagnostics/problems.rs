@@ -117,8 +117,8 @@ impl Observations {
     fn describe_recovery(&self) -> String {
         let activity = match self.status.state {
             State::Recovering if self.status.symptoms.is_excluded_from_genesis => {
-                "this node has replaced the initial key that genesis_file lists, so it takes no part in the genesis; \
-                 for a new chain, put its current public identity in genesis_file; for a running one, add current \
+                "this node lacks the initial key that genesis_file lists, so it takes no part in the genesis; \
+                 for a new chain, put a new public identity of it in genesis_file; for a running one, add current \
                  members to seeds"
             }
             State::Recovering if self.status.sealed_epoch.is_none() => {

@@ -272,3 +272,16 @@ fn conditional_request_replaces_no_stored_roster() {
         json!({"members": network.list_identities()})
     );
 }
+
+#[test]
+fn reports_only_a_final_height_that_the_history_has_synced() {
+    let (network, chain) = (Network::create(), TestChain::new(1, 4));
+    let (member, node) = (&network.members[0], start_with_height(&network, &chain, 1));
+    // A jump has raised the final height, and has stored nothing yet.
+    node.lock_script().final_height = Some(200);
+    assert_eq!(member.call_chain_api("GET", "/v1/blocks", "").1["final_height"], 1);
+    drop(node);
+    let history =
+        pelagic_history::History::open_read_only(member.config.data_directory.join("history"), &chain.anchor);
+    assert_eq!(history.unwrap().get_highest_synced_height(), Some(1));
+}

@@ -82,17 +82,18 @@ impl KeyStore {
         self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { validity, .. } if !table.is_spent(&self.owner, *validity)))
     }
 
-    /// Returns whether this is a member of `committee` that holds initial keys, but not the one that is listed there.
+    /// Returns whether this is a member of `committee` that lacks the initial key which is listed there, or that holds
+    /// one although none is listed.
     pub(super) fn has_replaced_initial_key(&self, committee: &Committee) -> bool {
-        let mut held =
-            self.secrets.iter().filter(|(name, _)| matches!(name, SecretName::InitialKey { .. })).peekable();
-        held.peek().is_some()
-            && committee.find_member(&self.owner).is_some_and(|index| {
-                let listed = committee.get_members()[usize::from(index)].initial_key;
-                held.all(|(_, secret)| {
-                    secret.get_encryption_key() != listed.map(|key| key.get_encryption_key())
-                })
-            })
+        let mut held = self.secrets.iter().filter(|(name, _)| matches!(name, SecretName::InitialKey { .. }));
+        committee.find_member(&self.owner).is_some_and(|index| {
+            match committee.get_members()[usize::from(index)].initial_key {
+                Some(listed) => {
+                    held.all(|(_, secret)| secret.get_encryption_key() != Some(listed.get_encryption_key()))
+                }
+                None => held.next().is_some(),
+            }
+        })
     }
 
     /// Returns the roots of the newest shares held.

@@ -10,8 +10,8 @@ use super::committee::{Committee, CommitteeError};
 use super::identifiers::{ControlLogId, Height, Position};
 use super::identity::{IdentityError, PublicIdentity, Validity};
 
-/// The format version of the genesis file.
-pub const GENESIS_VERSION: u32 = 1;
+/// The format version of a new genesis file. The hash of version 1 omits the members' signed fields.
+pub const GENESIS_VERSION: u32 = 2;
 
 /// Bounds `first_height` and `epoch_length`, so that schedule arithmetic cannot overflow in a chain's life.
 const MAX_HEIGHT_PARAMETER: u64 = 1 << 53;
@@ -26,7 +26,7 @@ const MIN_HANDOFF_WINDOW_COUNT: u32 = 3;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisFile {
-    /// [`GENESIS_VERSION`].
+    /// 1 to [`GENESIS_VERSION`].
     pub version: u32,
     /// 1 to 64 bytes.
     pub chain_id: String,
@@ -48,7 +48,7 @@ pub struct GenesisFile {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum GenesisError {
-    #[error("genesis version {version} is unsupported; expected {GENESIS_VERSION}")]
+    #[error("genesis version {version} is unsupported; expected 1 to {GENESIS_VERSION}")]
     UnsupportedVersion { version: u32 },
     #[error("{parameter} is {value}, outside the range 1 to {maximum}")]
     OutOfRange { parameter: &'static str, value: u64, maximum: u64 },
@@ -66,6 +66,8 @@ pub enum GenesisError {
 pub struct Genesis {
     /// Identifies the chain in every peer signature and in the transport handshake.
     pub hash: Hash,
+    /// What `hash` covers of the members.
+    pub(crate) members_hash: Hash,
     /// See [`GenesisFile::chain_id`].
     pub chain_id: String,
     /// Epoch boundaries and ceremony deadlines.
@@ -98,8 +100,19 @@ pub(crate) struct HandoffDeadlines {
 }
 
 /// `parameters` are `first_height`, `epoch_length`, `round_interval_ms` and `phase_window_ms`.
-pub(crate) fn compute_genesis_hash(chain_id: &str, parameters: [u64; 4], committee_root: Hash) -> Hash {
-    Hash::compute_tagged("PELAGIC-GENESIS-V1", &(chain_id, parameters, committee_root))
+pub(crate) fn compute_genesis_hash(chain_id: &str, parameters: [u64; 4], members_hash: Hash) -> Hash {
+    Hash::compute_tagged("PELAGIC-GENESIS-V1", &(chain_id, parameters, members_hash))
+}
+
+fn compute_members_hash(version: u32, committee: &Committee) -> Hash {
+    if version == 1 {
+        return committee.get_root();
+    }
+    let signed_fields = Vec::from_iter(committee.get_members().iter().map(|member| {
+        let encryption_key = member.initial_key.map(|key| key.get_encryption_key());
+        (encryption_key, member.validity, member.staker.as_deref(), member.genesis_hash)
+    }));
+    Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V2", &(committee.get_root(), signed_fields))
 }
 
 impl Genesis {
@@ -139,7 +152,7 @@ impl Genesis {
         file: GenesisFile,
         create_committee: fn(Vec<PublicIdentity>) -> Result<Committee, CommitteeError>,
     ) -> Result<Self, GenesisError> {
-        if file.version != GENESIS_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&file.version) {
             return Err(GenesisError::UnsupportedVersion { version: file.version });
         }
         let epoch_duration_ms = file.epoch_length.saturating_mul(file.round_interval_ms);
@@ -163,7 +176,8 @@ impl Genesis {
             }
         }
         let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
-        let hash = compute_genesis_hash(&file.chain_id, parameters, committee.get_root());
+        let members_hash = compute_members_hash(file.version, &committee);
+        let hash = compute_genesis_hash(&file.chain_id, parameters, members_hash);
         let schedule = Schedule {
             first_height: file.first_height,
             epoch_length: file.epoch_length,
@@ -174,7 +188,7 @@ impl Genesis {
                 .div_ceil(2)
                 .min(MAX_HANDOFF_LEAD_MS.div_ceil(file.round_interval_ms)),
         };
-        Ok(Self { hash, chain_id: file.chain_id, schedule, committee })
+        Ok(Self { hash, members_hash, chain_id: file.chain_id, schedule, committee })
     }
 }
 
@@ -231,7 +245,36 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_dkg::DecryptionKey;
+
     use super::*;
+    use crate::sign_identity;
+    use crate::test_support::{Fixture, create_rng};
+
+    #[test]
+    fn hash_of_a_new_file_covers_the_initial_keys_and_that_of_version_1_is_unchanged() {
+        let (fixture, mut rng) = (Fixture::new(4), create_rng());
+        let mut compute_hash = |version| {
+            let validity = Validity { sequence: 1, first_epoch: 0, last_epoch: 9 };
+            let members = fixture.keys.iter().map(|keys| {
+                let unsigned = keys.derive_public_identity("host:1".into());
+                sign_identity(keys, unsigned, &DecryptionKey::generate(&mut rng), validity)
+            });
+            let file = GenesisFile {
+                version,
+                chain_id: "test".into(),
+                first_height: 1,
+                epoch_length: 100,
+                round_interval_ms: 500,
+                phase_window_ms: Some(1000),
+                members: members.collect(),
+            };
+            Genesis::new(file).unwrap().hash
+        };
+        assert_ne!(compute_hash(GENESIS_VERSION), compute_hash(GENESIS_VERSION));
+        let preimage = ("test", [1_u64, 100, 500, 1000], fixture.genesis.committee.get_root());
+        assert_eq!(compute_hash(1), Hash::compute_tagged("PELAGIC-GENESIS-V1", &preimage));
+    }
 
     #[test]
     fn carry_over_margin_spans_a_second_if_the_lead_allows() {

@@ -46,6 +46,8 @@ pub enum Record {
     LostRegistration(LogPosition),
     /// A submitted block that finality rules out. Like a `Block`, it replaces the one with its height and hash.
     Orphan(Orphan),
+    /// Up to `max_height`, version 0.1 or 0.2 may have signed without S14, so S4 requires a certified parent.
+    LegacyLocks { max_height: Height },
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).

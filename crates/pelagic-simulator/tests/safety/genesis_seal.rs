@@ -137,3 +137,36 @@ fn genesis_ends_if_the_only_correct_holder_of_its_last_decision_has_a_corrupt_lo
 fn control_genesis_ends_if_the_only_correct_holder_of_its_last_decision_restarts() {
     (0..16).for_each(|seed| restart_after_saving_the_anchor(seed, false));
 }
+
+#[test]
+fn leaver_retires_only_once_a_quorum_of_successors_has_fetched_the_seal() {
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    stop_chain_at(&mut simulation, 2);
+    let is_seal_request =
+        |payload: &[u8]| Message::decode(payload).unwrap() == Message::Request(Request::GenesisSeal);
+    simulation.set_message_filter(move |envelope| !is_seal_request(&envelope.payload));
+    for leaver in 0..2 {
+        let (joiner, epoch) = (start_joiner(&mut simulation), leaver as u64 + 1);
+        replace_member(&mut simulation, epoch, leaver, joiner);
+        stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
+    }
+    simulation.advance_time(Duration::from_secs(120));
+    let is_retired =
+        |simulation: &Simulation| simulation.nodes[1].get_status().unwrap().state == State::Retired;
+    assert!(!is_retired(&simulation), "S12: two of four successors lack the genesis seal");
+    // Only the leaver serves the seal.
+    simulation
+        .set_message_filter(move |envelope| envelope.recipient == 1 || !is_seal_request(&envelope.payload));
+    assert!(simulation.run_until(TIMEOUT, is_retired));
+}
+
+#[test]
+fn member_without_its_initial_key_and_anchor_takes_no_part_in_the_genesis() {
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    stop_chain_at(&mut simulation, 2);
+    simulation.set_message_filter(|_| false);
+    simulation.wipe_disk(0);
+    simulation.nodes[0].anchor = None;
+    simulation.start_node(0);
+    assert!(simulation.nodes[0].get_status().unwrap().symptoms.is_excluded_from_genesis);
+}

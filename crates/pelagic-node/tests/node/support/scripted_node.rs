@@ -29,6 +29,7 @@ pub struct Script {
     pub rosters: Vec<(u64, Arc<Committee>)>,
     pub roster_error: Option<RosterError>,
     pub is_recovering: bool,
+    pub final_height: Option<u64>,
     pub journal_records: Vec<Vec<u8>>,
     pub anchor: Option<TrustAnchor>,
     pub history_ranges: Vec<RangeInclusive<u64>>,
@@ -108,9 +109,10 @@ impl StateMachine for ScriptedMachine {
     }
 
     fn get_status(&self) -> StatusReport {
+        let final_height = self.0.lock().final_height;
         StatusReport {
             state: if self.0.lock().is_recovering { State::Recovering } else { State::Active },
-            final_height: None,
+            final_height,
             epoch: 0,
             handoff_height: 100,
             epoch_length: 100,
