@@ -17,8 +17,8 @@ impl Harness {
         Self { fixture, store, validator }
     }
 
-    /// Delivers the final certificates of `blocks` as one page. Returns whether the validator stops.
-    fn deliver_page(&mut self, blocks: &[Block]) -> bool {
+    /// Inserts the final certificates of `blocks` as one page, and runs no job.
+    fn insert_page(&mut self, blocks: &[Block]) {
         let anchor = self.fixture.create_startup().anchor.unwrap();
         let certificates = blocks.iter().map(|block| self.fixture.finalize_block(block).into_inner());
         let result = JobResult::HistoryVerified {
@@ -27,6 +27,12 @@ impl Harness {
             result: certificates.map(|certificate| certificate.verify_final(&anchor)).collect(),
         };
         self.validator.handle_job_result(result);
+        self.validator.flush_ledger();
+    }
+
+    /// Inserts `blocks`, and executes the effects. Returns whether the validator stops.
+    fn deliver_page(&mut self, blocks: &[Block]) -> bool {
+        self.insert_page(blocks);
         while let Some(effect) = self.validator.poll_effect(Duration::ZERO) {
             match effect {
                 Effect::StoreHistory(certificates) => self
@@ -81,7 +87,7 @@ fn lists_no_block_below_the_final_height_after_a_jump() {
     for block in [skipped, pending] {
         harness.validator.submit_block(Duration::ZERO, block).unwrap();
     }
-    harness.deliver_page(&[highest]);
+    harness.insert_page(&[highest]);
     assert_eq!(harness.validator.get_status().final_height, Some(200));
     assert_eq!(harness.validator.list_blocks(), [pending]);
 }

@@ -232,8 +232,14 @@ fn deputies_keep_a_collector_in_each_region() {
 
 #[test]
 fn lost_vote_of_an_exact_quorum_starts_no_view() {
-    let mut simulation = Simulation::new(Parameters::new_fault_free(1));
+    (0..16).for_each(lose_vote_of_exact_quorum);
+}
+
+fn lose_vote_of_exact_quorum(seed: u64) {
+    let mut simulation = Simulation::new(Parameters::new_fault_free(seed));
     stop_chain_at(&mut simulation, 3);
+    // A member sends its timeout just after the repeated vote, which independent random delays would let it overtake.
+    simulation.parameters.max_latency = Duration::ZERO;
     simulation.crash_node(3);
     let (started_at, height) = (simulation.now, simulation.get_final_height().unwrap());
     simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
