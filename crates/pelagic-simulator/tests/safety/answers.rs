@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::{Block, BlockError, Bytes, CeremonyKind, State, Verdict, read_epoch_report};
+use pelagic_protocol::{Block, BlockError, Bytes, CeremonyKind, RosterError, State, Verdict, read_epoch_report};
 use pelagic_simulator::Simulation;
 
 use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
@@ -183,4 +183,12 @@ fn epoch_report_after_a_jump_lists_the_ceremony_before_a_refresh() {
         let kinds = Vec::from_iter(report.ceremonies.iter().map(|ceremony| ceremony.kind));
         assert_eq!(kinds, [CeremonyKind::Genesis, CeremonyKind::Refresh]);
     }
+}
+
+#[test]
+fn roster_of_an_ended_epoch_is_left_to_the_history() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    let sealed = simulation.get_committee(1).unwrap().clone();
+    assert_eq!(simulation.submit_roster(0, 1, sealed), Err(RosterError::Historical { epoch: 1 }));
 }

@@ -311,3 +311,11 @@ fn verify_identity_names_the_invalid_field() {
     workspace.expect_failure("verify-identity keys/identity.json", 1, "public-identity.json");
     workspace.expect_failure("verify-identity missing.json", 2, "missing.json");
 }
+
+#[test]
+fn version_is_the_newest_one_of_the_changelog() {
+    let heading = include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## "));
+    let expected = format!("pelagic {} ", heading.unwrap().split(' ').next().unwrap());
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_pelagic")).arg("--version").output().unwrap();
+    assert!(output.stdout.starts_with(expected.as_bytes()), "{output:?}");
+}

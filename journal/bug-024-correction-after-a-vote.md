@@ -1,0 +1,22 @@
+# A correction cannot revoke a vote
+
+**Found by** a model that reproduced the known safety limits on real processes.
+
+**Symptom.** Three of four members voted for a mistaken round during a partition. All four answered the correction with a plain
+200, and the mistake became final.
+
+**Cause.** Their votes formed a quorum once the partition ended.
+
+**Fix.** Only the wrong answer is fixed. The reply has `other_version_can_become_final: true` if this validator held, voted for or
+saw a quorum for another version. The mistake can still win, which is a known issue.
+
+**Tests.** `correction_of_a_block_with_a_vote_is_reported_as_contested` needs the new field.
+`correction_that_precedes_every_quorum_becomes_final` is expected to fail.
+
+**Why no correction can always win.** Let `f + 1` correct members sign the mistake's certificate, and `f` dishonest ones complete
+and hide it. No correct member can tell this from a run in which no certificate exists. If the correction became final in that
+run, it would in this one too, against P1.
+
+**Not built.** A member without a lock could decline a replaced version for some seconds. That helps only if at least `q` chain
+nodes make one mistake, and a partition delays their votes until the corrections. If some member has locked first, it neither
+times out nor changes its vote, so the height would wait for that whole delay, and the mistake would still win.

@@ -1,0 +1,12 @@
+# A restart cleared `carried_over`
+
+**Found by** four models, testing keys, storage, connectors and a record of requests.
+
+**Symptom.** A restart, a jump or a disk loss cleared the flag, and with it the alert that keeps leavers running.
+
+**Cause.** Only applying the CarryOver set it.
+
+**Fix.** The validator already follows an epoch's refreshes back to the last handoff. The flag is set if one of those sharings is
+from before this epoch's handoff.
+
+**Tests.** `carry_over_is_reported_after_a_restart_and_after_a_jump` in the simulator's `safety/answers.rs` fails at af20bb4.
