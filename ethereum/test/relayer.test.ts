@@ -8,10 +8,12 @@ import { sendJson, startServer } from "../../clients/test-support/mock-server.ts
 import { listIntegers, TestChain } from "../../clients/test-support/test-chain.ts";
 import { FUNDED_KEY } from "../test-support/anvil.ts";
 import {
+  type Behavior,
   createRotation,
   FAULTS,
   forwardRequest,
   listTransactions,
+  type Provider,
 } from "../test-support/provider.ts";
 import { createRelayerFixture } from "../test-support/relayer-fixture.ts";
 import { ServiceProcess, writeTemporaryFile } from "../test-support/service.ts";
@@ -92,17 +94,41 @@ test("succeeds when the transaction that it has replaced is included", async (co
   await relayer.waitForOutput(/(recorded a height)/);
 });
 
-test("raises a pending bid's priority fee after the suggestion has fallen", async (context) => {
-  const { client, provider, startRelayer } = await createRelayerFixture(context);
-  await client.setAutomine(false);
-  provider.behavior = (exchange) => {
+/** Suggests a priority fee of 8 gwei until a transaction is sent, and then of 2. */
+function createFallingSuggestion(provider: Provider): Behavior {
+  return (exchange) => {
     if (exchange.request.method !== "eth_maxPriorityFeePerGas") return forwardRequest(exchange);
     const suggestion = parseGwei(listTransactions(provider).length === 0 ? "8" : "2");
     return sendJson(exchange.response, { result: numberToHex(suggestion) });
   };
+}
+
+test("raises a pending bid's priority fee after the suggestion has fallen", async (context) => {
+  const { client, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  provider.behavior = createFallingSuggestion(provider);
   startRelayer({ "inclusion-timeout-ms": 100 });
   const replacement = await waitUntil("a replacement", () => listTransactions(provider)[1]);
   assert.equal(replacement.maxPriorityFeePerGas, parseGwei("10") + 1n);
+});
+
+test("outbids an earlier process after the suggestion has fallen", {
+  todo: "expected to fail: the default limit is below the pending bid",
+}, async (context) => {
+  const { client, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  provider.behavior = createFallingSuggestion(provider);
+  const earlier = startRelayer();
+  await waitUntil("a transaction", () => listTransactions(provider)[0]);
+  await earlier.stopProcess("SIGKILL");
+  startRelayer({ "inclusion-timeout-ms": 100 });
+  const lastBid = await waitUntil("the last bid", () =>
+    listTransactions(provider).find(({ maxFeePerGas }) => maxFeePerGas === parseGwei("100")),
+  );
+  assert.ok(
+    Number(lastBid.maxPriorityFeePerGas) >= parseGwei("8.8"),
+    "the last bid is underpriced",
+  );
 });
 
 test("does not wait for the timeout if a reorganization drops the preceding nonce", async (context) => {
