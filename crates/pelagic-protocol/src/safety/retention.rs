@@ -35,6 +35,12 @@ impl<'a> Retention<'a> {
             .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && root != sharing.get_root())
     }
 
+    /// Returns whether a height is final under `sharing` in an epoch after that of `log`. It then descends from every
+    /// sharing of `log`, even if a jump has skipped the decisions that rule out later ones.
+    fn is_final_after(&self, sharing: &SharingWithOpen, log: ControlLogId) -> bool {
+        self.epochs.iterate_epochs().any(|(id, epoch)| id > log && epoch.has_finalized(&sharing.get_root()))
+    }
+
     /// Returns whether the secret `name` of the validator `owner` is obsolete.
     pub(super) fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
         let key = secret.get_encryption_key();
@@ -43,9 +49,10 @@ impl<'a> Retention<'a> {
             SecretName::Share { ceremony, root } => self.is_sharing_obsolete(ceremony, root),
             SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony) => {
                 self.epochs.is_abandoned(ceremony)
-                    || self
-                        .final_sharing
-                        .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && is_unnamed(sharing))
+                    || self.final_sharing.is_some_and(|sharing| {
+                        (ceremony <= sharing.get_ceremony() || self.is_final_after(sharing, ceremony.log))
+                            && is_unnamed(sharing)
+                    })
             }
             SecretName::InitialKey { validity, .. } => self.final_sharing.is_some_and(|sharing| {
                 is_unnamed(sharing)

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::dkg::Ceremonies;
+use crate::reconfiguration::ControlLog;
 use crate::replica::{ControlState, Replica};
 use crate::sync::Peers;
 use crate::types::bytes::Bytes;
@@ -143,20 +144,29 @@ impl Restoration {
         deficits.into_iter().flatten().collect()
     }
 
+    /// Returns whether the next roster lists this validator with an initial key that satisfies `predicate`. A lost disk
+    /// also loses the roster, so those of `f + 1` members count until the chain node supplies it again.
+    pub fn is_in_roster(
+        &self,
+        context: &Context,
+        log: &ControlLog,
+        predicate: impl Fn(Option<Bytes<48>>) -> bool,
+    ) -> bool {
+        if let Some(roster) = log.get_roster() {
+            return roster.find_member(&context.own_keys).is_some()
+                && predicate(roster.find_initial_key(&context.own_peer));
+        }
+        let committee = &log.get_current_epoch().committee;
+        let named = committee.iterate_peers().filter_map(|peer| self.answers.get(&peer)?.initial_key);
+        named.filter(|(id, key)| *id == log.get_head().log && predicate(Some(*key))).count()
+            >= committee.get_weak_quorum()
+    }
+
     /// Returns whether a roster may name an initial key that this validator, which is outside the newest committee,
-    /// does not hold. A lost disk also loses the roster, so the members' rosters count until it has its own.
+    /// does not hold.
     fn lacks_initial_key(&self, context: &Context, replica: &Replica, state: State) -> bool {
         let (keys, log) = (replica.get_signer().get_keys(), replica.get_log());
-        let is_lost = |key: Bytes<48>| !keys.has_receiver_key(Some(key));
-        let committee = &log.get_current_epoch().committee;
-        let is_named = match log.get_roster() {
-            Some(roster) => roster.find_initial_key(&context.own_peer).is_some_and(is_lost),
-            None => {
-                let named = committee.iterate_peers().filter_map(|peer| self.answers.get(&peer)?.initial_key);
-                named.filter(|(id, key)| *id == log.get_head().log && is_lost(*key)).count()
-                    >= committee.get_weak_quorum()
-            }
-        };
+        let is_named = self.is_in_roster(context, log, |key| !keys.has_receiver_key(key));
         let empty_table = IdentityTable::default();
         let table = log.succession.get_sealed_table().unwrap_or(&empty_table);
         is_named || (state == State::Joining && !keys.has_unspent_initial_key(table))

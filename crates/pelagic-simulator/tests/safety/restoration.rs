@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::Height;
-use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, PeerStatus};
+use pelagic_protocol::types::message::{Message, PeerStatus};
 use pelagic_protocol::{CeremonyKind, Deficit, Phase, State, Validity};
-use pelagic_simulator::{Envelope, Parameters, Simulation};
+use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
-    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, is_restored, list_secrets,
-    mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
-    wait_for_progress, wait_until_restored,
+    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, is_activate_candidate,
+    is_restored, list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message,
+    start_joiner, stop_chain_at, wait_for_progress, wait_until_restored,
 };
 
 const EPOCH_LENGTH: u64 = 48;
@@ -34,13 +34,6 @@ fn start_and_list_deficits(simulation: &mut Simulation, index: usize) -> Vec<Def
     simulation.start_node(index);
     simulation.advance_time(Duration::from_secs(30));
     list_deficits(simulation, index)
-}
-
-fn is_activate_candidate(envelope: &Envelope) -> bool {
-    matches!(
-        Message::decode(&envelope.payload),
-        Ok(Message::Ceremony(CeremonyMessage::Candidate { kind: DraftKind::Activate(_), .. }))
-    )
 }
 
 /// Stops node `index` for the whole handoff, and then needs its share because member 0 has stopped for good.

@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use pelagic_protocol::{Hash, PublicIdentity};
+
 use crate::diagnostics::assert_problem;
 use crate::support::network::Network;
+use crate::support::process::Workspace;
 
 const JOINER: usize = 4;
 
@@ -32,4 +35,20 @@ fn joiner_is_ready_only_with_an_initial_key_which_keygen_writes_beside_identity_
     network.start_nodes([JOINER]);
     network.nodes[JOINER].wait_until_ready();
     assert_eq!(network.list_files(JOINER, "secrets", "initial-").len(), 1);
+}
+
+#[test]
+fn recreating_the_configuration_leaves_no_identity_that_delays_a_retirement() {
+    let workspace = Workspace::new();
+    workspace.expect_success("keygen --directory keys --address a:1");
+    for name in ["initial-key.json", "public-identity.json", "node.toml", "chain-token"] {
+        fs::remove_file(workspace.join("keys").join(name)).unwrap();
+    }
+    workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys --config-only");
+    let names = ["initial-key.json", "node.toml", "chain-token"];
+    assert_eq!(names.map(|name| workspace.join("keys").join(name).exists()), [false, true, true]);
+
+    let output = workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys");
+    let identity: PublicIdentity = serde_json::from_str(&output).unwrap();
+    assert_eq!((identity.genesis_hash, identity.validity.unwrap().last_epoch), (Some(Hash::ZERO), 0));
 }

@@ -1,0 +1,104 @@
+//! A former member reports `retired` once nothing needs it, and not while a roster or handoff lists it.
+
+use std::time::Duration;
+
+use pelagic_protocol::types::identifiers::LogPosition;
+use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::{Input, Lane, State, Validity};
+use pelagic_simulator::Simulation;
+
+use crate::support::{
+    TIMEOUT, create_simulation, get_first_position, is_activate_candidate, list_secrets, mark_dishonest,
+    renew_identity, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
+};
+
+const EPOCH_LENGTH: u64 = 24;
+const LEAVER: usize = 3;
+
+fn get_state(simulation: &Simulation) -> State {
+    simulation.nodes[LEAVER].get_status().unwrap().state
+}
+
+#[track_caller]
+fn wait_until_retired(simulation: &mut Simulation) {
+    let has_retired = simulation.run_until(TIMEOUT, |simulation| get_state(simulation) == State::Retired);
+    assert!(
+        has_retired,
+        "the leaver is {:?} and keeps {:?}",
+        get_state(simulation),
+        list_secrets(simulation, LEAVER)
+    );
+}
+
+/// The leaver is in the roster of epoch 2 again, and loses its disk at `height`.
+fn wipe_returning_member(height: u64, is_handoff_running: bool) {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    wait_until_retired(&mut simulation);
+    simulation.crash_node(LEAVER);
+    renew_identity(&mut simulation, LEAVER, Validity::new(2, 0));
+    replace_member(&mut simulation, 2, joiner, LEAVER);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    stop_chain_at(&mut simulation, height);
+    if is_handoff_running {
+        // A restart in the simulator loses the roster, so that only the Open lists the leaver.
+        for index in [0, 1, 2] {
+            simulation.crash_node(index);
+            simulation.start_node(index);
+        }
+    }
+    simulation.wipe_disk(LEAVER);
+    simulation.start_node(LEAVER);
+    simulation.run_until(Duration::from_secs(120), |simulation| get_state(simulation) == State::Retired);
+    assert_eq!(get_state(&simulation), State::Joining);
+}
+
+#[test]
+fn wiped_former_member_in_the_members_roster_is_joining() {
+    wipe_returning_member(EPOCH_LENGTH + 4, false);
+}
+
+#[test]
+fn wiped_former_member_in_the_running_handoff_is_joining() {
+    wipe_returning_member(EPOCH_LENGTH + 14, true);
+}
+
+#[test]
+fn leaver_erases_the_key_for_a_position_that_a_jump_has_skipped() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
+    stop_chain_at(&mut simulation, 14);
+    mark_dishonest(&mut simulation);
+    let request = Request::Registration(LogPosition { index: 1, ..get_first_position(0) });
+    send_dishonest_message(&mut simulation, LEAVER, Message::Request(request));
+    simulation.advance_time(Duration::from_secs(1));
+    assert!(list_secrets(&simulation, LEAVER).contains(&"fresh-000000000001-0001".into()));
+    simulation.crash_node(LEAVER);
+    simulation.set_message_filter(|_| true);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    simulation.start_node(LEAVER);
+    wait_until_retired(&mut simulation);
+}
+
+#[test]
+fn isolated_leaver_learns_the_current_committee_from_a_seed() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.set_message_filter(|envelope| envelope.sender != LEAVER && envelope.recipient != LEAVER);
+    for (epoch, leaver) in (1..).zip([LEAVER, 0, 1, 2]) {
+        let joiner = start_joiner(&mut simulation);
+        replace_member(&mut simulation, epoch, leaver, joiner);
+        stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
+    }
+    simulation.advance_time(Duration::from_secs(60));
+    (0..3).for_each(|index| simulation.crash_node(index));
+    simulation.set_message_filter(|envelope| {
+        envelope.recipient != LEAVER || !matches!(Message::decode(&envelope.payload), Ok(Message::Poll { .. }))
+    });
+    let seed = simulation.nodes[7].get_peer();
+    simulation.deliver_input(LEAVER, Input::PeerConnected { peer: seed, lane: Lane::Background });
+    wait_until_retired(&mut simulation);
+}
