@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is a member without a share"
 
+      - alert: PelagicDiskStalled
+        expr: pelagic_problem{code="disk_stalled"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} signs nothing, because a write of its journal does not end"
+
       - alert: PelagicKeyMissing
         expr: pelagic_problem{code="no_key"} == 1
         for: 15m

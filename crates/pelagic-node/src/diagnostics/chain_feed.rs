@@ -22,6 +22,8 @@ struct FeedState {
     report: FeedReport,
     changed_at: Instant,
     first_orphan_at: Instant,
+    /// Every lower height was final at the last diagnosis.
+    next_height: u64,
     /// When each height that may not be final yet was first submitted.
     arrivals: BTreeMap<u64, Instant>,
 }
@@ -35,6 +37,7 @@ impl ChainFeed {
             report: FeedReport::default(),
             changed_at: now,
             first_orphan_at: now,
+            next_height: 0,
             arrivals: BTreeMap::new(),
         }))
     }
@@ -43,11 +46,14 @@ impl ChainFeed {
     /// It skips the block instead of making the protocol thread wait for a reader.
     pub(crate) fn observe_block(&self, height: u64, conflict_height: Option<u64>) {
         let (Some(mut state), now) = (self.0.try_lock(), Instant::now()) else { return };
-        let FeedState { report, changed_at, first_orphan_at, arrivals } = &mut *state;
+        let FeedState { report, changed_at, first_orphan_at, next_height, arrivals } = &mut *state;
+        // Repeating a final block says nothing about the chain node's progress.
+        let is_repetition =
+            conflict_height.is_none() && height < *next_height && Some(height) <= report.last_height;
         if conflict_height.is_none() {
             arrivals.entry(height).or_insert(now);
         }
-        if report.last_height.replace(height) != Some(height) {
+        if !is_repetition && report.last_height.replace(height) != Some(height) {
             *changed_at = now;
         }
         report.orphan_count = conflict_height.map_or(0, |_| report.orphan_count + 1);
@@ -65,7 +71,9 @@ impl ChainFeed {
         has_next_block: bool,
         observed_at: Instant,
     ) -> Duration {
-        let arrivals = &mut self.0.lock().arrivals;
+        let mut state = self.0.lock();
+        state.next_height = next_height;
+        let arrivals = &mut state.arrivals;
         *arrivals = arrivals.split_off(&next_height);
         if !has_next_block {
             arrivals.retain(|_, arrival| *arrival >= observed_at);
@@ -78,5 +86,22 @@ impl ChainFeed {
     pub(super) fn get_report(&self) -> FeedReport {
         let state = self.0.lock();
         FeedReport { idle_duration: state.changed_at.elapsed(), ..state.report }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_block_of_an_open_height_lowers_the_last_height() {
+        let feed = ChainFeed::new();
+        feed.observe_block(42, None);
+        feed.update_lag(41, true, Instant::now());
+        let last_heights = [5, 41].map(|height| {
+            feed.observe_block(height, None);
+            feed.get_report().last_height
+        });
+        assert_eq!(last_heights, [Some(42), Some(41)]);
     }
 }

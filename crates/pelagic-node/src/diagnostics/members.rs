@@ -1,15 +1,16 @@
 //! Probes the members on demand, and adds what the transport knows to the protocol's member list.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::{Input, MemberReport, PROBE_TIMEOUT};
+use pelagic_protocol::{Input, MemberReport, PROBE_TIMEOUT, PeerId};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::runtime::commands::{DriverHandle, Stopped};
+use crate::runtime::peer_checks::{AnnouncementCounts, count_announcements};
 use crate::transport::{Credentials, PeerMonitor};
 
 /// The least time between two probes, however many clients ask.
@@ -72,6 +73,12 @@ impl MemberProber {
         }
         sleep_until(*started_at + PROBE_TIMEOUT).await;
         Ok(result.insert(Arc::new(self.describe_members().await?)).clone())
+    }
+
+    /// Compares this node's announcement with those of `members`.
+    pub(super) async fn count_announcements(&self, members: &[PeerId]) -> AnnouncementCounts {
+        let members: HashSet<&PeerId> = members.iter().collect();
+        count_announcements(&self.credentials, &self.monitor, |peer| members.contains(peer)).await
     }
 
     async fn describe_members(&self) -> Result<Members, Stopped> {

@@ -10,7 +10,9 @@ use super::chain_feed::FeedReport;
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
 const BACKFILLING: &str = "backfilling";
+const BEHIND: &str = "behind";
 const CATCHING_UP: &str = "catching_up";
+const DISK_STALLED: &str = "disk_stalled";
 const NO_KEY: &str = "no_key";
 const NO_SHARE: &str = "no_share";
 const RESTORING: &str = "restoring";
@@ -47,8 +49,11 @@ pub(super) struct Observations {
     pub(super) feed: FeedReport,
     /// For how long that block has been the next one.
     pub(super) wait_duration: Duration,
+    /// The time since the final height changed.
+    pub(super) final_age: Duration,
     /// With this node.
     pub(super) reachable_count: usize,
+    /// This and the next count only members, of which at most `f` can be wrong.
     pub(super) other_version_count: usize,
     pub(super) other_anchor_count: usize,
     pub(super) overdue_upgrade: Option<OverdueUpgrade>,
@@ -59,15 +64,16 @@ type Check = fn(&Observations) -> Option<String>;
 
 /// Each code with its check. Causes precede their effects, because `/readyz` reports the first code.
 pub(super) const CHECKS: &[(&str, Check)] = &[
+    (DISK_STALLED, |node| node.check_deficits(DISK_STALLED)),
     ("wrong_anchor", Observations::check_anchor),
     ("wrong_wire_version", Observations::check_wire_version),
     (CATCHING_UP, |node| node.check_deficits(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
-    ("behind", Observations::check_lag),
+    (BEHIND, |node| node.check_lag().or_else(|| node.check_deficits(BEHIND))),
     (NO_SHARE, |node| node.check_deficits(NO_SHARE)),
     (NO_KEY, |node| node.check_deficits(NO_KEY)),
-    ("chain_diverged", Observations::check_branch),
-    ("no_blocks", Observations::check_blocks),
+    ("chain_diverged", |node| node.check_version().or_else(|| node.check_branch())),
+    ("no_blocks", |node| node.check_blocks().or_else(|| node.check_first_block())),
     ("roster_mismatch", Observations::check_roster),
     ("stalled", Observations::check_finality),
     ("slow_finality", Observations::check_finality_lag),
@@ -93,7 +99,7 @@ impl Observations {
         let peer_count = self.other_anchor_count;
         (peer_count + self.quorum > self.status.committee_size.into()).then(|| {
             format!(
-                "this node's anchor_file is wrong: {peer_count} peers have another group_public_key. Stop the node, \
+                "this node's anchor_file is wrong: {peer_count} members have another group_public_key. Stop the node, \
                  replace that file, and remove only anchor.json and history/ from data_directory"
             )
         })
@@ -102,7 +108,7 @@ impl Observations {
     fn check_wire_version(&self) -> Option<String> {
         let peer_count = self.other_version_count;
         (self.reachable_count < self.quorum && peer_count + self.quorum > self.status.committee_size.into()).then(|| {
-            format!("{peer_count} peers have another wire version, so this node's has no quorum; the log names both versions")
+            format!("{peer_count} members have another wire version, so this node's has no quorum; the log names both versions")
         })
     }
 
@@ -149,7 +155,11 @@ impl Observations {
     fn check_quorum(&self) -> Option<String> {
         let quorum = self.quorum;
         let margin = self.status.share_holder_margin + self.status.symptoms.unrestored_holder_count as i32;
-        if self.is_certifying() && self.reachable_count < quorum {
+        // A joiner or leaver that follows the chain needs no connections to a quorum yet.
+        let needs_quorum = self.is_certifying()
+            || (matches!(self.status.state, State::Joining | State::Active)
+                && self.final_age >= self.timeout);
+        if needs_quorum && self.reachable_count < quorum {
             return Some(self.describe_reachability("reachable"));
         }
         (self.is_stalled() && margin < 0).then(|| {
@@ -182,6 +192,8 @@ impl Observations {
         };
         let (code, message) = match deficit {
             Deficit::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
+            Deficit::StalledJournal => (DISK_STALLED, "a write of the journal has not ended for several seconds, so this node signs nothing; check the disk".into()),
+            Deficit::OutdatedLog => (BEHIND, format!("this node has not stored the committee of epoch {}; check its network and disk", self.status.epoch)),
             Deficit::MissingShare { epoch } => (
                 NO_SHARE,
                 format!("this member has no share for epoch {epoch}; it derives one, or awaits a refresh or handoff"),
@@ -229,9 +241,30 @@ impl Observations {
         })
     }
 
+    fn check_version(&self) -> Option<String> {
+        let height = self.status.symptoms.final_submission.filter(|block| !block.is_same_version)?.height;
+        Some(format!(
+            "the chain node submitted the final block of height {height} with another round or parent_hash, so this \
+             node's vote did not count"
+        ))
+    }
+
+    /// A member's votes count only if its chain node submits the committee's blocks, which a start leaves unknown. In a
+    /// stall or on another branch, that problem already makes the member unready.
+    fn check_first_block(&self) -> Option<String> {
+        let is_unknown = self.feed.last_height.is_none() || self.status.symptoms.final_submission.is_none();
+        let has_other_cause = self.is_stalled() || self.check_quorum().or(self.check_branch()).is_some();
+        (self.is_certifying() && self.status.final_height.is_some() && is_unknown && !has_other_cause)
+            .then(|| "no block that the chain node has submitted since this node's start is final yet".into())
+    }
+
     fn check_blocks(&self) -> Option<String> {
         let FeedReport { last_height, idle_duration, .. } = self.feed;
         if !self.is_certifying() || self.status.symptoms.has_next_block || self.check_branch().is_some() {
+            return None;
+        }
+        // A submission is counted only once it is durable.
+        if self.check_deficits(DISK_STALLED).is_some() {
             return None;
         }
         if idle_duration >= self.max_block_interval + self.timeout {
@@ -286,6 +319,7 @@ impl Observations {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_protocol::FinalSubmission;
     use serde_json::json;
 
     use super::*;
@@ -309,11 +343,13 @@ mod tests {
             finality_lag: Duration::ZERO,
             feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
             wait_duration: Duration::ZERO,
+            final_age: Duration::ZERO,
             reachable_count: 7,
             other_version_count: 0,
             other_anchor_count: 0,
             overdue_upgrade: None,
         };
+        node.status.symptoms.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
         change(&mut node);
         node.list_problems().iter().map(|problem| problem.code).collect()
     }
@@ -356,6 +392,8 @@ mod tests {
     fn each_deficit_has_one_code() {
         for (deficit, expected_code) in [
             (Deficit::MissingShare { epoch: 1 }, "no_share"),
+            (Deficit::StalledJournal, "disk_stalled"),
+            (Deficit::OutdatedLog, "behind"),
             (Deficit::MissingCeremonyKey, "no_key"),
             (Deficit::MissingInheritedKey, "no_key"),
             (Deficit::MissingInitialKey, "no_key"),
@@ -378,6 +416,33 @@ mod tests {
             node.status.symptoms.unrestored_holder_count = 1;
         });
         assert_eq!(codes, ["stalled"]);
+    }
+
+    #[test]
+    fn member_is_unready_until_a_submitted_block_is_final_in_the_same_version() {
+        assert_eq!(list_codes(|node| node.feed.last_height = None), ["no_blocks"]);
+        assert_eq!(list_codes(|node| node.status.symptoms.final_submission = None), ["no_blocks"]);
+        let other_version = Some(FinalSubmission { height: 50, is_same_version: false });
+        assert_eq!(
+            list_codes(|node| node.status.symptoms.final_submission = other_version),
+            ["chain_diverged"]
+        );
+    }
+
+    #[test]
+    fn isolated_joiner_or_leaver_has_no_quorum() {
+        for (state, final_age, expected) in [
+            (State::Joining, TIMEOUT, &["no_quorum"][..]),
+            (State::Active, TIMEOUT, &["no_quorum"]),
+            (State::Joining, Duration::ZERO, &[]),
+            (State::Retired, TIMEOUT, &[]),
+        ] {
+            let codes = list_codes(|node| {
+                (node.status.state, node.status.member_index) = (state, None);
+                (node.reachable_count, node.final_age) = (4, final_age);
+            });
+            assert_eq!(codes, expected, "{state:?}, final_age {final_age:?}");
+        }
     }
 
     #[test]

@@ -21,13 +21,16 @@ impl Warnings {
         for (code, _) in ended.filter(|(_, (_, was_logged))| *was_logged) {
             tracing::info!(%code, "the problem has ended");
         }
+        problems.iter().for_each(|problem| self.log_problem(problem));
+    }
+
+    /// Like [`Self::log_problems`], but ends no other problem.
+    pub(super) fn log_problem(&mut self, Problem { code, message }: &Problem) {
         let now = Instant::now();
-        for Problem { code, message } in problems {
-            let state = self.0.entry(code).or_insert((now + WARNING_DELAY, false));
-            if now >= state.0 {
-                *state = (now + WARNING_INTERVAL, true);
-                tracing::warn!(%code, "{message}");
-            }
+        let state = self.0.entry(code).or_insert((now + WARNING_DELAY, false));
+        if now >= state.0 {
+            *state = (now + WARNING_INTERVAL, true);
+            tracing::warn!(%code, "{message}");
         }
     }
 }

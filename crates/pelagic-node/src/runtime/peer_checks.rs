@@ -73,20 +73,38 @@ pub(crate) async fn check_announcements(
     loop {
         sleep(delay).await;
         delay = MAX_CHECK_DELAY.min(delay * 2);
-        let own_key_hash = credentials.chain.compute_group_key_hash();
-        let upgrade_height = *credentials.upgrade_height.lock();
-        let (mut other_version_count, mut other_key_count, mut prepared_count) = (0, 0, 0);
-        for PeerReport { announcement, .. } in monitor.list_peers().await {
-            let Some(announcement) = announcement else { continue };
-            prepared_count +=
-                i64::from(upgrade_height.is_some() && announcement.upgrade_height == upgrade_height);
-            other_version_count += i64::from(announcement.version.wire != credentials.version.wire);
-            other_key_count += i64::from(
-                announcement.group_key_hash.zip(own_key_hash).is_some_and(|(remote, local)| remote != local),
-            );
-        }
-        metrics.peers_with_other_wire_version.set(other_version_count);
-        metrics.peers_prepared_for_upgrade.set(prepared_count);
-        metrics.peers_with_other_anchor.set(other_key_count);
+        let counts = count_announcements(&credentials, &monitor, |_| true).await;
+        metrics.peers_with_other_wire_version.set(counts.other_version_count as i64);
+        metrics.peers_prepared_for_upgrade.set(counts.prepared_count as i64);
+        metrics.peers_with_other_anchor.set(counts.other_anchor_count as i64);
     }
+}
+
+/// How many peers last announced another wire version, another group key, or this node's upgrade height.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AnnouncementCounts {
+    pub(crate) other_version_count: usize,
+    pub(crate) other_anchor_count: usize,
+    prepared_count: usize,
+}
+
+/// Compares this node's announcement with that of each admitted peer that `is_counted`.
+pub(crate) async fn count_announcements(
+    credentials: &Credentials,
+    monitor: &PeerMonitor,
+    is_counted: impl Fn(&PeerId) -> bool,
+) -> AnnouncementCounts {
+    let own_key_hash = credentials.chain.compute_group_key_hash();
+    let upgrade_height = *credentials.upgrade_height.lock();
+    let mut counts = AnnouncementCounts::default();
+    for PeerReport { id, announcement, .. } in monitor.list_peers().await {
+        let Some(announcement) = announcement.filter(|_| is_counted(&id)) else { continue };
+        counts.prepared_count +=
+            usize::from(upgrade_height.is_some() && announcement.upgrade_height == upgrade_height);
+        counts.other_version_count += usize::from(announcement.version.wire != credentials.version.wire);
+        counts.other_anchor_count += usize::from(
+            announcement.group_key_hash.zip(own_key_hash).is_some_and(|(remote, local)| remote != local),
+        );
+    }
+    counts
 }

@@ -1,11 +1,12 @@
 //! Health, and the checks against peers: addresses, trust anchors and versions.
 
 use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use pelagic_node::NodeConfig;
 use pelagic_node::files::{replace_file_with_mode, write_anchor_file};
 use pelagic_protocol::Lane::Certification;
-use pelagic_protocol::WIRE_VERSION;
+use pelagic_protocol::{Effect, WIRE_VERSION};
 use pelagic_test_support::{TestChain, fetch_url, wait_until};
 use serde_json::json;
 
@@ -63,6 +64,29 @@ fn counts_the_peers_with_another_trust_anchor() {
     });
     for (member, expected_count) in network.members.iter().zip([2, 1, 1]) {
         wait_until(|| member.fetch_metric("pelagic_peers_with_other_anchor") == expected_count);
+    }
+}
+
+#[test]
+fn only_members_count_toward_a_wrong_anchor() {
+    for (member_count, expected) in [(2, false), (3, true)] {
+        let network = Network::create();
+        let nodes = [(0, 1), (1, 2), (2, 2)].map(|(index, seed)| {
+            let config = &network.members[index].config;
+            write_anchor_file(&config.anchor_file, &TestChain::new(seed, 4).anchor).unwrap();
+            let node = ScriptedNode::start_with_peers(config, network.list_peers()[..member_count].to_vec());
+            node.emit_effect(Effect::SetPeers(network.list_peers()));
+            node
+        });
+        let member = &network.members[0];
+        let has_problem = || member.fetch_metric("pelagic_problem{code=\"wrong_anchor\"}") == 1;
+        wait_until(|| {
+            member.fetch_metric("pelagic_peers_with_other_anchor") == 2 && (has_problem() || !expected)
+        });
+        // The members are counted once per second.
+        std::thread::sleep(Duration::from_millis(1500));
+        assert_eq!(has_problem(), expected, "member_count = {member_count}");
+        drop(nodes);
     }
 }
 

@@ -213,6 +213,10 @@ pub struct RosterMismatch {
 pub enum Deficit {
     /// Its recovery, or the genesis ceremony, has not ended.
     UnfinishedRecovery,
+    /// A write of its journal has not ended for several seconds.
+    StalledJournal,
+    /// A height is final in an epoch that its control log has not reached.
+    OutdatedLog,
     /// It lacks its share of a live sharing.
     MissingShare {
         /// The first epoch that has such a sharing.
@@ -240,6 +244,15 @@ pub enum Deficit {
     DamagedBlobs,
 }
 
+/// A final block whose hash the chain node has submitted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FinalSubmission {
+    /// Its height.
+    pub height: u64,
+    /// Whether the submission also had its round and parent. Otherwise this validator's vote did not count.
+    pub is_same_version: bool,
+}
+
 /// What a driver needs besides the public status to diagnose a validator. The default is a healthy state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Symptoms {
@@ -247,6 +260,8 @@ pub struct Symptoms {
     pub lag_height_count: u64,
     /// Whether the chain node has submitted a child of the final block.
     pub has_next_block: bool,
+    /// The highest final block whose hash the chain node has submitted, if this process has seen one.
+    pub final_submission: Option<FinalSubmission>,
     /// All that keeps this validator from being restored.
     pub deficits: Vec<Deficit>,
     /// By how much `share_holder_margin` would be higher if it also counted the holders that are not restored.

@@ -4,6 +4,7 @@
 //! answers bound what an earlier process may have signed or registered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::context::Context;
 use crate::dkg::Ceremonies;
@@ -11,10 +12,13 @@ use crate::reconfiguration::ControlLog;
 use crate::replica::{ControlState, Replica};
 use crate::sync::Peers;
 use crate::types::bytes::Bytes;
-use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId};
+use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
 use crate::types::identity_table::IdentityTable;
 use crate::types::message::{Inventory, PeerStatus};
 use crate::types::report::{Deficit, State};
+
+/// A validator whose journal write takes this long signs nothing that its committee can wait for.
+const JOURNAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The lowest bounds that one peer has reported since this process started.
 struct Answer {
@@ -33,6 +37,10 @@ pub(super) struct Restoration {
     has_settled_heights: bool,
     /// Whether R6 has found the live blobs intact.
     pub has_intact_blobs: bool,
+    /// When the running write of the journal started.
+    pub journal_write_started_at: Option<Duration>,
+    /// Whether the last [`Self::update_claim`] found [`Deficit::UnsyncedHistory`].
+    awaits_sync: bool,
     /// The inventory at the last [`Self::update_claim`].
     claim: Inventory,
 }
@@ -58,6 +66,11 @@ impl Restoration {
     /// Returns whether only answers from more members, or a decision, can settle the head of the log.
     pub fn needs_answers(&self, replica: &Replica) -> bool {
         self.settled_head.is_none() && replica.get_signer().can_sign()
+    }
+
+    /// Returns whether the end of a journal write may change the claim.
+    pub fn awaits_sync(&self) -> bool {
+        self.awaits_sync
     }
 
     /// Notes which of the earlier processes' instances have ended, and then syncs their outcomes.
@@ -110,8 +123,14 @@ impl Restoration {
     ) -> Vec<Deficit> {
         let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
         let missing_heights = ledger.get_highest_missing().map(|_| Deficit::MissingHeights);
+        let is_overdue = |started_at: &Duration| context.now >= *started_at + JOURNAL_WRITE_TIMEOUT;
+        let stalled_journal =
+            self.journal_write_started_at.filter(is_overdue).map(|_| Deficit::StalledJournal);
         if matches!(state, State::Recovering | State::Genesis) {
-            return [Deficit::UnfinishedRecovery].into_iter().chain(missing_heights).collect();
+            return [stalled_journal, Some(Deficit::UnfinishedRecovery), missing_heights]
+                .into_iter()
+                .flatten()
+                .collect();
         }
         let (keys, current) = (signer.get_keys(), log.get_current_epoch());
         let newest_root = current.get_newest_sharing();
@@ -123,6 +142,10 @@ impl Restoration {
             Some((running.open.header.ceremony, running.open.keys[usize::from(index)].get_encryption_key()))
         });
         let deficits = [
+            stalled_journal,
+            replica
+                .is_ahead(Position::Height(ledger.get_highest_final_height()))
+                .then_some(Deficit::OutdatedLog),
             missing_share.and_then(|(id, _)| Some(Deficit::MissingShare { epoch: id.get_epoch()? })),
             received
                 .is_some_and(|(_, key)| !keys.has_receiver_key(key))
@@ -175,6 +198,7 @@ impl Restoration {
     /// Makes the inventory say whether `deficits` is empty, and tells the peers of a change or a new share.
     pub fn update_claim(&mut self, context: &mut Context, replica: &mut Replica, deficits: &[Deficit]) {
         let signer = replica.get_signer_mut();
+        self.awaits_sync = deficits.contains(&Deficit::UnsyncedHistory);
         signer.set_restored(deficits.is_empty());
         let previous = std::mem::replace(&mut self.claim, signer.build_inventory());
         // Every member lacks a share after each Activate, which its earlier claim already shows.
@@ -183,6 +207,38 @@ impl Restoration {
             || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
         {
             context.announce_inventory(signer);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{Fixture, MemoryStore};
+    use crate::{Effect, Input, Startup, StateMachine, Validator};
+
+    #[test]
+    fn journal_write_is_a_deficit_from_its_timeout_until_its_end() {
+        let fixture = Fixture::new(4);
+        let startup = Startup {
+            genesis: fixture.genesis.clone(),
+            keys: fixture.keys[0].clone(),
+            anchor: None,
+            journal_records: Vec::new(),
+            history_ranges: Vec::new(),
+            retain_transcripts: false,
+            config: Default::default(),
+            seed: [0; 32],
+        };
+        let mut validator = Validator::new(startup, &MemoryStore::default(), Duration::ZERO).unwrap();
+        while !matches!(validator.poll_effect(Duration::ZERO).unwrap(), Effect::WriteJournal(_)) {}
+        for (now, input, expected) in [
+            (JOURNAL_WRITE_TIMEOUT / 2, Input::ProbePeers, false),
+            (JOURNAL_WRITE_TIMEOUT, Input::ProbePeers, true),
+            (JOURNAL_WRITE_TIMEOUT, Input::Persisted(1), false),
+        ] {
+            validator.handle_input(now, input);
+            assert_eq!(validator.list_deficits().contains(&Deficit::StalledJournal), expected);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::Height;
-use pelagic_protocol::types::message::{Message, PeerStatus};
+use pelagic_protocol::types::message::{Message, PeerStatus, Request};
 use pelagic_protocol::{CeremonyKind, Deficit, Phase, State, Validity};
 use pelagic_simulator::{Parameters, Simulation};
 
@@ -167,6 +167,27 @@ fn endorser_is_restored_only_with_the_bundle_of_an_absent_member() {
     wait_until_restored(&mut simulation, 1);
     let bundle_names = simulation.nodes[1].get_store().list_blobs("bundle-").unwrap();
     assert!(!bundle_names.is_empty(), "S15: member 1 lacks the bundle of member 3");
+}
+
+#[test]
+fn member_whose_log_lacks_the_final_epoch_is_not_restored() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    simulation.crash_node(1);
+    replace_member(&mut simulation, 1, 3, joiner);
+    assert_eq!(start_and_list_deficits(&mut simulation, 1), []);
+    simulation.set_message_filter(|envelope| {
+        envelope.sender != 1
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::Object(_))))
+    });
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    simulation.advance_time(Duration::from_secs(10));
+    let status = simulation.nodes[1].get_status().unwrap();
+    assert_eq!((status.epoch, status.sealed_epoch, status.has_share), (1, Some(0), false));
+    assert!(status.symptoms.deficits.contains(&Deficit::OutdatedLog));
+
+    simulation.set_message_filter(|_| true);
+    wait_until_restored(&mut simulation, 1);
 }
 
 #[test]

@@ -96,7 +96,8 @@ fn isolated_leaver_learns_the_current_committee_from_a_seed() {
     simulation.advance_time(Duration::from_secs(60));
     (0..3).for_each(|index| simulation.crash_node(index));
     simulation.set_message_filter(|envelope| {
-        envelope.recipient != LEAVER || !matches!(Message::decode(&envelope.payload), Ok(Message::Poll { .. }))
+        envelope.recipient != LEAVER
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Poll { .. }))
     });
     let seed = simulation.nodes[7].get_peer();
     simulation.deliver_input(LEAVER, Input::PeerConnected { peer: seed, lane: Lane::Background });

@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use pelagic_devnet::chain::Block;
 use pelagic_protocol::{Hash, PublicIdentity};
 
-use crate::diagnostics::assert_problem;
-use crate::support::network::Network;
+use crate::diagnostics::{assert_problem, list_codes};
+use crate::support::network::{Network, derive_main_block};
 use crate::support::process::Workspace;
 
 const JOINER: usize = 4;
@@ -51,4 +52,25 @@ fn recreating_the_configuration_leaves_no_identity_that_delays_a_retirement() {
     let output = workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys");
     let identity: PublicIdentity = serde_json::from_str(&output).unwrap();
     assert_eq!((identity.genesis_hash, identity.validity.unwrap().last_epoch), (Some(Hash::ZERO), 0));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn restarted_member_is_ready_only_while_its_chain_node_submits_the_final_blocks() {
+    let mut network = start_network();
+    network.kill_nodes([0]);
+    network.nodes[0].edit_config(|config| config.max_block_interval_ms = Some(384_000));
+    network.start_nodes([0]);
+    network.wait_for_shares([0]);
+    let node = &network.nodes[0];
+    assert!(list_codes(node).contains(&"no_blocks".into()));
+
+    let block = derive_main_block(2);
+    node.submit_block(&Block { round: block.round + 1, ..block });
+    network.nodes[1..4].iter().for_each(|other| other.submit_block(&block));
+    node.wait_for_height(2);
+    assert_problem(node, "chain_diverged");
+
+    network.submit_block(&derive_main_block(3));
+    node.wait_until_ready();
 }
