@@ -26,7 +26,10 @@ A recovering node fetched decisions only from a committee that had answered its 
 could sign anything. That left a corrupt log unrepaired in a stall. A position below the checkpoint is now fetched at once. A false
 decision for it needs the vote keys of `q` members, and the same files hold the transport keys with which those answer a poll.
 
-## Wrong guess
+## Wrong guesses
+
+The first version read through the page cache, which a file that is read every 20 s never leaves. A model working on the storage noticed
+that. Every read of a blob now evicts it first, which `reads_reach_the_disk` checks.
 
 The periodic sweep of the bundles first ran in the queue of the ceremonies' arithmetic, like the other sweeps. Eleven simulator tests
 then exceeded R4's bound on that queue's jobs. It now runs in the storage queue, and the bound is unchanged.

@@ -11,7 +11,8 @@ use pelagic_protocol::types::store::locate_range;
 use zeroize::Zeroize;
 
 use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, replace_files, sync_directory,
+    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, evict_cached_blocks, replace_files,
+    sync_directory,
 };
 
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
@@ -58,9 +59,7 @@ impl BlobDirectory {
         size: usize,
     ) -> Result<Option<Vec<u8>>, FileError> {
         let path = self.get_path(name);
-        let Some(file) = allow_missing(File::open(&path).add_context("read", &path))
-            .map_err(FileError::classify_read_error)?
-        else {
+        let Some(file) = allow_missing(open_uncached(&path)).map_err(FileError::classify_read_error)? else {
             return Ok(None);
         };
         let content_size =
@@ -160,7 +159,7 @@ fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
 
 /// Reads `path` without reallocation, which would leave copies of a secret in freed memory.
 pub(super) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
-    let mut file = File::open(path).add_context("read", path)?;
+    let mut file = open_uncached(path)?;
     let size = file.metadata().add_context("read", path)?.len();
     if size > MAX_BLOB_SIZE {
         return Err(FileError::invalid(path, format!("it is larger than {MAX_BLOB_SIZE} bytes")));
@@ -168,4 +167,42 @@ pub(super) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
     let mut content = vec![0; size as usize];
     file.read_exact(&mut content).add_context("read", path)?;
     Ok(content)
+}
+
+/// Opens `path` so that the next read reaches the disk. The page cache would hide a bad sector from the scrub.
+fn open_uncached(path: &Path) -> Result<File, FileError> {
+    // An empty range extends to the end of the file.
+    File::open(path).inspect(|file| evict_cached_blocks(file, 0..0)).add_context("read", path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many bytes this thread fetches from a disk during `operation`.
+    fn count_fetched_bytes(operation: impl FnOnce()) -> u64 {
+        let read_counter = || -> Option<u64> {
+            let counters = fs::read_to_string("/proc/thread-self/io").ok()?;
+            counters.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+        };
+        let initial_count = read_counter().unwrap_or(0);
+        operation();
+        read_counter().unwrap_or(0) - initial_count
+    }
+
+    #[test]
+    fn reads_reach_the_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let blobs = BlobDirectory::new(directory.path().into());
+        ["control", "whole", "range"].iter().for_each(|name| blobs.write_blob(name, &[1; 9000]).unwrap());
+        let control_path = blobs.get_path("control");
+        evict_cached_blocks(&File::open(&control_path).unwrap(), 0..0);
+        // A temporary directory in memory has no disk to reach.
+        let has_disk = count_fetched_bytes(|| drop(fs::read(&control_path))) > 0;
+        let counts = [
+            count_fetched_bytes(|| drop(blobs.read_blob("whole").unwrap())),
+            count_fetched_bytes(|| drop(blobs.read_blob_range("range", SeekFrom::Start(1), 1).unwrap())),
+        ];
+        assert!(!has_disk || counts.iter().all(|count| *count > 0), "{counts:?}");
+    }
 }

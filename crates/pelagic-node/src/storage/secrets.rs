@@ -14,8 +14,7 @@ use zeroize::Zeroizing;
 
 use super::blobs::{BlobDirectory, read_file};
 use crate::files::{
-    BLOCK_SIZE, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, evict_cached_blocks, sync_file,
-    sync_parent_directory,
+    BLOCK_SIZE, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, sync_file, sync_parent_directory,
 };
 
 type Secret = Zeroizing<Vec<u8>>;
@@ -64,7 +63,6 @@ impl SecretDirectory {
     pub(super) fn repair_secrets(&self) -> Result<(), FileError> {
         for (name, expected) in self.copies.lock().iter() {
             let path = self.files.get_path(name);
-            File::open(&path).iter().for_each(|file| evict_cached_blocks(file, 0..BLOCK_SIZE as u64));
             let stored = match self.files.read_blob(name) {
                 Err(FileError::Invalid { .. }) => None,
                 result => result?.map(Zeroizing::new),

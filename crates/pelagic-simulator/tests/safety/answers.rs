@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::{Block, BlockError, Bytes, CeremonyKind, RosterError, State, Verdict, read_epoch_report};
+use pelagic_protocol::{
+    Block, BlockError, Bytes, CeremonyKind, RosterError, State, Verdict, read_epoch_report,
+};
 use pelagic_simulator::Simulation;
 
 use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
@@ -191,4 +193,23 @@ fn roster_of_an_ended_epoch_is_left_to_the_history() {
     stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
     let sealed = simulation.get_committee(1).unwrap().clone();
     assert_eq!(simulation.submit_roster(0, 1, sealed), Err(RosterError::Historical { epoch: 1 }));
+}
+
+/// A known issue: a correction cannot revoke a vote.
+#[test]
+#[should_panic(expected = "the mistaken round is final")]
+fn correction_that_precedes_every_quorum_becomes_final() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let correct = create_branch(&simulation, 2, 1, 1)[0];
+    simulation.set_message_filter(|_| false);
+    (0..3)
+        .for_each(|index| _ = simulation.submit_block(index, Block { round: 1_000_000, ..correct }).unwrap());
+    (0..4).for_each(|index| _ = simulation.submit_block(index, correct).unwrap());
+    simulation.set_message_filter(|_| true);
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[0].read_certificate(3).is_some()));
+    assert_eq!(
+        simulation.nodes[0].read_certificate(3).unwrap().body.round,
+        correct.round,
+        "the mistaken round is final"
+    );
 }
