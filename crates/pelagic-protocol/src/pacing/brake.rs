@@ -29,6 +29,10 @@ impl Brake {
         planned_rate.max(self.min_rate).min(self.rate_limit)
     }
 
+    pub fn is_at_minimum(&self) -> bool {
+        self.rate_limit <= self.min_rate
+    }
+
     pub fn get_throttled_time(&self) -> Option<Duration> {
         self.throttled_at
     }
