@@ -19,21 +19,37 @@ pub(super) struct Backoff {
     failed_at: Instant,
     /// Whether the last failure is one that the peer may not have noticed.
     has_network_failure: bool,
+    /// Whether the last attempt failed before a handshake, which a firewall may cause although the peer is running.
+    is_refused: bool,
 }
 
 impl Backoff {
     pub(super) fn new(now: Instant) -> Self {
-        Self { failure_count: 0, failed_at: now, has_network_failure: false }
+        Self { failure_count: 0, failed_at: now, has_network_failure: false, is_refused: false }
     }
 
     pub(super) fn has_network_failure(&self) -> bool {
         self.has_network_failure
     }
 
+    pub(super) fn is_refused(&self) -> bool {
+        self.is_refused
+    }
+
+    pub(super) fn record_refusal(&mut self, now: Instant) {
+        self.record_failure(now, false, false);
+        self.is_refused = true;
+    }
+
     /// Records the end of an attempt or a connection. After a connection that `was_stable`, the delay is zero.
     pub(super) fn record_failure(&mut self, now: Instant, is_network_failure: bool, was_stable: bool) {
         let failure_count = if was_stable { 0 } else { self.failure_count.saturating_add(1) };
-        *self = Self { failure_count, failed_at: now, has_network_failure: is_network_failure };
+        *self = Self {
+            failure_count,
+            failed_at: now,
+            has_network_failure: is_network_failure,
+            is_refused: false,
+        };
     }
 
     /// Records that the peer has closed a new connection, as it does until it admits this node.
@@ -46,11 +62,13 @@ impl Backoff {
         &self,
         limits: &LaneLimits,
         has_demand: bool,
+        is_stalled: bool,
         stagger: Duration,
     ) -> Instant {
         let delay = limits.min_dial_delay * ((1 << self.failure_count.min(16)) / 2);
         let max_delay = match (self.has_network_failure, has_demand) {
             (true, _) => limits.attempt_interval,
+            (false, true) if self.is_refused && is_stalled => limits.attempt_interval,
             (false, true) => limits.max_dial_delay,
             (false, false) => MAX_IDLE_DELAY,
         };
@@ -70,7 +88,8 @@ mod tests {
         let (now, limits) = (Instant::now(), get_limits(Lane::Certification));
         let compute_delays_ms = |backoff: &Backoff| {
             [true, false].map(|has_demand| {
-                (backoff.compute_dial_time(limits, has_demand, Duration::from_millis(7)) - now).as_millis()
+                (backoff.compute_dial_time(limits, has_demand, false, Duration::from_millis(7)) - now)
+                    .as_millis()
             })
         };
         let mut backoff = Backoff::new(now);

@@ -4,11 +4,9 @@ use tokio::sync::Semaphore;
 
 use super::session::handshake::{Credentials, Purpose};
 use super::stream::address::Address;
-use super::stream::socket::SegmentSize;
 
 /// Returns the unverified certificate that the node at `address` announces to the wire version of `credentials`.
 pub(crate) async fn fetch_announced_certificate(credentials: &Credentials, address: &str) -> Option<Vec<u8>> {
-    let stream =
-        Address::new(address).connect_socket(&Semaphore::new(1), SegmentSize::Conservative).await.ok()?;
+    let stream = Address::new(address).connect_socket(&Semaphore::new(1)).await.ok()?;
     credentials.initiate_handshake(stream, Purpose::Probe, None).await.ok()?.announcement.final_certificate
 }

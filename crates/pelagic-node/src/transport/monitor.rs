@@ -19,7 +19,6 @@ use super::session::handshake::{Purpose, Session};
 use super::stream::address::Address;
 use super::stream::dialer::{CONNECT_TIMEOUT, open_session, run_handshake};
 use super::stream::router::Router;
-use super::stream::socket::SegmentSize;
 
 /// For the node's own probes, and as many for the requested ones.
 const MAX_CONCURRENT_PROBES: usize = 16;
@@ -168,7 +167,7 @@ impl PeerMonitor {
             let (address, spare_sockets) = (address.clone(), self.router.context.spare_sockets.clone());
             attempts.spawn(async move {
                 sleep(REDUNDANT_ATTEMPT_INTERVAL * index).await;
-                address.connect_socket(&spare_sockets, SegmentSize::Conservative).await.ok()
+                address.connect_socket(&spare_sockets).await.ok()
             });
         }
         timeout(PROBE_TIMEOUT, attempts.join_next()).await.ok()??.ok()?

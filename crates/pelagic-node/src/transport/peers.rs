@@ -14,7 +14,6 @@ use super::limits::{GUEST_QUEUE_LIMIT, LaneLimits, RateLimiter};
 use super::queue::MessageQueue;
 use super::session::announcement::Announcement;
 use super::stream::address::Address;
-use super::stream::socket::SegmentSize;
 
 /// A connection that ends sooner was probably refused, and does not reset the dial backoff.
 const STABLE_CONNECTION_AGE: Duration = Duration::from_secs(1);
@@ -55,7 +54,6 @@ pub(crate) struct DialPlan {
     /// Whether a message awaits the connection, or was recently sent into a failed network path.
     pub(super) has_demand: bool,
     pub(super) backoff: Backoff,
-    pub(super) segment_size: SegmentSize,
 }
 
 struct ConnectionEntry<C> {
@@ -78,8 +76,6 @@ pub(crate) struct Peer<C> {
     connections: Vec<ConnectionEntry<C>>,
     last_queued: Option<Instant>,
     backoff: Backoff,
-    /// Whether the last connection ended with a timeout or a reset, as a stalled one does on both sides.
-    has_aborted_connection: bool,
 }
 
 impl<C> Peer<C> {
@@ -93,7 +89,6 @@ impl<C> Peer<C> {
             connections: Vec::new(),
             last_queued: None,
             backoff: Backoff::new(now),
-            has_aborted_connection: false,
         }
     }
 
@@ -281,7 +276,6 @@ impl<C> PeerTable<C> {
             return;
         };
         self.actions.push_back((id, Action::Close(ended.handle, Closure::Immediate)));
-        peer.has_aborted_connection = matches!(error, Some(TransportError::Io(_)));
         if peer.connections.is_empty() {
             let was_stable = now >= ended.established_at + STABLE_CONNECTION_AGE;
             let is_network_failure = error.is_some_and(TransportError::is_network_failure);
@@ -305,20 +299,19 @@ impl<C> PeerTable<C> {
             self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
         }
         let is_recent = peer.last_queued.is_some_and(|time| now < time + self.limits.redial_duration);
-        let has_demand =
-            uses_seed || !peer.queue.is_empty() || (is_recent && peer.backoff.has_network_failure());
-        // A thin stream gains nothing from large segments.
-        let segment_size = match self.limits.is_thin_stream || peer.has_aborted_connection {
-            true => SegmentSize::Conservative,
-            false => SegmentSize::Discovered,
-        };
+        let has_demand = uses_seed
+            || !peer.queue.is_empty()
+            || (is_recent && (peer.backoff.has_network_failure() || peer.backoff.is_refused()));
         let address = peer.address.clone().filter(|_| has_demand || self.limits.is_full_mesh)?;
-        Some(DialPlan { address, has_demand, backoff: peer.backoff, segment_size })
+        Some(DialPlan { address, has_demand, backoff: peer.backoff })
     }
 
     pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {
         if let Some(peer) = self.peers.get_mut(&id) {
-            peer.backoff.record_failure(now, error.is_network_failure(), false);
+            match error {
+                TransportError::Io(_) if !error.is_network_failure() => peer.backoff.record_refusal(now),
+                _ => peer.backoff.record_failure(now, error.is_network_failure(), false),
+            }
         }
     }
 
@@ -423,17 +416,15 @@ mod tests {
     }
 
     #[test]
-    fn background_lane_dials_while_a_message_waits_and_with_small_segments_after_a_timeout() {
+    fn background_lane_dials_while_a_message_waits() {
         let (mut table, now) = create_table(Lane::Background, 1);
-        let plan_segment_size =
-            |table: &mut PeerTable<u8>, now| table.plan_dial(now, LOWER).map(|plan| plan.segment_size);
-        assert_eq!(plan_segment_size(&mut table, now), None);
+        assert!(table.plan_dial(now, LOWER).is_none());
         table.queue_message(now, LOWER, &[0].into());
-        assert_eq!(plan_segment_size(&mut table, now), Some(SegmentSize::Discovered));
+        assert!(table.plan_dial(now, LOWER).is_some());
         table.add_connection(now, LOWER, Outbound, 0);
         table.remove_connection(now, LOWER, |_| true, Some(&TransportError::create_timeout()));
-        assert_eq!(plan_segment_size(&mut table, now), Some(SegmentSize::Conservative));
-        assert_eq!(plan_segment_size(&mut table, now + get_limits(Lane::Background).queue_timeout), None);
+        assert!(table.plan_dial(now, LOWER).is_some());
+        assert!(table.plan_dial(now + get_limits(Lane::Background).queue_timeout, LOWER).is_none());
         assert_eq!(table.take_dropped_count(), 1);
     }
 

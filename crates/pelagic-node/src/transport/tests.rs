@@ -193,3 +193,36 @@ async fn concurrent_requested_probes_end_within_their_timeout() {
     assert!(results.len() == 16 && results.iter().all(Result::is_err), "{results:?}");
     assert_eq!(start.elapsed().as_secs(), 10);
 }
+
+/// Returns the failed dials to the unreachable peer at `address` within `seconds`, while messages for it wait.
+async fn count_failed_dials(node: &mut TestNode, address: &str, seconds: u64) -> u64 {
+    let failed_dials = node.transport.metrics.get_lane(Lane::Certification).failed_dials.clone();
+    let (peer, initial_count) = (PeerId([9; 32]), failed_dials.get());
+    node.transport.set_peers(vec![(peer, address.into())]);
+    for _ in 0..seconds * 20 {
+        node.transport.send_message(vec![peer], Lane::Certification, [0].into());
+        node.transport.flush_messages();
+        sleep(Duration::from_millis(50)).await;
+    }
+    failed_dials.get() - initial_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_peer_is_dialed_often_only_while_finality_is_stalled() {
+    let (mut node, socket) = (TestNode::start_transport(1), tokio::net::TcpSocket::new_v4().unwrap());
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    count_failed_dials(&mut node, &address, 20).await;
+    assert!(count_failed_dials(&mut node, &address, 10).await <= 3);
+    node.transport.set_conditions(NetworkConditions { is_stalled: true, ..NetworkConditions::default() });
+    assert!(count_failed_dials(&mut node, &address, 10).await >= 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_interval_stays_short_while_a_quorum_is_disconnected() {
+    let mut node = TestNode::start_transport(1);
+    let name = create_with_resolver("stale.test".into(), |_| Err(io::ErrorKind::NotFound.into()));
+    name.replace_doubling_count(4);
+    count_failed_dials(&mut node, "stale.test:1", 1).await;
+    assert_eq!(name.replace_doubling_count(0), 0);
+}

@@ -147,9 +147,15 @@ fn members_get_shares_through_paths_that_drop_large_packets() {
         assert!(command.env(NAMESPACE_VARIABLE, "1").status().unwrap().success());
         return;
     }
+    let socket = UdpSocket::bind("127.0.0.2:0").unwrap();
+    for size in [1400, 1] {
+        socket.send_to(&vec![0; size], socket.local_addr().unwrap()).unwrap();
+    }
+    assert_eq!(socket.recv(&mut [0; 1400]).unwrap(), 1, "the path carries large packets");
     // A present member can get its share in small packets alone. A late one must download large completions.
-    finalize_without_large_packets(10);
-    assert!(finalize_without_large_packets(7), "no transfer stalled");
+    for initial_member_count in [10, 7] {
+        assert!(!finalize_without_large_packets(initial_member_count), "a transfer stalled");
+    }
 }
 
 /// Runs the genesis with `initial_member_count` of 10 members, of which the last three get no large packet. Then makes

@@ -17,7 +17,7 @@ use super::link::Link;
 use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
-use super::path::Medium;
+use super::path::{COMPARISON_INTERVAL, Medium};
 use super::sweep::Sweep;
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
@@ -60,7 +60,11 @@ pub(super) struct Endpoint {
     unflushed_peers: Vec<PeerId>,
     /// The peers whose probes may have to be repeated.
     probed_peers: BTreeSet<PeerId>,
+    /// The peers that have ever had a sample. Their first answer is one, but a reconnection grants no other.
+    sampled_peers: BTreeSet<PeerId>,
     sweep: Sweep,
+    /// Paths tend to fail together, so until then each probe compares both media.
+    suspect_until: Instant,
     pacer: Pacer,
     loss_detector: LossDetector,
     overloaded_until: Instant,
@@ -76,7 +80,9 @@ impl Endpoint {
             session_peers: HashMap::default(),
             unflushed_peers: Vec::new(),
             probed_peers: BTreeSet::new(),
+            sampled_peers: BTreeSet::new(),
             sweep: Sweep::new(now),
+            suspect_until: now,
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -169,14 +175,17 @@ impl Endpoint {
             Control::Answer { sent_at_us } => {
                 let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
                 let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
-                if std::mem::take(&mut link.awaits_sample) {
+                let round_trip = link.path.record_answer(now, medium, round_trip);
+                let sent_at = self.origin + Duration::from_micros(sent_at_us);
+                let is_awaited = link.swept_at.take_if(|swept_at| sent_at <= *swept_at).is_some();
+                if self.sampled_peers.insert(peer) || is_awaited {
                     self.output.inputs.push(Input::RoundTrips(vec![(peer, round_trip)]));
                 }
-                link.path.record_answer(medium);
                 if link.path.is_confirmed() != was_confirmed {
                     self.output.path_changes.push((peer, !was_confirmed));
                     if was_confirmed {
                         self.sweep.record_failure();
+                        self.suspect_until = now + COMPARISON_INTERVAL;
                     }
                 }
             }
@@ -195,8 +204,7 @@ impl Endpoint {
     fn send_probe(&mut self, now: Instant, peer: PeerId) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
-        link.path.record_probe(now);
-        if link.path.is_silent() {
+        if link.path.record_probe(now, now < self.suspect_until) {
             self.send_control(peer, Medium::Stream, probe);
         }
         self.send_control(peer, Medium::Datagram, probe);
@@ -284,7 +292,7 @@ impl Endpoint {
         }
         for peer in sampled_peers {
             let Some(link) = self.links.get_mut(&peer) else { continue };
-            link.awaits_sample = true;
+            link.swept_at = Some(now);
             if !link.path.is_awaiting_answer() {
                 self.send_probe(now, peer);
             }

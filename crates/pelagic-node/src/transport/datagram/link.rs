@@ -24,8 +24,9 @@ struct Session {
 
 pub(super) struct Link {
     pub(super) path: Path,
-    /// Whether the next answer is a sample. Thus no peer adds samples by itself.
-    pub(super) awaits_sample: bool,
+    /// The peer's last turn in the sweep, until it answers a probe from no later. Only that answer is a sample, so
+    /// no peer adds samples, or moves its turn.
+    pub(super) swept_at: Option<Instant>,
     /// Closed ones first, and then by age. The last one sends.
     sessions: Vec<Session>,
     rate_limiter: RateLimiter,
@@ -37,7 +38,7 @@ impl Link {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             path: Path::default(),
-            awaits_sample: true,
+            swept_at: None,
             sessions: Vec::new(),
             rate_limiter: RateLimiter::new(now),
             unflushed: Vec::new(),

@@ -9,6 +9,12 @@ use tokio::time::Instant;
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(450);
 /// After this many unanswered probes in a row, the stream is probed too.
 const MAX_PROBE_COUNT: u8 = 3;
+/// A round trip is slow if it exceeds the path's lowest one, or the stream's, by this much.
+const DELAY_TOLERANCE: Duration = Duration::from_millis(100);
+/// A slow path is compared with the stream at most this often, since a queue that both share gains nothing from it.
+pub(super) const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
+/// For how long datagrams are not used after the stream was faster. Their queue drains as soon as they are not.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Medium {
@@ -22,6 +28,14 @@ pub(super) struct Path {
     /// The probes since the last answer in a datagram.
     probe_count: u8,
     probed_at: Option<Instant>,
+    /// Of the datagrams.
+    min_round_trip: Option<Duration>,
+    /// Whether the last answer in a datagram was slow.
+    is_slow: bool,
+    stream_probed_at: Option<Instant>,
+    /// When the last answer on the stream arrived, and its round trip.
+    stream_answer: Option<(Instant, Duration)>,
+    suspended_until: Option<Instant>,
     /// The first signature since the peer's last message, counting datagrams only.
     signature_sent_at: Option<Instant>,
     fallback_until: Option<Instant>,
@@ -37,13 +51,12 @@ impl Path {
         self.probed_at.is_none()
     }
 
-    /// Returns whether the stream is probed too.
-    pub(super) fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.probe_count > MAX_PROBE_COUNT
     }
 
     pub(super) fn has_failed(&self) -> bool {
-        self.is_silent() && !self.is_confirmed
+        (self.is_silent() || self.suspended_until.is_some()) && !self.is_confirmed
     }
 
     pub(super) fn is_awaiting_answer(&self) -> bool {
@@ -54,17 +67,42 @@ impl Path {
         self.probed_at.is_some_and(|probed_at| now >= probed_at + PROBE_TIMEOUT)
     }
 
-    pub(super) fn record_probe(&mut self, now: Instant) {
+    /// Returns whether the stream is probed too: if datagrams are slow or unanswered, or if `is_suspect`.
+    pub(super) fn record_probe(&mut self, now: Instant, is_suspect: bool) -> bool {
         (self.probe_count, self.probed_at) = (self.probe_count.saturating_add(1), Some(now));
+        let is_comparison_due = (is_suspect || self.is_slow || self.probe_count > 1)
+            && self.stream_probed_at.is_none_or(|time| now >= time + COMPARISON_INTERVAL);
+        let probes_stream = is_comparison_due || self.is_silent() || self.has_failed();
+        if probes_stream {
+            self.stream_probed_at = Some(now);
+        }
+        probes_stream
     }
 
+    /// Returns the round trip of the faster medium.
+    ///
     /// Only an answer on the stream shows that datagrams fail. A paused peer keeps getting datagrams, which cost less,
     /// and which it discards when it resumes.
-    pub(super) fn record_answer(&mut self, medium: Medium) {
-        match medium {
-            Medium::Datagram => (self.is_confirmed, self.probe_count) = (true, 0),
-            Medium::Stream => self.is_confirmed &= !self.is_silent(),
+    pub(super) fn record_answer(&mut self, now: Instant, medium: Medium, round_trip: Duration) -> Duration {
+        if medium == Medium::Stream {
+            self.is_confirmed &= !self.is_silent();
+            self.stream_answer = Some((now, round_trip));
+            return round_trip;
         }
+        let min_round_trip = self.min_round_trip.map_or(round_trip, |known| known.min(round_trip));
+        (self.min_round_trip, self.is_slow) =
+            (Some(min_round_trip), round_trip > min_round_trip + DELAY_TOLERANCE);
+        // A pause or a shared queue lets no probe on the stream overtake an earlier datagram.
+        let overtaking_answer = self.stream_answer.filter(|(answered_at, stream_round_trip)| {
+            let age = now - *answered_at;
+            age >= DELAY_TOLERANCE && age + *stream_round_trip <= round_trip
+        });
+        if overtaking_answer.is_some() {
+            self.suspended_until = Some(now + SUSPENSION_DURATION);
+        }
+        self.suspended_until.take_if(|until| now >= *until);
+        (self.is_confirmed, self.probe_count) = (self.suspended_until.is_none(), 0);
+        overtaking_answer.map_or(round_trip, |(_, stream_round_trip)| stream_round_trip)
     }
 
     pub(super) fn record_signature(&mut self, now: Instant) {

@@ -1,3 +1,4 @@
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
@@ -27,6 +28,9 @@ struct Pair {
     /// Whether the datagrams that each side sends are lost.
     is_blocked: [bool; 2],
     is_stream_blocked: bool,
+    /// How long the datagrams of side 0 wait in a queue that the stream bypasses.
+    datagram_delay: Duration,
+    queued_datagrams: VecDeque<(Instant, Datagram)>,
     /// How often [`MESSAGE`] was sent in datagrams, and on the stream.
     copy_counts: (usize, usize),
 }
@@ -35,8 +39,15 @@ impl Pair {
     fn connect() -> Self {
         let now = Instant::now();
         let endpoints = [Endpoint::new(now), Endpoint::new(now)];
-        let mut pair =
-            Self { endpoints, now, is_blocked: [false; 2], is_stream_blocked: false, copy_counts: (0, 0) };
+        let mut pair = Self {
+            endpoints,
+            now,
+            is_blocked: [false; 2],
+            is_stream_blocked: false,
+            datagram_delay: Duration::ZERO,
+            queued_datagrams: VecDeque::new(),
+            copy_counts: (0, 0),
+        };
         pair.open_session(0);
         pair.advance_time(SECOND);
         pair
@@ -50,7 +61,14 @@ impl Pair {
 
     fn advance_time(&mut self, duration: Duration) {
         for sender in (0..duration.as_millis()).flat_map(|_| [0, 1]) {
-            let datagrams = self.endpoints[sender].poll_datagrams(self.now);
+            let mut datagrams = self.endpoints[sender].poll_datagrams(self.now);
+            if sender == 0 {
+                self.queued_datagrams.extend(datagrams.drain(..).map(|datagram| (self.now, datagram)));
+                let due_count = self
+                    .queued_datagrams
+                    .partition_point(|(time, _)| *time + self.datagram_delay <= self.now);
+                datagrams.extend(self.queued_datagrams.drain(..due_count).map(|(_, datagram)| datagram));
+            }
             let stream_messages = std::mem::take(&mut self.endpoints[sender].output.stream_messages);
             self.now += MILLISECOND / 2;
             let recipient = &mut self.endpoints[1 - sender];
@@ -202,6 +220,42 @@ fn one_blocked_direction_moves_messages_and_samples_to_the_stream_until_it_heals
         pair.count_inputs(0);
         pair.advance_time(SECOND);
         assert_eq!(pair.count_inputs(0), (0, 4));
+    }
+}
+
+#[test]
+fn queue_of_only_the_datagrams_moves_messages_and_samples_to_the_stream() {
+    for delay_ms in [300, 1200] {
+        let mut pair = Pair::connect();
+        pair.datagram_delay = delay_ms * MILLISECOND;
+        pair.advance_time(2 * SECOND);
+        pair.count_inputs(0);
+        pair.advance_time(SECOND);
+        let is_prompt =
+            |input: &Input| matches!(input, Input::RoundTrips(samples) if samples[0].1 < 5 * MILLISECOND);
+        assert_eq!(Vec::from_iter(pair.endpoints[0].output.inputs.iter().map(is_prompt)), [true; 4]);
+        pair.datagram_delay = Duration::ZERO;
+        for (seconds, expected) in [(5, (0, 1)), (120, (2, 0))] {
+            pair.advance_time(seconds * SECOND);
+            assert_eq!([0, 1].map(|side| pair.send_message(side, SIGNATURE)), [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn neither_a_repeated_probe_nor_a_reconnection_gives_a_peer_a_sample_outside_its_turn() {
+    let mut pair = Pair::connect();
+    pair.is_blocked = [true; 2];
+    pair.advance_time(SECOND / 2);
+    pair.count_inputs(0);
+    for reconnects in [false, true] {
+        if reconnects {
+            pair.endpoints[0].handle_stream_event(pair.now, PEER, StreamEvent::Closed { session_id: 0 });
+            pair.open_session(1);
+        }
+        let answer = StreamEvent::Control(Control::Answer { sent_at_us: 1_400_000 });
+        pair.endpoints[0].handle_stream_event(pair.now, PEER, answer);
+        assert_eq!(pair.count_inputs(0), (0, 0));
     }
 }
 

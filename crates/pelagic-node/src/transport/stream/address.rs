@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::socket::{SegmentSize, prepare_socket};
+use super::socket::prepare_socket;
 
 /// How long the result of a lookup is used without starting another.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
@@ -55,11 +55,7 @@ impl Address {
     }
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
-    pub(crate) async fn connect_socket(
-        &self,
-        spare_sockets: &Semaphore,
-        segment_size: SegmentSize,
-    ) -> io::Result<TcpStream> {
+    pub(crate) async fn connect_socket(&self, spare_sockets: &Semaphore) -> io::Result<TcpStream> {
         let (mut attempts, mut permits) = (JoinSet::new(), Vec::new());
         let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name does not resolve");
         for socket_address in self.resolve().await {
@@ -69,7 +65,7 @@ impl Address {
                     Err(_) => attempts.shutdown().await,
                 }
             }
-            attempts.spawn(connect_once(socket_address, segment_size));
+            attempts.spawn(connect_once(socket_address));
             if let Ok(Some(result)) = timeout(ATTEMPT_DELAY, attempts.join_next()).await {
                 match result? {
                     Ok(stream) => return Ok(stream),
@@ -110,6 +106,12 @@ impl Address {
     /// Makes the last result expire [`LOOKUP_INTERVAL`] after its lookup.
     pub(crate) fn reset_lookup_interval(&self) {
         self.host_name.lookup.send_modify(|lookup| lookup.doubling_count = 0);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn replace_doubling_count(&self, mut count: u32) -> u32 {
+        self.host_name.lookup.send_modify(|lookup| std::mem::swap(&mut lookup.doubling_count, &mut count));
+        count
     }
 
     /// Returns no address if the host name has never resolved.
@@ -187,9 +189,9 @@ fn interleave_families(mut socket_addresses: Vec<SocketAddr>) -> Vec<SocketAddr>
     socket_addresses
 }
 
-async fn connect_once(address: SocketAddr, segment_size: SegmentSize) -> io::Result<TcpStream> {
+async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    prepare_socket(SockRef::from(&socket), segment_size)?;
+    prepare_socket(SockRef::from(&socket))?;
     socket.connect(address).await
 }
 
@@ -237,10 +239,7 @@ mod tests {
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = create_address(&[listener.local_addr().unwrap()]);
-        timeout(TIMEOUT, address.connect_socket(&Semaphore::new(0), SegmentSize::Discovered))
-            .await
-            .unwrap()
-            .unwrap();
+        timeout(TIMEOUT, address.connect_socket(&Semaphore::new(0))).await.unwrap().unwrap();
     }
 
     #[tokio::test]
@@ -254,11 +253,7 @@ mod tests {
         let expected = listener.local_addr().unwrap();
         let address = create_address(&[full_listener.local_addr().unwrap(), expected]);
         for permit_count in [0, 1] {
-            let stream = timeout(
-                TIMEOUT,
-                address.connect_socket(&Semaphore::new(permit_count), SegmentSize::Discovered),
-            )
-            .await;
+            let stream = timeout(TIMEOUT, address.connect_socket(&Semaphore::new(permit_count))).await;
             assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), expected);
         }
     }

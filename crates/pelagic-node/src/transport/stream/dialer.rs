@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::address::Address;
 use super::lane::LaneContext;
 use super::router::Router;
-use super::socket::{SegmentSize, configure_socket};
+use super::socket::configure_socket;
 use crate::transport::error::TransportError;
 use crate::transport::limits::HANDSHAKE_TIMEOUT;
 use crate::transport::peers::{DialPlan, Direction};
@@ -58,13 +58,24 @@ impl Dialer {
         let disconnected_count = admitted_count.saturating_sub(context.connected_peers.count_peers());
         let stagger =
             Duration::from_micros(fastrand::u64(STAGGER_PER_PEER_US)) * disconnected_count.max(1) as u32;
+        let mut stall_changes = context.is_stalled.subscribe();
         loop {
-            let plan = self.poll_plan(address)?;
-            let dial_time = plan.backoff.compute_dial_time(context.limits, plan.has_demand, stagger);
+            let (plan, is_stalled) = (self.poll_plan(address)?, *stall_changes.borrow_and_update());
+            let dial_time =
+                plan.backoff.compute_dial_time(context.limits, plan.has_demand, is_stalled, stagger);
             if dial_time <= Instant::now() {
                 break;
             }
-            let _ = tokio::time::timeout_at(dial_time, self.plan_changed.notified()).await;
+            tokio::select! {
+                () = sleep_until(dial_time) => {}
+                () = self.plan_changed.notified() => {}
+                _ = stall_changes.changed() => {}
+            }
+        }
+        // A recovering validator has no open height, so only its connections show that it lacks a quorum.
+        let lacks_quorum = context.limits.is_full_mesh && 3 * disconnected_count > admitted_count;
+        if lacks_quorum || *stall_changes.borrow() {
+            address.reset_lookup_interval();
         }
         context.own_address.wait_until_checked().await;
         let stream = match Box::pin(self.connect_socket(address)).await? {
@@ -95,7 +106,7 @@ impl Dialer {
         let mut next_attempt = Instant::now();
         let context = &self.router.context;
         loop {
-            let DialPlan { has_demand, segment_size, address, backoff } = self.poll_plan(address)?;
+            let DialPlan { has_demand, address, backoff } = self.poll_plan(address)?;
             let attempt_limit =
                 if has_demand && backoff.has_network_failure() { MAX_CONCURRENT_ATTEMPTS } else { 1 };
             if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
@@ -106,7 +117,7 @@ impl Dialer {
                 {
                     attempts.spawn(async move {
                         let _permit = permit;
-                        timeout(CONNECT_TIMEOUT, address.connect_socket(&spare_sockets, segment_size)).await?
+                        timeout(CONNECT_TIMEOUT, address.connect_socket(&spare_sockets)).await?
                     });
                 }
             }
@@ -127,7 +138,7 @@ pub(crate) async fn open_session(
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    let attempt = address.connect_socket(&context.spare_sockets, SegmentSize::Conservative);
+    let attempt = address.connect_socket(&context.spare_sockets);
     run_handshake(
         context,
         timeout(connect_timeout, attempt).await.map_err(io::Error::from)??,

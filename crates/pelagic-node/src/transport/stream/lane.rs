@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pelagic_protocol::{Input, Lane, PeerId};
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use crate::telemetry::metrics::LaneMetrics;
@@ -28,6 +28,8 @@ pub(crate) struct LaneContext {
     pub(crate) limits: &'static LaneLimits,
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) own_address: Arc<OwnAddress>,
+    /// Whether an open height or log entry has needed a second retry.
+    pub(crate) is_stalled: watch::Sender<bool>,
     /// Polls the established connections.
     pub(crate) runtime: Handle,
     pub(crate) handshake_runtime: Handle,
@@ -62,8 +64,7 @@ impl LaneContext {
             tracing::warn!(
                 %peer,
                 address = address.map(tracing::field::display),
-                "a transfer stalled: the peer's host is down, or the path drops packets, perhaps only large ones; \
-                 the next connection uses small segments"
+                "a transfer stalled: the peer's host is down, or the path drops packets"
             );
         }
     }

@@ -119,8 +119,7 @@ fn handle_control(router: &Arc<Router>, peer: PeerId, control: Control) {
     }
 }
 
-/// Enforces `acknowledgement_timeout` where the kernel does not. The peer sees a reset, so whichever side dials next
-/// uses small segments.
+/// Enforces `acknowledgement_timeout` where the kernel does not.
 async fn abort_on_stall(
     context: &LaneContext,
     peer: PeerId,

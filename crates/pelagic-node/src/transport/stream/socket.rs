@@ -27,15 +27,6 @@ const TCP_INFO_SIZE: usize = offset_of!(tcp_info, tcpi_bytes_retrans) + size_of:
 sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; TCP_INFO_SIZE]);
 
-/// The largest segment of a connection. The dialer's choice applies to both directions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SegmentSize {
-    /// What the interfaces and path MTU discovery allow.
-    Discovered,
-    /// [`CONSERVATIVE_SEGMENT_SIZE`], which passes a path that drops larger packets without an ICMP error.
-    Conservative,
-}
-
 /// What the kernel knows about the data written to a socket.
 pub(crate) struct SendState {
     pub(crate) acknowledged_bytes: u64,
@@ -47,12 +38,11 @@ pub(crate) struct SendState {
 
 /// Sets the options that must precede TCP's own handshake. Accepted sockets inherit them from their listener.
 /// Returns whether the kernel has `TCP_RTO_MIN_US`, which Linux 6.15 added.
-pub(crate) fn prepare_socket(socket: SockRef<'_>, segment_size: SegmentSize) -> io::Result<bool> {
+pub(crate) fn prepare_socket(socket: SockRef<'_>) -> io::Result<bool> {
     // Each step of a handshake acknowledges the preceding one, instead of a packet of its own doing so.
     socket.set_tcp_quickack(false)?;
-    if segment_size == SegmentSize::Conservative {
-        socket.set_tcp_mss(CONSERVATIVE_SEGMENT_SIZE)?;
-    }
+    // Some paths drop larger packets without an ICMP error.
+    socket.set_tcp_mss(CONSERVATIVE_SEGMENT_SIZE)?;
     Ok(setsockopt(&*socket, MinRetransmissionTimeout, &MIN_RETRANSMISSION_TIMEOUT_US).is_ok())
 }
 
