@@ -48,7 +48,7 @@ fn start_servers() -> (TestChain, Origin, Proxy) {
     let chain = TestChain::new(1, 400);
     let origin =
         Origin::start_with(&chain.anchor, |config| config.min_height_timeout = Duration::from_millis(10));
-    origin.publish_certificates(&chain.sign_range(1..=9));
+    origin.publish_synced_certificates(&chain.sign_range(1..=9));
     let nginx = Proxy(Nginx::start(&[&origin.url]));
     (chain, origin, nginx)
 }
@@ -94,7 +94,7 @@ fn caches_no_answer_that_the_end_of_a_stall_changes() {
         assert_eq!((nginx.fetch_path(path).status, has_height_10(path)), (status, false), "{path}");
     }
     assert!(!has_height_10("/v1/certificates/latest"));
-    origin.publish_certificates(&chain.sign_range(10..=10));
+    origin.publish_synced_certificates(&chain.sign_range(10..=10));
     for (path, _) in paths {
         assert!(has_height_10(path), "{path}");
     }
@@ -111,7 +111,7 @@ fn forwards_each_event_without_buffering() {
     let lines = BufReader::new(curl.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     let mut event_ids = lines.filter(|line| line.starts_with("id: "));
     for height in 10..=12 {
-        origin.publish_certificates(&chain.sign_range(height..=height));
+        origin.publish_synced_certificates(&chain.sign_range(height..=height));
         assert_eq!(event_ids.next(), Some(format!("id: {height}")));
     }
 }
@@ -122,7 +122,7 @@ fn uses_the_second_relay_while_the_first_is_behind_or_stopped() {
     let chain = TestChain::new(1, 4);
     let [behind, healthy] = [(); 2].map(|()| Origin::start(&chain.anchor));
     behind.server.set_ready(false);
-    healthy.publish_certificates(&chain.sign_range(1..=3));
+    healthy.publish_synced_certificates(&chain.sign_range(1..=3));
     let nginx = Proxy(Nginx::start(&[&behind.url, &healthy.url]));
     // nginx alternates between the relays, so four requests start at both.
     let fetch_statuses = |path| [(); 4].map(|()| nginx.fetch_path(path).status);

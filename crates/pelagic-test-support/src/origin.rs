@@ -69,6 +69,12 @@ impl Origin {
         Self { url: format!("http://{}", server.get_local_address()), server, history, directory }
     }
 
+    /// Like [`Self::publish_certificates`], but syncs first, as a relay does. No request then waits for the disk.
+    pub fn publish_synced_certificates(&self, certificates: &[FinalCertificate]) {
+        self.history.insert(certificates).and_then(|()| self.history.sync()).unwrap();
+        self.publish_certificates(&[]);
+    }
+
     /// Stores `certificates`, and publishes the highest stored height.
     pub fn publish_certificates(&self, certificates: &[FinalCertificate]) {
         self.history.insert(certificates).unwrap();

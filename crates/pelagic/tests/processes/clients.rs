@@ -143,6 +143,7 @@ fn commands_name_an_empty_root_store() {
 fn commands_reach_a_server_through_nginx_only_with_a_trusted_certificate() {
     let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
     let (chain, origin) = start_origin(&workspace, 3);
+    origin.history.sync().unwrap();
     let nginx = Nginx::start(&[&origin.url]);
     let build_command = |arguments: &str, url: &str| -> Command {
         let mut command = workspace.build_command(&format!("{arguments} {url} --anchor anchor.json"));
