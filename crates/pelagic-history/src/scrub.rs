@@ -18,6 +18,8 @@ const PASS_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Scrubber {
     next_height: Option<u64>,
+    /// The highest height at the start of this pass. A pass that followed the chain's tip would never end.
+    last_height: Option<u64>,
     pass_start: Option<Instant>,
 }
 
@@ -37,10 +39,11 @@ impl Scrubber {
             let random_number = getrandom::u64().expect("the operating system supplies entropy");
             lowest.start() + random_number % (highest.end() - lowest.start() + 1)
         });
-        let Some(range) = ranges.iter().find(|range| *range.end() >= next_height) else {
+        let is_in_pass = next_height <= *self.last_height.get_or_insert(*highest.end());
+        let Some(range) = ranges.iter().find(|range| is_in_pass && *range.end() >= next_height) else {
             let pass_start =
                 self.pass_start.map_or(start, |pass_start| start.max(pass_start + PASS_INTERVAL));
-            (self.next_height, self.pass_start) = (Some(0), Some(pass_start));
+            *self = Self { next_height: Some(0), last_height: None, pass_start: Some(pass_start) };
             return Ok(pass_start - start);
         };
         let first = next_height.max(*range.start());

@@ -221,6 +221,20 @@ fn scrub_finds_records_that_nothing_reads() {
 }
 
 #[test]
+fn scrub_returns_to_old_records_while_the_chain_grows() {
+    let fixture = Fixture::new();
+    let (history, mut scrubber) = (fixture.open_with_synced_heights(1..=100), Scrubber::default());
+    for height in 101..=110 {
+        if height == 105 {
+            fixture.flip_bits(1, &[1]);
+        }
+        history.insert(&[fixture.chain.sign_height(height)]).unwrap();
+        scrubber.scrub_records(&history).unwrap();
+    }
+    assert_eq!(history.get_gaps(110), [1..=1]);
+}
+
+#[test]
 fn read_only_history_reports_zeroed_and_truncated_records_and_changes_no_file() {
     let fixture = Fixture::new();
     drop(fixture.open_with_synced_heights(1..=120));

@@ -252,6 +252,18 @@ fn converts_an_unpadded_journal_and_never_resumes_it() {
 }
 
 #[test]
+fn refuses_to_convert_an_unpadded_journal_with_an_unreadable_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut content = frames::encode_frame(6, 0, b"\x04\0\0\0vote");
+    content.resize(INITIAL_FILE_SIZE, 0);
+    let verdicts = [[true, true], [false, true], [true, false]].map(|[first, second]| {
+        let files = [(content.clone(), first), (vec![0; INITIAL_FILE_SIZE], second)];
+        Journal::decode_files(directory.path(), files).is_ok()
+    });
+    assert_eq!(verdicts, [true, false, false]);
+}
+
+#[test]
 fn repair_rewrites_only_a_damaged_journal() {
     let (directory, _) = create_journal(&COMMITS);
     let journal = parking_lot::Mutex::new(Journal::open(directory.path()).unwrap().0);
