@@ -4,12 +4,18 @@
 use std::time::Duration;
 
 use super::MAX_RATE;
+use super::plan::Demand;
 
 /// About the time in which the median queueing delay reflects a change.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The bounds on one multiplicative decrease.
 const DECREASE_RANGE: (f64, f64) = (0.25, 0.9);
 const INCREASE: f64 = 1.25;
+/// The increase between the downloads of ceremonies that have congested the link. An idle link has no queue at any
+/// limit, so the usual one would let the next downloads fill it again.
+const IDLE_INCREASE: f64 = 1.01;
+/// Below this many bytes per second, the usual increase always applies, so that small items stay quick.
+const MIN_HELD_RATE: f64 = 16e3;
 
 /// Its rates are in bytes per second.
 pub(super) struct Brake {
@@ -18,11 +24,25 @@ pub(super) struct Brake {
     min_rate: f64,
     update_at: Duration,
     throttled_at: Option<Duration>,
+    demand: Demand,
+    /// Whether a ceremony has caused a decrease since the limit was last at its maximum.
+    was_congested_by_ceremony: bool,
 }
 
 impl Brake {
     pub fn new(min_rate: f64) -> Self {
-        Self { rate_limit: MAX_RATE, min_rate, update_at: Duration::ZERO, throttled_at: None }
+        Self {
+            rate_limit: MAX_RATE,
+            min_rate,
+            update_at: Duration::ZERO,
+            throttled_at: None,
+            demand: Demand::Other,
+            was_congested_by_ceremony: false,
+        }
+    }
+
+    pub fn set_demand(&mut self, demand: Demand) {
+        self.demand = demand;
     }
 
     pub fn limit_rate(&self, planned_rate: f64) -> f64 {
@@ -43,12 +63,19 @@ impl Brake {
             return;
         }
         let rate_limit = if delay_ratio > 1.0 {
+            self.was_congested_by_ceremony |= self.demand == Demand::Ceremony;
             self.limit_rate(planned_rate)
                 * delay_ratio.sqrt().recip().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1)
+        } else if self.was_congested_by_ceremony
+            && self.demand == Demand::Idle
+            && self.rate_limit >= MIN_HELD_RATE
+        {
+            self.rate_limit * IDLE_INCREASE
         } else {
             self.rate_limit * INCREASE
         };
         let rate_limit = rate_limit.clamp(self.min_rate, MAX_RATE);
+        self.was_congested_by_ceremony &= rate_limit < MAX_RATE;
         if rate_limit != self.rate_limit {
             (self.rate_limit, self.update_at) = (rate_limit, now + UPDATE_INTERVAL);
         }
@@ -84,5 +111,25 @@ mod tests {
         assert_eq!(brake.limit_rate(4000.0), 4000.0);
         brake.record_delay(Duration::ZERO, 1000.0, 4.0);
         assert_eq!(brake.limit_rate(4000.0), 500.0);
+    }
+
+    #[test]
+    fn limit_that_a_ceremony_has_lowered_recovers_quickly_only_in_use() {
+        for (congested_demand, later_demand, is_recovery_expected) in [
+            (Demand::Ceremony, Demand::Idle, false),
+            (Demand::Ceremony, Demand::Ceremony, true),
+            (Demand::Ceremony, Demand::Other, true),
+            (Demand::Idle, Demand::Idle, true),
+            (Demand::Other, Demand::Idle, true),
+        ] {
+            let mut brake = Brake::new(2e3);
+            brake.set_demand(congested_demand);
+            brake.record_delay(Duration::ZERO, 64e3, 4.0);
+            brake.set_demand(later_demand);
+            (1..20).for_each(|step| brake.record_delay(UPDATE_INTERVAL * step, 64e3, 0.0));
+            assert_eq!(brake.limit_rate(64e3) == 64e3, is_recovery_expected);
+            (20..600).for_each(|step| brake.record_delay(UPDATE_INTERVAL * step, 64e3, 0.0));
+            assert_eq!(brake.limit_rate(MAX_RATE), MAX_RATE);
+        }
     }
 }

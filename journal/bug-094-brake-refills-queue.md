@@ -1,0 +1,33 @@
+# The brake recovered on an idle link, and the next downloads refilled the queue
+
+**Found by.** Full-size runs and the seed search; a model testing the transport reproduced it on one machine.
+
+**Symptom.** With 22 members on links of 1.3 Mbit/s and epochs of 40 heights, p99 was 2.6 s, and the epochs still
+carried over.
+
+**Cause.** The limit rose by a quarter every 500 ms without a queue, also while nothing used it. The next ceremony then
+requested seconds of data at once. So does the first one, before the brake has any sample.
+
+**Fix.** After a ceremony has congested the link, the limit rises by only 1% per update until downloads use it again,
+from 16 kB/s up. The table has the late heights of 240 on those links in the simulator, as means of five or ten seeds.
+
+| option | late | highest latency | p99 of real processes |
+| --- | --- | --- | --- |
+| before | 34.9 | 5.0 s | 2,643 ms |
+| **the slow idle increase** | 8.8 | 4.7 s | 2,234 ms |
+| a window of bytes in flight that starts at 32 KiB and grows with each response | 19.1 | 3.1 s | 1,996 ms |
+| that from 16 KiB, which also limits uploads | 10.4 | 2.9 s | |
+| that, with no idle increase at all | 0 | 1.8 s | |
+| a window from 16 KiB for downloads, with the slow idle increase | 1.4 | 2.0 s | 1,395 to 1,671 ms |
+
+The window was rejected in this form. With it, `late_responses_do_not_delay_a_handoff` failed by 1 ms, and 20 s of
+downloads with long batching took 27 s. Its growth should depend less on responses, and it needs a run with 400 members.
+
+With four members per link of 1.47 Mbit/s, as in overload seed 122, the late heights of 500 fell from 5.0 to 0 in ten
+seeds. `small-handoff` takes 33.9 s instead of 35.0. Overload seeds 0 to 299 have the same mean of late heights and
+handoffs as before.
+
+**Test.** `limit_that_a_ceremony_has_lowered_recovers_quickly_only_in_use`.
+
+**Still open.** The first ceremony on such links, and one after several idle minutes.
+`handoffs_that_the_links_cannot_carry_keep_finality_within_its_limit` is expected to fail.
