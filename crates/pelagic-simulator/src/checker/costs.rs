@@ -12,6 +12,7 @@ use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Requ
 use pelagic_protocol::{Effect, Event, Hash, JobQueue};
 
 use crate::cluster::Cluster;
+use crate::parameters::Parameters;
 
 /// Beside the encryption, a dealing, a completion and a draft together have at most the first number of bytes, plus
 /// the second per member.
@@ -30,6 +31,8 @@ struct Account {
     requests: BTreeSet<(usize, Request)>,
     downloaded: BTreeSet<Request>,
     downloaded_size: usize,
+    /// The same without any second copy.
+    distinct_size: usize,
     requested_drafts: BTreeSet<Hash>,
     job_count: usize,
     stored_sharing_count: usize,
@@ -126,9 +129,11 @@ impl Costs {
                         }
                         cluster.add_to_counter("ceremony_bytes", payload.len() as u64);
                         // A network that loses or delays responses causes any number of copies.
-                        if account.downloaded.insert(*request) || cluster.parameters.is_synchronous {
+                        let is_new = account.downloaded.insert(*request);
+                        if is_new || cluster.parameters.is_synchronous {
                             account.downloaded_size += payload.len();
                         }
+                        account.distinct_size += if is_new { payload.len() } else { 0 };
                     });
                 }
             }
@@ -147,11 +152,18 @@ impl Costs {
         let fault_bound = cluster.genesis.committee.get_weak_quorum() - 1;
         let item_size =
             compute_encryption_size(Format::V2, fault_bound) + ITEM_SIZE.0 + ITEM_SIZE.1 * member_count;
+        // The bound on all bytes allows for every draft that a coalition may add, and so would miss a doubled download.
+        let Parameters { hardware, loss_probability, regional_loss_probability, .. } = cluster.parameters;
+        let is_reliable = hardware.is_none()
+            && loss_probability + regional_loss_probability.unwrap_or(0.0) == 0.0
+            && !cluster.nodes.iter().any(|node| node.is_dishonest());
+        let max_copied_size = if is_reliable { item_size.max(account.distinct_size / 2) } else { usize::MAX };
         for (name, cost, limit) in [
             ("drafts", account.requested_drafts.len(), draft_count),
             // The draft that the member would build itself needs no tier.
             ("stored sharings", account.stored_sharing_count, draft_count + 1),
             ("bytes", account.downloaded_size, item_count * item_size),
+            ("copied bytes", account.downloaded_size - account.distinct_size, max_copied_size),
             ("jobs", account.job_count, JOB_COUNTS.0 + JOB_COUNTS.1 * item_count),
         ] {
             assert!(

@@ -16,7 +16,7 @@ use pelagic_devnet::{
     plan::{Plan, format_validator_name},
 };
 
-use crate::scenario::Scenario;
+use crate::scenario::{Action, Scenario};
 
 /// The ports from the base port on that are reserved for relays.
 const RELAY_PORT_COUNT: u16 = 8;
@@ -54,7 +54,7 @@ pub struct Server {
     pub url: String,
     /// Its validator number; `None` for a relay.
     pub validator: Option<u32>,
-    /// Some fault of the scenario can affect it.
+    /// Some fault of the scenario can affect it. Lost datagrams must not, so subscribers still follow it.
     pub is_fault_target: bool,
 }
 
@@ -148,7 +148,9 @@ fn describe_validators(plan: &Plan, scenario: &Scenario) -> Vec<Server> {
         let (address, port) = (&plan.get_host(validator).address, plan.get_ports(validator).client);
         scenario.get_behavior(index).is_none().then(|| Server {
             validator: Some(validator),
-            is_fault_target: scenario.iterate_faults(index).next().is_some(),
+            is_fault_target: scenario
+                .iterate_faults(index)
+                .any(|fault| !matches!(fault.action, Action::PacketLoss { only_datagrams: true, .. })),
             ..describe_server(format_validator_name(validator), address, port)
         })
     };
