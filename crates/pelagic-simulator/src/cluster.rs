@@ -41,6 +41,12 @@ impl Cluster<'_> {
             >= committee.get_quorum()
     }
 
+    /// Returns whether node `index` is faulty, and cannot become correct again.
+    pub fn is_permanently_faulty(&self, index: usize) -> bool {
+        let node = &self.nodes[index];
+        node.is_dishonest() || node.is_faulty() && self.parameters.disk_losses.is_empty()
+    }
+
     pub fn increment_counter(&self, name: &'static str) {
         self.add_to_counter(name, 1);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use crate::cluster::Cluster;
-use crate::disk::Contents;
+use crate::disk::{Contents, PublicFile};
 use crate::parameters::{choose_item, draw_duration};
 use crate::plan::Role;
 
@@ -30,6 +30,12 @@ pub(crate) enum Fault {
     },
     /// Corrupts one public file of this stopped node, which does not count toward `f`.
     Corruption(usize),
+    /// Corrupts or deletes a public file of a running node, which does not count toward `f`.
+    Damage {
+        index: usize,
+        file: PublicFile,
+        is_deletion: bool,
+    },
     /// Rolls the disk of a stopped node back to a backup, or wipes it.
     DiskLoss {
         index: usize,

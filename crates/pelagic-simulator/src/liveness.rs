@@ -47,6 +47,7 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
         if simulation.parameters.hardware.is_none() {
             check_latency_percentile(&mut simulation, (0, 0));
         }
+        check_restoration(&mut simulation);
         check_convergence(&mut simulation);
     } else {
         borrow_cluster!(simulation).increment_counter("excused_stalls");
@@ -115,6 +116,24 @@ fn is_fault_bound_exceeded(simulation: &Simulation) -> bool {
         .get_committees()
         .iter()
         .any(|committee| simulation.nodes.count_faulty_members(committee) >= committee.get_weak_quorum())
+}
+
+/// Requires every honest member to report that it is restored, or to leave the committee, while the chain runs.
+fn check_restoration(simulation: &mut Simulation) {
+    let mut indices = simulation.nodes.list_indices(|node| !node.is_dishonest());
+    let deadline =
+        simulation.now + PROGRESS_TIMEOUT + PROGRESS_WINDOW_COUNT * simulation.genesis.schedule.phase_window;
+    loop {
+        let members = simulation.list_members(simulation.checker.get_log().get_newest_committee());
+        indices.retain(|index| members.contains(index) && !simulation.nodes[*index].is_restored());
+        let Some(&index) = indices.first() else { return };
+        if simulation.now >= deadline {
+            trace_nodes(simulation);
+            let deficits = simulation.nodes[index].get_status().map(|status| status.symptoms.deficits);
+            panic!("liveness: node {index} is never restored, and has the deficits {deficits:?}");
+        }
+        simulation.advance_time(Duration::from_millis(50));
+    }
 }
 
 /// Stops the chain, and requires every honest node to catch up, backfill, erase and, if it has left, retire.

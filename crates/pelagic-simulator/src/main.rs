@@ -183,6 +183,7 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
                 Parameters { is_tracing: arguments.trace.is_some(), ..attack.draw_parameters(seed) };
             if arguments.no_corruption {
                 (parameters.corruption_probability, parameters.corrupts_shadows) = (0.0, false);
+                parameters.damage_probability = 0.0;
             }
             let Ok(outcome) = panic::catch_unwind(|| run_seed(parameters)) else {
                 failure_count.fetch_add(1, Ordering::Relaxed);

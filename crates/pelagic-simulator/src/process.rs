@@ -19,6 +19,8 @@ pub(crate) struct Process {
     pub crash_countdown: Option<u32>,
     /// The height that it serves to clients.
     pub published_height: Option<u64>,
+    /// Each height whose synced record a fault has corrupted since the start, and the highest certified height then.
+    pub damaged_heights: BTreeMap<u64, u64>,
     id: ProcessId,
     validator: Box<dyn StateMachine>,
     started_at: Duration,
@@ -36,6 +38,7 @@ impl Process {
             paused_until: Duration::ZERO,
             crash_countdown: None,
             published_height: None,
+            damaged_heights: BTreeMap::new(),
             id,
             validator,
             started_at,

@@ -74,14 +74,33 @@ fn draw_valid_roster(
             Some(index) if scheduler.rng.bool() => index,
             _ => add_joiner(scheduler, nodes, log.get_anchor().cloned()),
         };
-        members[0] =
-            scheduler.rng.choice(list_admissible_identities(&nodes[index], log)).unwrap_or_else(|| {
-                renew_identity(scheduler, &mut nodes[index], log.get_newest_log());
-                nodes[index].identity.clone()
-            });
+        members[0] = draw_joiner_identity(scheduler, nodes, log, index);
         scheduler.rng.shuffle(&mut members);
     }
     Arc::new(Committee::new(members).expect("generated identities are valid"))
+}
+
+/// Returns the identity with which a roster adds node `index`. One whose initial key is lost makes a restored node
+/// faulty again, so it is drawn only while fewer than `f` nodes are.
+fn draw_joiner_identity(
+    scheduler: &mut Scheduler,
+    nodes: &mut Nodes,
+    log: &ControlLog,
+    index: usize,
+) -> PublicIdentity {
+    let can_be_faulty = nodes[index].is_faulty() || nodes.can_add_fault(log.get_newest_committee());
+    let node = &mut nodes[index];
+    let is_lost = |identity: &PublicIdentity| node.lost_identities.contains(identity);
+    let mut identities = list_admissible_identities(node, log);
+    identities.retain(|identity| can_be_faulty || !is_lost(identity));
+    let Some(identity) = scheduler.rng.choice(identities) else {
+        renew_identity(scheduler, node, log.get_newest_log());
+        return node.identity.clone();
+    };
+    if is_lost(&identity) {
+        (node.has_lost_disk, node.unknown_roster_epoch) = (true, Some(log.get_newest_log()));
+    }
+    identity
 }
 
 /// Returns a roster that must not follow the newest committee.

@@ -64,6 +64,12 @@ impl Journal {
         replaced.iter().any(|(instance, _)| !self.instances.contains_key(instance))
     }
 
+    /// Replaces the journal of node `index` by `records`, and keeps its earlier votes.
+    pub fn reset_records(&mut self, index: usize, records: &[Record]) {
+        *self = Self { last_votes: std::mem::take(&mut self.last_votes), ..Self::default() };
+        self.check_write(index, records, false);
+    }
+
     /// Takes note that the node has voted for, or locked on, `vote`.
     pub fn record_vote(&mut self, vote: Vote) {
         self.last_votes.insert(vote.instance, vote);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use pelagic_crypto::sha256::Sha256;
-use pelagic_dkg::{DecryptionKey, ShareSources};
+use pelagic_dkg::ShareSources;
 use pelagic_protocol::types::entry::compute_ceremony_hash;
 use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::types::record::Record;
@@ -12,7 +12,7 @@ use pelagic_protocol::{Bytes, CeremonyKind, Hash, SecretName};
 use super::control_log::{Activation, ControlLog};
 use crate::cluster::Cluster;
 use crate::disk::{Change, Disk};
-use crate::node::Node;
+use crate::node::{Node, parse_key};
 
 #[derive(Default)]
 pub(super) struct Secrets {
@@ -172,8 +172,4 @@ pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<Stri
         Some(SecretName::DealerSeed(_)) | None => true,
     });
     obsolete.map(|(name, _)| name.clone())
-}
-
-fn parse_key(secret: &[u8]) -> Option<DecryptionKey> {
-    DecryptionKey::from_bytes(secret.try_into().ok()?)
 }

@@ -67,3 +67,12 @@ fn agreement_rules_never_certify_two_forks() {
         assert!(explore_states(configuration).expect("P1 holds") > 100_000);
     }
 }
+
+#[test]
+fn successive_disk_losses_keep_every_invariant() {
+    let totals = run_seeds([34, 35, 36]);
+    for name in ["disk_wipes", "disk_rollbacks", "removed_secrets", "removed_journals", "damaged_files"] {
+        assert!(totals.contains_key(name), "no seed has {name}");
+    }
+    assert!(totals["restorations"] > 3, "no loss followed a restoration");
+}
