@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{SecretName, State};
+use pelagic_protocol::{EpochReport, SecretName, State, read_epoch_report};
 
 use crate::cluster::{Statistics, trace};
 use crate::node::Node;
@@ -140,7 +140,9 @@ fn check_restoration(simulation: &mut Simulation) {
 fn check_convergence(simulation: &mut Simulation) {
     simulation.parameters.max_backlog = 0;
     let find_defect = |simulation: &Simulation| {
-        (0..simulation.nodes.len()).find_map(|index| find_node_defect(simulation, index))
+        (0..simulation.nodes.len())
+            .find_map(|index| find_node_defect(simulation, index))
+            .or_else(|| find_divergence(simulation))
     };
     for _ in 0..CONVERGENCE_TIMEOUT_SECONDS * 4 {
         if find_defect(simulation).is_none() {
@@ -176,6 +178,56 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
     let state = node.get_status()?.state;
     (state != State::Retired && has_left(simulation, node, final_height))
         .then(|| format!("liveness: the leaver {index} is {state:?}; expected Retired"))
+}
+
+/// The public answers that depend only on the final heights and the control logs.
+#[derive(Debug, PartialEq)]
+struct Answers {
+    epoch: u64,
+    sealed_epoch: Option<u64>,
+    carried_over: bool,
+    report: Option<EpochReport>,
+}
+
+fn read_answers(simulation: &Simulation, node: &Node) -> Option<Answers> {
+    let status = node.get_status()?;
+    let mut report = read_epoch_report(&node.disk, &simulation.genesis.schedule, status.epoch).ok().flatten();
+    // These include the complaints that only this node has received.
+    for ceremony in report.iter_mut().flat_map(|report| &mut report.ceremonies) {
+        ceremony.disqualifications.clear();
+    }
+    Some(Answers {
+        epoch: status.epoch,
+        sealed_epoch: status.sealed_epoch,
+        carried_over: status.carried_over,
+        report,
+    })
+}
+
+/// Returns a difference between the honest members of the next height that a restart or a jump has left.
+fn find_divergence(simulation: &Simulation) -> Option<String> {
+    let epoch = simulation.genesis.schedule.compute_epoch(simulation.get_final_height()? + 1);
+    let mut members = simulation.list_members(simulation.get_committee(epoch)?);
+    members.retain(|&index| {
+        !simulation.nodes[index].is_dishonest() && !simulation.nodes[index].is_decommissioned
+    });
+    let expected = read_answers(simulation, &simulation.nodes[members[0]]);
+    members.iter().find_map(|&index| {
+        let node = &simulation.nodes[index];
+        let answers = read_answers(simulation, node);
+        if answers != expected {
+            return Some(format!(
+                "replay: node {index} has {answers:?}, but node {} has {expected:?}",
+                members[0]
+            ));
+        }
+        let missing = simulation.checker.get_log().get_live_activations().iter().find(|activation| {
+            !node.is_faulty()
+                && activation.receivers.find_index(&node.get_peer()).is_some()
+                && !node.disk.lock_contents().secrets.contains_key(&activation.get_share_name())
+        })?;
+        Some(format!("replay: node {index} never derived {}", missing.get_share_name()))
+    })
 }
 
 /// Returns whether `node` was a member only before the epoch of `final_height`, is in no pending roster, and has no
