@@ -12,3 +12,6 @@ it still reports the height in memory, and says `recovering` after a start.
 **Tests.** `reports_only_a_final_height_that_the_history_has_synced`.
 
 **Cost.** A chain node that polls this route causes one history sync per height, on a thread of low priority.
+
+**A wrong first fix.** After a jump it reported the highest synced height, which was below that of `/v1/status`. A model testing the fix
+found that. The answer is now 503 until the first certificate is stored.

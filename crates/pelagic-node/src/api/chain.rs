@@ -118,6 +118,12 @@ fn create_parameter_error(message: &str) -> ApiError {
     ApiError::new(StatusCode::BAD_REQUEST, "invalid_parameter", message)
 }
 
+fn create_history_error(height: u64) -> ApiError {
+    let message =
+        format!("height {height} is final, but its certificate is still being fetched; retry later");
+    ApiError::unavailable("history_unavailable", message)
+}
+
 fn parse_epoch(text: &str) -> Result<u64, ApiError> {
     text.parse().map_err(|_| create_parameter_error("epoch is not an unsigned 64-bit integer"))
 }
@@ -234,7 +240,11 @@ impl ChainApi {
             history.sync()?;
             Ok::<_, NodeError>(history.get_highest_synced_height())
         };
-        let final_height = final_height.min(self.rosters.access_disk(sync_history).await?);
+        if let Some(height) = final_height
+            && self.rosters.access_disk(sync_history).await? < final_height
+        {
+            return Err(create_history_error(height));
+        }
         Ok(json!({"final_height": final_height, "blocks": blocks}))
     }
 
@@ -271,11 +281,7 @@ impl ChainApi {
             read_stored_certificate(directory, height).map_err(NodeError::Storage)
         };
         let stored = self.rosters.access_disk(read_certificate).await?;
-        stored.ok_or_else(|| {
-            let message =
-                format!("height {height} is final, but its certificate is still being fetched; retry later");
-            ApiError::unavailable("history_unavailable", message)
-        })
+        stored.ok_or_else(|| create_history_error(height))
     }
 
     async fn check_candidates(&self, epoch: &str, body: Incoming) -> Result<Value, ApiError> {

@@ -279,6 +279,8 @@ fn reports_only_a_final_height_that_the_history_has_synced() {
     let (member, node) = (&network.members[0], start_with_height(&network, &chain, 1));
     // A jump has raised the final height, and has stored nothing yet.
     node.lock_script().final_height = Some(200);
+    assert_error(member.call_chain_api("GET", "/v1/blocks", ""), 503, "history_unavailable", "height 200");
+    node.lock_script().final_height = Some(1);
     assert_eq!(member.call_chain_api("GET", "/v1/blocks", "").1["final_height"], 1);
     drop(node);
     let history =

@@ -71,7 +71,7 @@ impl Blocks {
     }
 
     /// Adds `block` without any check, as when it was accepted before a restart. It replaces a block or an orphan with
-    /// its hash, and restores the descendants that such an orphan has ruled out.
+    /// its hash, whose descendants are then no longer ruled out.
     pub fn insert_block(&mut self, block: Block) {
         let siblings = self.by_height.entry(Height(block.height)).or_insert_with(|| Vec::with_capacity(1));
         match siblings.iter_mut().find(|sibling| sibling.block_hash == block.block_hash) {
@@ -79,7 +79,7 @@ impl Blocks {
             None => siblings.push(block),
         }
         if self.remove_orphan(&block) {
-            self.restore_children(Height(block.height), block.block_hash);
+            self.forget_descendants(Height(block.height), block.block_hash);
         }
     }
 
@@ -101,13 +101,13 @@ impl Blocks {
     }
 
     /// Removes the blocks at final heights, and the branches and rounds that those have ruled out. A branch that only a
-    /// mistaken version of the final block had ruled out is restored.
+    /// mistaken version of the final block had ruled out may be submitted again.
     pub fn prune_blocks(&mut self, ledger: &Ledger) {
         let final_height = ledger.get_final_height();
         self.by_height = self.by_height.split_off(&(final_height + 1));
         self.orphans.retain(|orphan| orphan.block.height > final_height.0);
         if let Some(value) = ledger.find_certified_value(final_height) {
-            self.restore_children(final_height, value.hash);
+            self.forget_descendants(final_height, value.hash);
         }
         for block in Vec::from_iter(self.iterate_blocks().copied()) {
             if let Some(orphan) = self.find_lost_branch(ledger, block).or(find_low_round(ledger, block)) {
@@ -207,17 +207,14 @@ impl Blocks {
             .position(|orphan| (orphan.block.height, orphan.block.block_hash) == (height.0, hash))
     }
 
-    /// Holds the orphans again that descend from the viable block `hash` at `height`, as far as the limit of a height allows.
-    fn restore_children(&mut self, height: Height, hash: Hash) {
-        let blocks = self.orphans.iter().rev().map(|orphan| orphan.block);
+    /// Forgets the orphans that descend from the viable block `hash` at `height`. They may be mistaken too, so only a
+    /// new submission makes one a candidate.
+    fn forget_descendants(&mut self, height: Height, hash: Hash) {
+        let blocks = self.orphans.iter().map(|orphan| orphan.block);
         let is_child = |block: &Block| (Height(block.height) - 1, block.parent_hash) == (height, hash);
         for child in Vec::from_iter(blocks.filter(is_child)) {
-            if self.get_blocks(Height(child.height)).len() < self.limits.max_blocks_per_height {
-                self.insert_block(child);
-            } else {
-                self.remove_orphan(&child);
-                self.restore_children(Height(child.height), child.block_hash);
-            }
+            self.remove_orphan(&child);
+            self.forget_descendants(Height(child.height), child.block_hash);
         }
     }
 

@@ -91,7 +91,7 @@ fn correction_of_a_block_with_a_vote_is_reported_as_contested() {
 }
 
 #[test]
-fn descendants_of_a_mistaken_block_are_held_once_its_correct_version_is_final() {
+fn descendants_of_a_mistaken_block_are_accepted_once_its_correct_version_is_final() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     let blocks = create_branch(&simulation, 2, 1, 4);
     for block in [Block { parent_hash: Bytes([9; 32]), ..blocks[0] }, blocks[1], blocks[2]] {
@@ -103,10 +103,26 @@ fn descendants_of_a_mistaken_block_are_held_once_its_correct_version_is_final() 
     );
     assert!(!is_ruled_out(&mut simulation, 0, blocks[3]));
     simulation.crash_node(3);
-    for index in 1..3 {
+    for index in 0..3 {
         blocks.iter().for_each(|block| _ = simulation.submit_block(index, *block).unwrap());
     }
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() == Some(6)));
+}
+
+#[test]
+fn correction_makes_no_ruled_out_descendant_a_candidate() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let blocks = create_branch(&simulation, 2, 1, 2);
+    for index in 0..4 {
+        for block in
+            [Block { parent_hash: Bytes([9; 32]), ..blocks[0] }, Block { round: u64::MAX, ..blocks[1] }]
+        {
+            assert!(is_ruled_out(&mut simulation, index, block));
+        }
+        assert!(!is_ruled_out(&mut simulation, index, blocks[0]));
+    }
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!(simulation.get_final_height(), Some(3));
 }
 
 #[test]
@@ -201,11 +217,11 @@ fn roster_of_an_ended_epoch_is_left_to_the_history() {
 fn correction_that_precedes_every_quorum_becomes_final() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     let correct = create_branch(&simulation, 2, 1, 1)[0];
-    simulation.set_message_filter(|_| false);
     (0..3)
         .for_each(|index| _ = simulation.submit_block(index, Block { round: 1_000_000, ..correct }).unwrap());
+    // The members vote, but no message arrives yet.
+    simulation.advance_time(Duration::from_micros(1));
     (0..4).for_each(|index| _ = simulation.submit_block(index, correct).unwrap());
-    simulation.set_message_filter(|_| true);
     assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[0].read_certificate(3).is_some()));
     assert_eq!(
         simulation.nodes[0].read_certificate(3).unwrap().body.round,
