@@ -175,7 +175,7 @@ pub enum CeremonyStep {
 pub enum RosterError {
     #[error(transparent)]
     Invalid(#[from] CommitteeError),
-    #[error("the committee of epoch {epoch} is already fixed, with other members")]
+    #[error("the committee of epoch {epoch} is already fixed, with other members or identities")]
     AlreadyFixed { epoch: u64 },
     /// Only a certificate in the history can tell whether the members are the same. Retryable while there is none.
     #[error("epoch {epoch} has ended, and its certificates are still being fetched; retry later")]

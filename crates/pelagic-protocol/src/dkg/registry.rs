@@ -264,8 +264,10 @@ mod tests {
         let (fixture, mut registry) = (Fixture::new(4), Registry::default());
         let mut context = fixture.create_context(0);
         let log = fixture.create_log(&context, &MemoryStore::default());
-        let (plan, window) =
-            (poll_open_plan(&mut context, &log, Height(70), false).unwrap(), context.get_phase_window());
+        let (plan, window) = (
+            poll_open_plan(&mut context, &log, Height(70), false, Duration::ZERO).unwrap(),
+            context.get_phase_window(),
+        );
         let registration = create_fake_registration(false);
         let registrations = (0..3).map(|index| {
             (

@@ -197,8 +197,20 @@ impl AppliedLog {
             _ => None,
         };
         if let Some(committee) = fixed {
-            let is_same = committee.get_root() == roster.get_root();
-            return if is_same { Ok(false) } else { Err(RosterError::AlreadyFixed { epoch }) };
+            if committee.get_root() != roster.get_root() {
+                return Err(RosterError::AlreadyFixed { epoch });
+            }
+            match (handoff, self.find_epoch(sealing_log)) {
+                _ if epoch == 0 => {}
+                (Some(handoff), _) if sealing_log == self.id => {
+                    self.succession.check_opened_roster(&roster, &handoff.open.header)?
+                }
+                (_, Some(predecessor)) if own_log == self.id => {
+                    self.succession.check_sealed_roster(&roster, &predecessor.committee)?
+                }
+                _ => {}
+            }
+            return Ok(false);
         }
         if sealing_log > self.id.max(ControlLogId(1)) {
             return Err(RosterError::PredecessorUnknown { epoch });

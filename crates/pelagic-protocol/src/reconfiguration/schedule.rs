@@ -1,6 +1,7 @@
 //! Which log entries may come next (R1).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::log::ControlLog;
 use super::refreshes::RefreshHistory;
@@ -61,11 +62,13 @@ pub(crate) fn list_entry_candidates(
 }
 
 /// Returns the Open that is valid now. `is_sharing_carried` is whether the newest sharing served an earlier epoch.
+/// A refresh that was applied by `recovered_at` may be of any age, so only the other members enforce the gap after it.
 pub(crate) fn poll_open_plan(
     context: &mut Context,
     log: &ControlLog,
     next_height: Height,
     is_sharing_carried: bool,
+    recovered_at: Duration,
 ) -> Option<OpenPlan> {
     let (head, current, schedule) = (log.get_head(), log.get_current_epoch(), context.genesis.schedule);
     let running_kind = log.get_running().map(|running| running.open.header.kind);
@@ -83,9 +86,9 @@ pub(crate) fn poll_open_plan(
             let spacing = schedule.phase_window * log.get_refreshes().compute_spacing();
             let is_allowed = running_kind.is_none()
                 && has_signed
-                && current
-                    .refreshed_at
-                    .is_none_or(|time| context.poll_deadline(Timer::Control, time + spacing));
+                && current.refreshed_at.is_none_or(|time| {
+                    time <= recovered_at || context.poll_deadline(Timer::Control, time + spacing)
+                });
             is_allowed.then_some((CeremonyKind::Refresh, &current.committee))?
         }
     };
@@ -139,7 +142,8 @@ mod tests {
         let mut context = fixture.create_context(0);
         let mut log = fixture.create_log(&context, &MemoryStore::default());
         let mut find_due_entries = |log: &ControlLog, height| {
-            let kind = poll_open_plan(&mut context, log, Height(height), false).map(|plan| plan.header.kind);
+            let kind = poll_open_plan(&mut context, log, Height(height), false, Duration::ZERO)
+                .map(|plan| plan.header.kind);
             (kind, list_entry_candidates(log, &fixture.genesis.schedule, Height(height)).len())
         };
         let (refresh, handoff) = ((Some(CeremonyKind::Refresh), 0), (Some(CeremonyKind::Handoff), 0));
@@ -162,7 +166,8 @@ mod tests {
         };
         assert!(find_upcoming_handoff(&log, &schedule, Height(50)).is_none());
         assert_eq!(log.submit_roster(1, fixture.genesis.committee.clone()), Ok(true));
-        let expected = Some(poll_open_plan(&mut context, &log, Height(51), false).unwrap().header);
+        let expected =
+            Some(poll_open_plan(&mut context, &log, Height(51), false, Duration::ZERO).unwrap().header);
         let headers = [38, 39, 50, 51]
             .map(|height| Some(find_upcoming_handoff(&log, &schedule, Height(height))?.header));
         assert_eq!(headers, [None, expected, expected, None]);

@@ -103,7 +103,7 @@ impl Succession {
 
     pub fn set_sealed_table(&mut self, sealed: Arc<IdentityTable>) {
         let successor = HashedTable::new(Arc::new(match &self.roster {
-            Some(roster) => sealed.derive_successor(roster, self.next_epoch),
+            Some(roster) => sealed.derive_handoff_successor(&self.genesis_hash, roster, self.next_epoch),
             None => sealed.derive_default_successor(&self.committee, self.next_epoch),
         }));
         self.tables = Some(Tables { sealed: HashedTable::new(sealed), successor });
@@ -125,6 +125,41 @@ impl Succession {
 
     pub(super) fn find_roster(&self, epoch: u64) -> Option<&Arc<Committee>> {
         if epoch == self.next_epoch { self.roster.as_ref() } else { None }
+    }
+
+    /// Returns the hash of the table that this validator's Open of a handoff names, once it is known.
+    pub fn find_successor_hash(&self) -> Option<Hash> {
+        Some(self.tables.as_ref()?.successor.hash)
+    }
+
+    /// Checks that `roster` is valid, and yields the table that the `header` of the running handoff names. Rosters with
+    /// one root can differ in their initial keys.
+    pub(super) fn check_opened_roster(
+        &self,
+        roster: &Committee,
+        header: &OpenHeader,
+    ) -> Result<(), RosterError> {
+        let (epoch, Some(opened_hash)) = (self.next_epoch, header.identity_table) else { return Ok(()) };
+        let sealed = self.get_sealed_table().ok_or(RosterError::IdentityTableLoading { epoch })?;
+        sealed.check_roster(&self.genesis_hash, &self.committee, roster, epoch)?;
+        let hash = sealed.derive_handoff_successor(&self.genesis_hash, roster, epoch).compute_hash();
+        if hash == opened_hash { Ok(()) } else { Err(RosterError::AlreadyFixed { epoch }) }
+    }
+
+    /// Checks that `roster`, which has the root of the newest committee, has the identities with which that committee
+    /// followed `predecessor`.
+    pub(super) fn check_sealed_roster(
+        &self,
+        roster: &Committee,
+        predecessor: &Committee,
+    ) -> Result<(), RosterError> {
+        let epoch = self.next_epoch - 1;
+        let sealed = self.get_sealed_table().ok_or(RosterError::IdentityTableLoading { epoch })?;
+        if sealed.has_admitted(predecessor, roster) {
+            Ok(())
+        } else {
+            Err(RosterError::AlreadyFixed { epoch })
+        }
     }
 
     pub fn get_sealed_table(&self) -> Option<&IdentityTable> {

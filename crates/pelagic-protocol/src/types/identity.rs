@@ -15,6 +15,8 @@ use super::address::{MAX_ADDRESS_LENGTH, is_valid_address};
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::PeerId;
 
+const MAX_STAKER_LENGTH: usize = 128;
+
 /// The secret keys that `keygen` creates. None of them decrypts a ceremony transcript.
 pub struct IdentityKeys {
     /// Signs votes, timeouts, tickets, acknowledgements and control log entries.
@@ -90,6 +92,8 @@ pub enum IdentityError {
     UnreachableAddress { address: SocketAddr },
     #[error("{field} is not a valid point of the prime-order subgroup")]
     InvalidKey { field: &'static str },
+    #[error("staker is invalid: expected 1 to {MAX_STAKER_LENGTH} ASCII characters, without spaces")]
+    InvalidStaker,
     #[error("proof_of_possession is invalid")]
     InvalidProofOfPossession,
     #[error("initial_key does not hold the owner's signature on this address, these keys and this validity")]
@@ -142,6 +146,13 @@ pub fn check_peer_address(address: &str) -> Result<(), IdentityError> {
     Ok(())
 }
 
+/// Checks the length and characters of an identity's `staker`, which would otherwise not bound a roster's size.
+pub fn check_staker(staker: &str) -> Result<(), IdentityError> {
+    let is_valid =
+        (1..=MAX_STAKER_LENGTH).contains(&staker.len()) && staker.bytes().all(|byte| byte.is_ascii_graphic());
+    if is_valid { Ok(()) } else { Err(IdentityError::InvalidStaker) }
+}
+
 impl Validity {
     /// The longest range of epochs.
     pub const MAX_EPOCH_COUNT: u64 = 1024;
@@ -161,6 +172,7 @@ impl IdentityError {
             Self::InvalidProofOfPossession => "invalid_proof_of_possession",
             Self::InvalidSignature => "invalid_signature",
             Self::InvalidRange { .. } => "invalid_range",
+            Self::InvalidStaker => "malformed",
             Self::Unsigned => "unsigned",
             Self::WrongChain { .. } => "wrong_chain",
             Self::NotYetValid { .. } => "not_yet_valid",
@@ -241,6 +253,7 @@ impl PublicIdentity {
         {
             return Err(IdentityError::InvalidRange { first_epoch, last_epoch });
         }
+        self.staker.as_deref().map_or(Ok(()), check_staker)?;
         check_peer_address(&self.address)
     }
 

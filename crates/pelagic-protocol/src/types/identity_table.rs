@@ -113,11 +113,47 @@ impl IdentityTable {
         Ok(())
     }
 
-    /// Returns the table of `epoch`, whose committee is the valid `roster`.
+    /// Returns whether each identity that `roster` adds to `predecessor` is its owner's newest record. The table of a
+    /// sharing of version 0.1 or 0.2 contradicts none.
+    pub(crate) fn has_admitted(&self, predecessor: &Committee, roster: &Committee) -> bool {
+        let is_admitted = |member: &PublicIdentity| {
+            let previous = predecessor
+                .find_member(&member.get_keys())
+                .map(|index| &predecessor.get_members()[usize::from(index)]);
+            previous.is_some_and(|previous| previous.address == member.address)
+                || self.find_records(compute_fingerprint(&member.get_keys())).last().is_some_and(|record| {
+                    member.initial_key.map(|key| key.get_prefix()) == Some(record.initial_key_prefix)
+                })
+        };
+        *self == Self::default() || roster.get_members().iter().all(is_admitted)
+    }
+
+    /// Returns the table of `epoch`, whose committee is the valid `roster`, whichever chain its identities name.
     pub fn derive_successor(&self, roster: &Committee, epoch: u64) -> Self {
-        let mut records = self.records.clone();
-        records
-            .extend(roster.get_members().iter().filter_map(|member| self.create_record(member, epoch).ok()));
+        self.record_identities(roster, epoch, |_| true)
+    }
+
+    /// Like [`Self::derive_successor`], but skips a staying member's identity for another chain. Its sequence would make
+    /// that member's identities for this chain stale.
+    pub(crate) fn derive_handoff_successor(
+        &self,
+        genesis_hash: &Hash,
+        roster: &Committee,
+        epoch: u64,
+    ) -> Self {
+        self.record_identities(roster, epoch, |member| {
+            member.genesis_hash.is_none_or(|hash| hash == *genesis_hash)
+        })
+    }
+
+    fn record_identities(
+        &self,
+        roster: &Committee,
+        epoch: u64,
+        is_recorded: impl Fn(&&PublicIdentity) -> bool,
+    ) -> Self {
+        let (mut records, members) = (self.records.clone(), roster.get_members().iter().filter(is_recorded));
+        records.extend(members.filter_map(|member| self.create_record(member, epoch).ok()));
         records.sort();
         Self { records, ..*self }.derive_default_successor(roster, epoch)
     }

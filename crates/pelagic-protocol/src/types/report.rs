@@ -204,7 +204,7 @@ pub struct RosterMismatch {
     pub epoch: u64,
     /// The `committee_root` of the roster that the chain node supplied, if it did.
     pub own_root: Option<Hash>,
-    /// That of another member's roster.
+    /// That of another member's roster. It is the same if only the identities' signed fields differ.
     pub other_root: Hash,
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::{Input, Lane, State, Validity};
+use pelagic_protocol::{State, Validity};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
@@ -87,6 +87,9 @@ fn leaver_erases_the_key_for_a_position_that_a_jump_has_skipped() {
 #[test]
 fn isolated_leaver_learns_the_current_committee_from_a_seed() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
+    // This guest of the leaver follows the chain, and stays connected like a seed.
+    start_joiner(&mut simulation);
+    simulation.advance_time(Duration::from_secs(60));
     simulation.set_message_filter(|envelope| envelope.sender != LEAVER && envelope.recipient != LEAVER);
     for (epoch, leaver) in (1..).zip([LEAVER, 0, 1, 2]) {
         let joiner = start_joiner(&mut simulation);
@@ -94,12 +97,11 @@ fn isolated_leaver_learns_the_current_committee_from_a_seed() {
         stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
     }
     simulation.advance_time(Duration::from_secs(60));
-    (0..3).for_each(|index| simulation.crash_node(index));
+    // The leaver also knows the first joiner, from its roster.
+    [0, 1, 2, 4].into_iter().for_each(|index| simulation.crash_node(index));
     simulation.set_message_filter(|envelope| {
         envelope.recipient != LEAVER
             || !matches!(Message::decode(&envelope.payload), Ok(Message::Poll { .. }))
     });
-    let seed = simulation.nodes[7].get_peer();
-    simulation.deliver_input(LEAVER, Input::PeerConnected { peer: seed, lane: Lane::Background });
     wait_until_retired(&mut simulation);
 }

@@ -52,6 +52,7 @@ fn recreating_the_configuration_leaves_no_identity_that_delays_a_retirement() {
     let output = workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys");
     let identity: PublicIdentity = serde_json::from_str(&output).unwrap();
     assert_eq!((identity.genesis_hash, identity.validity.unwrap().last_epoch), (Some(Hash::ZERO), 0));
+    workspace.expect_failure("verify-identity keys/public-identity.json", 1, "signed without a genesis file");
 }
 
 #[test]

@@ -141,3 +141,20 @@ fn full_table_expires_the_identities_that_it_drops_and_fits_into_a_message() {
     let response = Message::Response { request, payload: encode_value(&table) };
     assert!(response.encode().len() <= Lane::Background.get_message_limit());
 }
+
+#[test]
+fn identity_for_another_chain_makes_no_address_change_stale() {
+    let [member, address_change, newer] = [(1, "a:1"), (2, "b:1"), (3, "a:1")]
+        .map(|(sequence, address)| create_identity(3, address, sequence, Validity::new(sequence.into(), 0)));
+    let table = IdentityTable::default().derive_successor(&create_committee(&member), 0);
+    let stale = Err(IdentityError::StaleSequence { sequence: 2, sealed_sequence: 3 });
+    let own_hash = Bytes([1; 32]);
+    for (genesis_hash, expected) in [(Bytes([2; 32]), Ok(RosterRole::AddressChange)), (own_hash, stale)] {
+        let roster = create_committee(&newer);
+        let mut members = roster.get_members().to_vec();
+        members[3].genesis_hash = Some(genesis_hash);
+        let table =
+            table.derive_handoff_successor(&own_hash, &Committee::restore_unchecked(members).unwrap(), 1);
+        assert_eq!(table.check_candidate(&own_hash, &roster, &address_change, 2), expected);
+    }
+}

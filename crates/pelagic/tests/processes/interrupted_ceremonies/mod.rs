@@ -34,8 +34,11 @@ fn audit_member(network: &Network, index: usize) -> String {
 
 /// Completes the handoff to the joiner, and one more to the same members.
 fn run_two_handoffs(network: &mut Network) {
-    // Unless its handoff has opened, a pending joiner needs a signed identity.
-    network.renew_identity(JOINER, "");
+    // Unless its handoff has opened, a pending joiner needs a signed identity. One that an Open has recorded is fixed.
+    if !fs::read_to_string(network.locate_file(JOINER, "public-identity.json")).unwrap().contains("validity")
+    {
+        network.renew_identity(JOINER, "");
+    }
     network.start_nodes(0..=JOINER);
     network.wait_for_shares(0..MEMBER_COUNT);
     network.submit_roster();

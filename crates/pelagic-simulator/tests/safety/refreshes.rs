@@ -1,0 +1,60 @@
+//! A member that lacks its share gets a refresh, whatever refresh came before (R1, K7).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pelagic_protocol::Bytes;
+use pelagic_protocol::types::message::{AgreementMessage, Message, Subject};
+use pelagic_simulator::{Parameters, Simulation};
+
+use crate::support::{TIMEOUT, create_parameters, create_simulation, stop_chain_at};
+
+/// Wipes node `index`, and returns whether it has a share again within `timeout`.
+fn replace_disk(simulation: &mut Simulation, index: usize, timeout: Duration) -> bool {
+    simulation.wipe_disk(index);
+    simulation.start_node(index);
+    simulation.run_until(timeout, |simulation| simulation.nodes[index].get_status().unwrap().has_share)
+}
+
+#[test]
+fn refreshed_sharing_becomes_final_although_the_old_one_is_faster() {
+    let mut simulation = create_simulation(400);
+    let get_final_root = |simulation: &Simulation| {
+        let node = &simulation.nodes[1];
+        Bytes(node.read_certificate(node.get_published_height().unwrap()).unwrap().body.transcript_root)
+    };
+    let old_root = get_final_root(&simulation);
+    // The old sharing wins each certificate for which it is used before a retry, and the new one wins the others.
+    let mut signed_positions = BTreeSet::new();
+    simulation.set_message_filter(move |envelope| {
+        let Ok(Message::Agreement(message)) = Message::decode(&envelope.payload) else { return true };
+        let AgreementMessage::Signature { subject, is_retry, .. } = *message else { return true };
+        match subject.get_sharing().filter(|_| matches!(subject, Subject::Certificate { .. })) {
+            None => true,
+            Some(root) if root == old_root => {
+                signed_positions.extend((!is_retry).then(|| subject.get_position()));
+                signed_positions.contains(&subject.get_position())
+            }
+            Some(_) => is_retry && !signed_positions.contains(&subject.get_position()),
+        }
+    });
+    assert!(replace_disk(&mut simulation, 0, TIMEOUT));
+    simulation.parameters.max_backlog = 1;
+    let timeout = simulation.parameters.config.refresh_grace_period * 2;
+    assert!(
+        simulation.run_until(timeout, |simulation| get_final_root(simulation) != old_root),
+        "K7: the old sharing signs every height"
+    );
+}
+
+#[test]
+fn gap_between_refreshes_does_not_restart_on_a_wiped_member() {
+    const PHASE_WINDOW: Duration = Duration::from_secs(10);
+    let phase_window_ms = PHASE_WINDOW.as_millis() as u64;
+    let mut simulation =
+        Simulation::new(Parameters { committee_size: 7, phase_window_ms, ..create_parameters(400) });
+    stop_chain_at(&mut simulation, 2);
+    assert!(replace_disk(&mut simulation, 0, TIMEOUT));
+    stop_chain_at(&mut simulation, 30);
+    assert!(replace_disk(&mut simulation, 1, PHASE_WINDOW), "R1: the gap of 4 windows has ended");
+}
