@@ -8,8 +8,9 @@ the member in `share_holder_margin`. If it was on the protocol thread, nothing w
 **Cause.** Nothing timed a running journal write, and only the health routes had a timeout for the protocol thread.
 
 **Fix.** A write that lasts for 5 s is a deficit, reported as `disk_stalled`, which also withdraws the claim to be restored. The log
-warns of an `unresponsive` protocol thread.
+warns of an `unresponsive` protocol thread, and the status and the metrics answer after 3 s without it.
 
-**Test.** `journal_write_is_a_deficit_from_its_timeout_until_its_end` in `validator/restoration.rs`.
+**Tests.** `health_fails_while_the_protocol_thread_is_blocked` in the node's `operation.rs`, and
+`journal_write_is_a_deficit_from_its_timeout_until_its_end` in `validator/restoration.rs`.
 
 **Cost.** None.

@@ -72,14 +72,19 @@ impl ClientApiHost {
 #[pelagic_http::async_trait]
 impl Host for ClientApiHost {
     async fn get_status(&self) -> Value {
-        let diagnosis = self.diagnostics.diagnose_node().await.ok();
-        let mut status = diagnosis
-            .as_ref()
-            .map_or_else(|| json!({"state": "stopping"}), |diagnosis| json!(diagnosis.status));
-        status["problems"] = json!(diagnosis.as_ref().map_or(&[][..], |diagnosis| &diagnosis.problems));
+        let result = timeout(HEALTH_TIMEOUT, self.diagnostics.diagnose_node()).await;
+        let mut status = match &result {
+            Ok(Ok(diagnosis)) => json!(diagnosis.status),
+            Ok(Err(Stopped)) => json!({"state": "stopping", "problems": []}),
+            Err(_) => {
+                json!({"problems": [{"code": "unresponsive", "message": "the protocol thread does not answer"}]})
+            }
+        };
+        let diagnosis = result.ok().and_then(Result::ok);
         status["connected_peers"] =
             diagnosis.as_ref().map_or(0, |diagnosis| diagnosis.connected_peer_count).into();
         if let Some(diagnosis) = &diagnosis {
+            status["problems"] = json!(diagnosis.problems);
             status["reachable_members"] = json!(diagnosis.reachable_count);
             status["finality_lag_ms"] = json!(diagnosis.finality_lag.as_millis());
             status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
@@ -142,6 +147,6 @@ impl Host for ClientApiHost {
     }
 
     async fn render_metrics(&self) -> String {
-        self.metrics.render_text(self.diagnostics.diagnose_node().await.ok())
+        self.metrics.render_text(self.diagnose_with_timeout().await.ok())
     }
 }

@@ -75,10 +75,12 @@ impl MemberProber {
         Ok(result.insert(Arc::new(self.describe_members().await?)).clone())
     }
 
-    /// Compares this node's announcement with those of `members`.
-    pub(super) async fn count_announcements(&self, members: &[PeerId]) -> AnnouncementCounts {
+    /// Compares this node's announcement with those of `members`, and with those of the seeds.
+    pub(super) async fn count_announcements(&self, members: &[PeerId]) -> [AnnouncementCounts; 2] {
         let members: HashSet<&PeerId> = members.iter().collect();
-        count_announcements(&self.credentials, &self.monitor, |peer| members.contains(peer)).await
+        let peers = self.monitor.list_peers().await.into_iter().filter(|peer| members.contains(&peer.id));
+        [peers.filter_map(|peer| peer.announcement).collect(), self.monitor.list_seed_announcements()]
+            .map(|announcements| count_announcements(&self.credentials, announcements))
     }
 
     async fn describe_members(&self) -> Result<Members, Stopped> {

@@ -6,6 +6,7 @@ use pelagic_protocol::{Deficit, OverdueUpgrade, RosterMismatch, State, StatusRep
 use serde::Serialize;
 
 use super::chain_feed::FeedReport;
+use crate::runtime::peer_checks::AnnouncementCounts;
 
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
@@ -56,6 +57,7 @@ pub(super) struct Observations {
     /// This and the next count only members, of which at most `f` can be wrong.
     pub(super) other_version_count: usize,
     pub(super) other_anchor_count: usize,
+    pub(super) seeds: AnnouncementCounts,
     pub(super) overdue_upgrade: Option<OverdueUpgrade>,
 }
 
@@ -65,8 +67,14 @@ type Check = fn(&Observations) -> Option<String>;
 /// Each code with its check. Causes precede their effects, because `/readyz` reports the first code.
 pub(super) const CHECKS: &[(&str, Check)] = &[
     (DISK_STALLED, |node| node.check_deficits(DISK_STALLED)),
-    ("wrong_anchor", Observations::check_anchor),
-    ("wrong_wire_version", Observations::check_wire_version),
+    ("wrong_anchor", |node| {
+        let difference = "group_public_key; compare anchor_file with a copy that you trust";
+        node.check_anchor().or_else(|| node.check_seeds(node.seeds.other_anchor_count, difference))
+    }),
+    ("wrong_wire_version", |node| {
+        let difference = "wire version; the log names both versions";
+        node.check_wire_version().or_else(|| node.check_seeds(node.seeds.other_version_count, difference))
+    }),
     (CATCHING_UP, |node| node.check_deficits(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
     (BEHIND, |node| node.check_lag().or_else(|| node.check_deficits(BEHIND))),
@@ -102,6 +110,14 @@ impl Observations {
                 "this node's anchor_file is wrong: {peer_count} members have another group_public_key. Stop the node, \
                  replace that file, and remove only anchor.json and history/ from data_directory"
             )
+        })
+    }
+
+    /// A node without a final height knows only the genesis members, which may all have left.
+    fn check_seeds(&self, other_count: usize, difference: &str) -> Option<String> {
+        let (StatusReport { state, final_height, .. }, seed_count) = (&self.status, self.seeds.total_count);
+        (*state == State::Recovering && final_height.is_none() && other_count * 2 > seed_count).then(|| {
+            format!("{other_count} of the {seed_count} seeds that have answered have another {difference}")
         })
     }
 
@@ -347,6 +363,7 @@ mod tests {
             reachable_count: 7,
             other_version_count: 0,
             other_anchor_count: 0,
+            seeds: AnnouncementCounts::default(),
             overdue_upgrade: None,
         };
         node.status.symptoms.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });

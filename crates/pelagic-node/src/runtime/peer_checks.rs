@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::telemetry::metrics::Metrics;
-use crate::transport::{Credentials, PeerMonitor, PeerReport};
+use crate::transport::{Announcement, Credentials, PeerMonitor};
 
 /// Each check repeats after a delay that doubles between these bounds.
 const MIN_CHECK_DELAY: Duration = Duration::from_secs(1);
@@ -73,7 +73,8 @@ pub(crate) async fn check_announcements(
     loop {
         sleep(delay).await;
         delay = MAX_CHECK_DELAY.min(delay * 2);
-        let counts = count_announcements(&credentials, &monitor, |_| true).await;
+        let announcements = monitor.list_peers().await.into_iter().filter_map(|peer| peer.announcement);
+        let counts = count_announcements(&credentials, announcements);
         metrics.peers_with_other_wire_version.set(counts.other_version_count as i64);
         metrics.peers_prepared_for_upgrade.set(counts.prepared_count as i64);
         metrics.peers_with_other_anchor.set(counts.other_anchor_count as i64);
@@ -83,22 +84,22 @@ pub(crate) async fn check_announcements(
 /// How many peers last announced another wire version, another group key, or this node's upgrade height.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct AnnouncementCounts {
+    pub(crate) total_count: usize,
     pub(crate) other_version_count: usize,
     pub(crate) other_anchor_count: usize,
     prepared_count: usize,
 }
 
-/// Compares this node's announcement with that of each admitted peer that `is_counted`.
-pub(crate) async fn count_announcements(
+/// Compares this node's announcement with each of `announcements`.
+pub(crate) fn count_announcements(
     credentials: &Credentials,
-    monitor: &PeerMonitor,
-    is_counted: impl Fn(&PeerId) -> bool,
+    announcements: impl IntoIterator<Item = Announcement>,
 ) -> AnnouncementCounts {
     let own_key_hash = credentials.chain.compute_group_key_hash();
     let upgrade_height = *credentials.upgrade_height.lock();
     let mut counts = AnnouncementCounts::default();
-    for PeerReport { id, announcement, .. } in monitor.list_peers().await {
-        let Some(announcement) = announcement.filter(|_| is_counted(&id)) else { continue };
+    for announcement in announcements {
+        counts.total_count += 1;
         counts.prepared_count +=
             usize::from(upgrade_height.is_some() && announcement.upgrade_height == upgrade_height);
         counts.other_version_count += usize::from(announcement.version.wire != credentials.version.wire);

@@ -96,6 +96,11 @@ impl PeerMonitor {
         task.await.unwrap_or_default()
     }
 
+    /// Returns the last announcement of each seed that has answered.
+    pub(crate) fn list_seed_announcements(&self) -> Vec<Announcement> {
+        self.background.context.seed_announcements.lock().values().cloned().collect()
+    }
+
     /// Returns how many admitted peers have a connection on either lane, and how many of `members` do.
     pub(crate) fn count_connected_peers(&self, members: &[PeerId]) -> (usize, usize) {
         let [certification, background] =

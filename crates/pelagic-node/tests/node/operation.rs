@@ -19,6 +19,10 @@ fn health_fails_while_the_protocol_thread_is_blocked() {
     let url = network.members[0].get_client_url("/healthz");
     let guard = node.lock_script();
     fetch_url(&url).assert_error(503, "unresponsive");
+    let [status, metrics] =
+        ["/v1/status", "/metrics"].map(|path| fetch_url(network.members[0].get_client_url(path)));
+    let status: serde_json::Value = serde_json::from_slice(&status.body).unwrap();
+    assert_eq!((&status["problems"][0]["code"], metrics.status), (&json!("unresponsive"), 200));
     drop(guard);
     assert_eq!(fetch_url(&url).status, 200);
 }
@@ -65,6 +69,21 @@ fn counts_the_peers_with_another_trust_anchor() {
     for (member, expected_count) in network.members.iter().zip([2, 1, 1]) {
         wait_until(|| member.fetch_metric("pelagic_peers_with_other_anchor") == expected_count);
     }
+}
+
+#[test]
+fn recovering_node_compares_its_anchor_with_its_seeds() {
+    let network = Network::create();
+    let [member, seed] = [0, 1].map(|index| &network.members[index]);
+    write_anchor_file(&member.config.anchor_file, &TestChain::new(1, 4).anchor).unwrap();
+    write_anchor_file(&seed.config.anchor_file, &TestChain::new(2, 4).anchor).unwrap();
+    let _seed = ScriptedNode::start(&seed.config);
+    let node = ScriptedNode::start(&NodeConfig {
+        seeds: vec![seed.identity.address.clone()],
+        ..member.config.clone()
+    });
+    node.lock_script().is_recovering = true;
+    wait_until(|| member.fetch_metric("pelagic_problem{code=\"wrong_anchor\"}") == 1);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What all connections of one lane share.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::transport::error::TransportError;
 use crate::transport::limits::{LaneLimits, Rate, RateLimiter};
 use crate::transport::own_address::OwnAddress;
 use crate::transport::peer_set::PeerSet;
+use crate::transport::session::announcement::Announcement;
 use crate::transport::session::handshake::Credentials;
 
 /// With [`WARNING_COST`], one warning per 10 s after the first three.
@@ -39,6 +41,8 @@ pub(crate) struct LaneContext {
     /// Receives the unverified final certificates that peers with a higher wire version announce.
     pub(crate) announced_certificates: mpsc::Sender<Vec<u8>>,
     pub(crate) connected_peers: PeerSet,
+    /// By address, the last announcement of each seed other than this node.
+    pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,
     pub(crate) metrics: LaneMetrics,
     pub(crate) duplicate_handshakes: Counter,
     /// Bounds the sockets of concurrent connection attempts, beyond one per peer.

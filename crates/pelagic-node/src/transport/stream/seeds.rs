@@ -47,6 +47,9 @@ async fn connect_seed(router: &Arc<Router>, address: &Address) -> Result<PeerId,
     let (context, purpose) = (&router.context, Purpose::Lane(router.context.lane));
     let mut session = open_session(context, address, CONNECT_TIMEOUT, purpose, None).await?;
     let (peer_id, mut seed_address) = (session.peer_id, Some(address.text.as_str()));
+    if peer_id != context.credentials.get_peer_id() {
+        context.seed_announcements.lock().insert(address.text.clone(), session.announcement.clone());
+    }
     let listed_address = router.access_table(|table| table.find_peer(peer_id)?.get_address().cloned());
     if let Some(listed_address) = listed_address.as_ref().filter(|listed| listed.text != address.text) {
         let attempt = open_session(context, listed_address, CONNECT_TIMEOUT, purpose, Some(peer_id));
