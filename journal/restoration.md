@@ -49,7 +49,7 @@ None of these was measured at 400 members.
 
 ## What the predicate cannot see
 
-Both are by reading.
+A [lost vote without a quorum](bug-new-lost-vote-repeated.md) is an open bug. These two are by reading:
 
 - A registration that only dishonest members hold, because the disk was lost while it was being sent, or because all correct holders
   have restarted since. A dishonest proposer can name that key. The node is unready again as soon as it applies that Open.

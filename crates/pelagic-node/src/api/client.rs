@@ -77,7 +77,7 @@ impl Host for ClientApiHost {
             Ok(Ok(diagnosis)) => json!(diagnosis.status),
             Ok(Err(Stopped)) => json!({"state": "stopping", "problems": []}),
             Err(_) => {
-                json!({"problems": [{"code": "unresponsive", "message": "the protocol thread does not answer"}]})
+                json!({"state": "unresponsive", "problems": [{"code": "unresponsive", "message": "the protocol thread does not answer"}]})
             }
         };
         let diagnosis = result.ok().and_then(Result::ok);
