@@ -49,6 +49,8 @@ A devnet of 31 validators switched live from 0.2.0 at height 10, and then comple
 
 ## Mistyped heights
 
+`upgrade-switching-rule.md` extends the rule of this section.
+
 A past height made a node switch alone. Comparing it with the own final height at the start is not enough: a node that is behind
 passes the height while it catches up, a mistyped future height arrives later, and the record of the preceding upgrade satisfied
 any lower height. So a node switches first only if a quorum announces its height too, and the record names its wire version.

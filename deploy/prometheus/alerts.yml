@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not completed the upgrade at its upgrade_height"
 
+      - alert: PelagicConfigRefused
+        expr: pelagic_problem{code="config_refused"} == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its configuration file, so its next start may fail"
+
       - alert: PelagicNoBlocks
         expr: pelagic_problem{code="no_blocks"} == 1
         for: 30s

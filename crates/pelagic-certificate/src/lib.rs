@@ -31,7 +31,7 @@ pub use body::{
     CertificateBody, MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, VERSION, compute_quorum, compute_receipt_digest,
 };
 pub use certificate::{Certificate, SIGNATURE_SIZE, compute_final_size};
-pub use committee::compute_committee_root;
+pub use committee::{compute_committee_root, compute_member_path, compute_path_root};
 pub use error::{AnchorError, CertificateError};
 pub use text::{HexError, decode_hex, decode_hex_array, decode_text, encode_hex};
 pub use verification::{FinalCertificate, VerifiedCertificate, verify_final_certificates};

@@ -55,7 +55,7 @@ pub enum NodeError {
     DuplicateIdentity { address: String },
     /// The caller must replace the process with `binary`.
     #[error("upgrade_height {height} is final, so upgrade_binary {} must run instead", binary.display())]
-    UpgradeRequired { height: u64, binary: PathBuf },
+    UpgradeRequired { height: u64, binary: PathBuf, config: crate::AcceptedConfig },
     #[error(
         "neither this node nor a peer has a final certificate at or above upgrade_height {height}, so data_directory is not converted; restart the preceding release, which switches again once that height is final"
     )]

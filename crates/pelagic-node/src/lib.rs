@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | the caller of [`run_node`] | normal | the state machine, the journal, Certification sockets, the chain API |
 //! | `listener` | normal | accepting peers, Certification handshakes, signals, upgrades, diagnostics |
+//! | `signals` | normal | the signal handlers |
 //! | `resolver` | its caller's | one lookup of a host name |
 //! | `background` | low | Background sockets and handshakes, rosters, relays, the scrub |
 //! | `arithmetic`, `storage`, `serving` | low | the protocol's jobs |
@@ -27,6 +28,7 @@ pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
+pub use runtime::upgrade::{AcceptedConfig, block_node_signals, is_stop_requested};
 pub use storage::{StoppedNode, files, identity_file, initial_key};
 pub use transport::Version;
 #[cfg(feature = "fuzzing")]

@@ -1,12 +1,18 @@
 //! When a validator leaves its wire version.
 //!
-//! A switch is irreversible, and peers follow only with a certificate. So the driver must store the result of
-//! [`UpgradeSchedule::verify_certificate`] durably before it switches, and announce that or a higher one afterwards.
-//! Every past height has a certificate, so [`UpgradeSchedule::check_switch`] must pass too.
+//! A switch is irreversible, and peers follow only with a certificate. So the driver must store its highest final
+//! certificate durably before it switches, and announce that or a higher one afterwards.
+//! [`UpgradeSchedule::decide_switch`] has the rule, and `journal/upgrade-switching-rule.md` its argument.
+
+mod evidence;
+
+use std::collections::BTreeMap;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 
+pub use self::evidence::{MembershipProof, UpgradeEvidence};
 use crate::types::committee::Committee;
+use crate::types::identifiers::PeerId;
 
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -17,13 +23,38 @@ pub struct UpgradeSchedule {
     pub scheduled_at: Option<u64>,
 }
 
-/// What a member of the validator's committee last announced.
+/// What a peer last announced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum UpgradeClaim {
     /// This `upgrade_height`.
     Scheduled(u64),
     /// A higher wire version.
     Upgraded,
+}
+
+/// What a validator with a pending upgrade knows.
+pub struct UpgradeObservations<'a> {
+    /// Whether it can verify certificates.
+    pub has_anchor: bool,
+    /// Its own highest final height.
+    pub final_height: Option<u64>,
+    /// The committee of its next height.
+    pub members: Vec<PeerId>,
+    /// Those of `members` that are not known to lack their share.
+    pub share_holders: Vec<PeerId>,
+    /// Each later committee that is sealed, or receives a running handoff.
+    pub next_committees: Vec<Vec<PeerId>>,
+    /// The claims of its peers and its own. Before a switch, the driver must confirm each
+    /// [`UpgradeClaim::Scheduled`] in a new handshake, and decide again without the unconfirmed ones.
+    pub claims: BTreeMap<PeerId, UpgradeClaim>,
+    /// What upgraded peers have proved.
+    pub evidence: &'a UpgradeEvidence,
+}
+
+impl UpgradeObservations<'_> {
+    fn list_claims(&self, peers: &[PeerId]) -> Vec<UpgradeClaim> {
+        peers.iter().filter_map(|peer| self.claims.get(peer).copied()).collect()
+    }
 }
 
 /// Why a validator keeps its wire version although `upgrade_height` is final.
@@ -36,9 +67,60 @@ pub enum OverdueUpgrade {
         "upgrade_height {height} is final, but only {prepared_count} of the required {quorum} validators announce it or have upgraded"
     )]
     Unprepared { height: u64, prepared_count: usize, quorum: usize },
+    #[error(
+        "upgrade_height {height} is final, but only {prepared_count} of the required {quorum} validators both announce it and hold a share"
+    )]
+    UnpreparedShareHolders { height: u64, prepared_count: usize, quorum: usize },
+    #[error(
+        "upgrade_height {height} is final, but only {prepared_count} of the required {quorum} members of the next committee, joiners included, announce it or have upgraded"
+    )]
+    UnpreparedNextCommittee { height: u64, prepared_count: usize, quorum: usize },
 }
 
 impl UpgradeSchedule {
+    /// Returns whether a validator with `observations` switches. `committee` gives only the thresholds.
+    pub fn decide_switch(
+        &self,
+        committee: &Committee,
+        observations: &UpgradeObservations<'_>,
+    ) -> Result<bool, OverdueUpgrade> {
+        let UpgradeObservations { has_anchor, final_height, evidence, .. } = *observations;
+        let (height, quorum) = (self.height, committee.get_quorum());
+        if evidence.count_upgraded_members(height.max(final_height.unwrap_or(0)))
+            >= committee.get_weak_quorum()
+        {
+            return Ok(true);
+        }
+        let claims = observations.list_claims(&observations.members);
+        let is_announced = evidence.get_final_height() >= Some(height);
+        if !is_announced && final_height < Some(height) {
+            // A new validator of a running chain knows only the genesis members, which may all have left.
+            let knows_committee = final_height.is_some() || !has_anchor;
+            return Ok(knows_committee && Self::has_correct_upgraded_member(committee, &claims));
+        }
+        self.check_switch(committee, &claims, is_announced)?;
+        // A member that has switched cannot return, so further conditions could only isolate it.
+        if claims.contains(&UpgradeClaim::Upgraded) {
+            return Ok(true);
+        }
+        let count_prepared = |peers: &[PeerId]| self.count_prepared(&observations.list_claims(peers));
+        let prepared_count = count_prepared(&observations.share_holders);
+        if prepared_count < quorum {
+            return Err(OverdueUpgrade::UnpreparedShareHolders { height, prepared_count, quorum });
+        }
+        match observations.next_committees.iter().map(|peers| count_prepared(peers)).min() {
+            Some(prepared_count) if prepared_count < quorum => {
+                Err(OverdueUpgrade::UnpreparedNextCommittee { height, prepared_count, quorum })
+            }
+            _ => Ok(true),
+        }
+    }
+
+    fn count_prepared(&self, claims: &[UpgradeClaim]) -> usize {
+        let prepared_claims = [UpgradeClaim::Scheduled(self.height), UpgradeClaim::Upgraded];
+        claims.iter().filter(|claim| prepared_claims.contains(claim)).count()
+    }
+
     /// Returns `encoded` if it justifies the switch: a valid final certificate of `height` or above.
     pub fn verify_certificate(&self, encoded: &[u8], anchor: &TrustAnchor) -> Option<FinalCertificate> {
         let certificate = Certificate::decode(encoded).ok()?;
@@ -50,13 +132,13 @@ impl UpgradeSchedule {
 
     /// Returns whether `claims` prove that a correct member has switched. That suffices even for a validator without
     /// the trust anchor, which can verify no certificate. `committee` gives only the thresholds.
-    pub fn has_correct_upgraded_member(committee: &Committee, claims: &[UpgradeClaim]) -> bool {
+    fn has_correct_upgraded_member(committee: &Committee, claims: &[UpgradeClaim]) -> bool {
         claims.iter().filter(|claim| **claim == UpgradeClaim::Upgraded).count() >= committee.get_weak_quorum()
     }
 
     /// Checks that a switch on a certificate, which `is_announced` by an upgraded peer or is from the own history, does
     /// not isolate this validator. `claims` includes its own, if it is a member.
-    pub fn check_switch(
+    fn check_switch(
         &self,
         committee: &Committee,
         claims: &[UpgradeClaim],
@@ -71,8 +153,7 @@ impl UpgradeSchedule {
         {
             return Err(OverdueUpgrade::Late { height, scheduled_at });
         }
-        let prepared_claims = [UpgradeClaim::Scheduled(height), UpgradeClaim::Upgraded];
-        let prepared_count = claims.iter().filter(|claim| prepared_claims.contains(claim)).count();
+        let prepared_count = self.count_prepared(claims);
         if prepared_count < quorum {
             return Err(OverdueUpgrade::Unprepared { height, prepared_count, quorum });
         }

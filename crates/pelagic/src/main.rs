@@ -92,6 +92,9 @@ enum Command {
 fn main() -> ExitCode {
     runtime::install_panic_hook();
     let arguments = Arguments::try_parse().unwrap_or_else(|error| redact_arguments(error).exit());
+    if matches!(arguments.command, Command::Node(_)) {
+        pelagic_node::block_node_signals();
+    }
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Relay(_));
     let log_guard = arguments.logging.install_logger(is_server);
     let result = run_command(arguments.command);

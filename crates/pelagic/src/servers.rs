@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::supervision::exit_with_supervisor;
-use pelagic_node::{NodeConfig, NodeError};
+use pelagic_node::{AcceptedConfig, NodeConfig, NodeError};
 use pelagic_relay::RelayOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -33,14 +33,17 @@ pub struct RelayArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
-    let mut config = NodeConfig::load(&arguments.config).mark_usage_error()?;
+    let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
     // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let result =
         pelagic_node::run_node(NodeConfig { wire_version: crate::upgrade::get_version().wire, ..config });
-    if let Err(NodeError::UpgradeRequired { height, binary }) = &result {
+    if let Err(NodeError::UpgradeRequired { height, binary, .. }) = &result {
+        if pelagic_node::is_stop_requested() {
+            return Ok(());
+        }
         tracing::info!(upgrade_height = height, binary = %binary.display(), "switching to upgrade_binary");
     }
     Ok(result?)

@@ -26,6 +26,7 @@ pub fn write_rehearsal_binary(path: &Path) -> Result<()> {
 
 /// If `error` requires another binary, replaces this process with it. Otherwise, or if that fails, returns an error.
 pub fn execute_required_binary(error: Error) -> Error {
-    let Some(NodeError::UpgradeRequired { binary, .. }) = error.downcast_ref() else { return error };
-    Error::new(Command::new(binary).args(std::env::args_os().skip(1)).exec()).context(error.to_string())
+    let Some(NodeError::UpgradeRequired { binary, config, .. }) = error.downcast_ref() else { return error };
+    let cause = Command::new(binary).args(std::env::args_os().skip(1)).envs(config.get_variable()).exec();
+    Error::new(cause).context(error.to_string())
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{Deficit, OverdueUpgrade, RosterMismatch, State, StatusReport};
+use pelagic_protocol::{Deficit, RosterMismatch, State, StatusReport};
 use serde::Serialize;
 
 use super::chain_feed::FeedReport;
 use crate::runtime::peer_checks::AnnouncementCounts;
+use crate::runtime::upgrade::UpgradeProblems;
 
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
@@ -17,6 +18,7 @@ const DISK_STALLED: &str = "disk_stalled";
 const NO_KEY: &str = "no_key";
 const NO_SHARE: &str = "no_share";
 const RESTORING: &str = "restoring";
+const CONFIG_REFUSED: &str = "config_refused";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
 
 /// A state that stops this member from signing, the chain from finalizing, or the next handoff, or that endangers
@@ -30,7 +32,7 @@ pub(crate) struct Problem {
 impl Problem {
     /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.
     pub(crate) fn affects_readiness(&self) -> bool {
-        self.code != UPGRADE_OVERDUE
+        ![UPGRADE_OVERDUE, CONFIG_REFUSED].contains(&self.code)
     }
 }
 
@@ -58,7 +60,7 @@ pub(super) struct Observations {
     pub(super) other_version_count: usize,
     pub(super) other_anchor_count: usize,
     pub(super) seeds: AnnouncementCounts,
-    pub(super) overdue_upgrade: Option<OverdueUpgrade>,
+    pub(super) upgrade_problems: UpgradeProblems,
 }
 
 /// Returns the message of a problem, if it exists.
@@ -88,6 +90,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
     (BACKFILLING, |node| node.check_deficits(BACKFILLING)),
     (RESTORING, |node| node.check_deficits(RESTORING)),
     (UPGRADE_OVERDUE, Observations::check_upgrade),
+    (CONFIG_REFUSED, Observations::check_config),
 ];
 
 impl Observations {
@@ -128,11 +131,19 @@ impl Observations {
         })
     }
 
+    fn check_config(&self) -> Option<String> {
+        Some(format!(
+            "{}; this node keeps its previous settings, but its next start may fail. Correct the configuration \
+             file, and reload",
+            self.upgrade_problems.config_error.as_ref()?
+        ))
+    }
+
     fn check_upgrade(&self) -> Option<String> {
         Some(format!(
             "{}, so this node keeps its wire version; compare the upgrade column of `pelagic members`, correct \
              upgrade_height, and reload; or run upgrade_binary itself if the network has upgraded",
-            self.overdue_upgrade?
+            self.upgrade_problems.overdue?
         ))
     }
 
@@ -364,7 +375,7 @@ mod tests {
             other_version_count: 0,
             other_anchor_count: 0,
             seeds: AnnouncementCounts::default(),
-            overdue_upgrade: None,
+            upgrade_problems: UpgradeProblems::default(),
         };
         node.status.symptoms.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
         change(&mut node);

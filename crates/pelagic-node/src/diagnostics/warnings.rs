@@ -13,7 +13,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// By code: when the next warning is due, and whether there has been one.
 #[derive(Default)]
-pub(super) struct Warnings(BTreeMap<&'static str, (Instant, bool)>);
+pub(crate) struct Warnings(BTreeMap<&'static str, (Instant, bool)>);
 
 impl Warnings {
     pub(super) fn log_problems(&mut self, problems: &[Problem]) {
@@ -25,7 +25,7 @@ impl Warnings {
     }
 
     /// Like [`Self::log_problems`], but ends no other problem.
-    pub(super) fn log_problem(&mut self, Problem { code, message }: &Problem) {
+    pub(crate) fn log_problem(&mut self, Problem { code, message }: &Problem) {
         let now = Instant::now();
         let state = self.0.entry(code).or_insert((now + WARNING_DELAY, false));
         if now >= state.0 {

@@ -21,19 +21,33 @@ pub(crate) struct UpgradeRecord {
     wire_version: Option<u32>,
     /// The final certificate of `final_height`, in hexadecimal.
     certificate: Option<String>,
+    /// The wire version to which the node has switched.
+    next_wire_version: Option<u32>,
+    /// The `upgrade_binary` of that switch.
+    pub(crate) binary: Option<PathBuf>,
 }
 
 impl UpgradeRecord {
     pub(crate) fn new(wire_version: u32, certificate: &FinalCertificate) -> Self {
         Self {
-            final_height: certificate.body.height,
-            wire_version: Some(wire_version),
             certificate: Some(encode_hex(&certificate.encode())),
+            ..Self::without_certificate(wire_version, certificate.body.height)
         }
     }
 
     pub(crate) fn without_certificate(wire_version: u32, final_height: u64) -> Self {
-        Self { final_height, wire_version: Some(wire_version), certificate: None }
+        Self {
+            final_height,
+            wire_version: Some(wire_version),
+            certificate: None,
+            next_wire_version: None,
+            binary: None,
+        }
+    }
+
+    /// JSON cannot hold a `binary` that is not UTF-8, so the record omits it.
+    pub(crate) fn with_successor(self, wire_version: u32, binary: &Path) -> Self {
+        Self { next_wire_version: Some(wire_version), binary: binary.to_str().map(PathBuf::from), ..self }
     }
 
     /// Returns `None` if the record is missing or corrupt. The old binary then refuses converted data by its version.
@@ -69,6 +83,11 @@ impl UpgradeRecord {
 
     pub(crate) fn get_wire_version(&self) -> u32 {
         self.wire_version.unwrap_or(LEGACY_WIRE_VERSION)
+    }
+
+    /// Returns the lowest wire version that the node may run after the recorded switch.
+    pub(crate) fn get_next_wire_version(&self) -> u32 {
+        self.next_wire_version.unwrap_or(self.get_wire_version().saturating_add(1))
     }
 
     pub(crate) fn decode_certificate(&self) -> Option<Certificate> {

@@ -158,6 +158,9 @@ pub struct MemberList {
     pub epoch: u64,
     /// Its committee, in index order.
     pub members: Vec<MemberReport>,
+    /// The members of each other committee that is sealed for a later epoch, or receives a running handoff.
+    #[serde(skip)]
+    pub next_committees: Vec<Vec<PeerId>>,
 }
 
 /// One member, as this validator observes it. None of it is proof.

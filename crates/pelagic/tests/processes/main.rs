@@ -26,3 +26,4 @@ mod stored_bundles;
 mod stored_data;
 mod stored_switch;
 mod support;
+mod upgrades;

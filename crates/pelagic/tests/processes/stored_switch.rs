@@ -73,9 +73,12 @@ fn converts_no_data_until_a_peer_announces_the_certificate() {
         let record_path = node.data_directory.join("upgrade-v1.json");
         assert!(record_path.exists());
         // The second start finds no record.
-        for _ in 0..2 {
+        for start_index in 0..2 {
             let mut process = node.restart();
             wait_for_problem(node);
+            if (index, start_index) == (0, 0) {
+                process.wait_for_output("once that height is final code=upgrade_unconfirmed");
+            }
             assert!(process.stop(Signal::TERM).success());
             assert!(!record_path.exists(), "version 0.2 would hand over again");
             assert!(read_versioned_files(&network, index) == expected, "{} changed its data", node.name);

@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
+use crate::diagnostics::{Problem, Warnings};
 use crate::runtime::commands::Command;
 use crate::storage::{DataDirectory, UpgradeRecord};
 use crate::transport::{ChainState, Credentials, KeyPair, Version, fetch_announced_certificate};
@@ -49,7 +50,15 @@ impl Confirmation<'_> {
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Result<bool, NodeError> {
         let path = &self.config.data_directory;
-        let recorded_height = UpgradeRecord::read_from(path)?.map(|record| record.final_height);
+        let record = UpgradeRecord::read_from(path)?;
+        if record.as_ref().is_some_and(|record| {
+            record.get_next_wire_version() >= self.config.wire_version
+                && record.decode_certificate().is_some()
+        }) {
+            // The preceding release has stored the certificate, which is below a mistyped `upgrade_height`, if any.
+            return Ok(true);
+        }
+        let recorded_height = record.map(|record| record.final_height);
         let configured_height = if self.has_pending_upgrade { None } else { self.config.upgrade_height };
         let (Some(height), Some(history)) =
             (recorded_height.max(configured_height), self.directory.get_history())
@@ -69,7 +78,7 @@ impl Confirmation<'_> {
                 let _server = self.report_problem(error.to_string())?;
                 tokio::select! {
                     certificate = self.fetch_certificate(verify) => certificate?,
-                    () = sleep(CONFIRMATION_TIMEOUT) => return Err(error),
+                    _ = timeout(CONFIRMATION_TIMEOUT, log_warnings(error.to_string())) => return Err(error),
                     Some(Command::Stop(result)) = commands.recv() => return result.map(|()| false),
                 }
             }
@@ -84,7 +93,7 @@ impl Confirmation<'_> {
 
     /// Serves `message` as the node's only problem, until the result is dropped.
     fn report_problem(&self, message: String) -> Result<Server, NodeError> {
-        tracing::info!(code = %PROBLEM_CODE, "asking peers for the certificate that confirms the upgrade");
+        tracing::info!("asking peers for the certificate that confirms the upgrade");
         let host = Arc::new(UnconfirmedHost { message });
         let listener = self.client_listener.try_clone();
         let server = listener.and_then(|listener| Server::start(listener, ServerConfig::for_node(), host));
@@ -136,6 +145,15 @@ impl Confirmation<'_> {
         let listed =
             members.iter().map(|member| overrides.get(&member.transport_key).unwrap_or(&member.address));
         Ok(listed.chain(&self.config.seeds).cloned().collect())
+    }
+}
+
+/// Logs the problem with `message` on the schedule of every other problem. It never returns.
+async fn log_warnings(message: String) {
+    let (mut warnings, problem) = (Warnings::default(), Problem { code: PROBLEM_CODE, message });
+    loop {
+        warnings.log_problem(&problem);
+        sleep(PROBE_INTERVAL).await;
     }
 }
 

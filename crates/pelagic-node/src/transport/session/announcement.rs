@@ -1,8 +1,10 @@
 //! What peers tell each other in the handshake, whatever their wire versions.
 
 use std::fmt;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_protocol::{MembershipProof, PeerId};
 
 /// The version of the handshake alone. It does not change with the wire version, so that nodes of different
 /// wire versions can still authenticate each other and exchange an [`Announcement`].
@@ -49,6 +51,24 @@ pub(crate) struct Announcement {
     pub(crate) final_certificate: Option<Vec<u8>>,
     /// Random at each start. It distinguishes two processes with the same identity.
     pub(crate) instance_id: u64,
+    /// Places the sender in the committee of `final_certificate`. Wire versions below 5 omit the field.
+    #[borsh(deserialize_with = "deserialize_appended_option")]
+    pub(crate) membership_proof: Option<Box<MembershipProof>>,
+}
+
+/// The unverified certificate that an authenticated peer has announced.
+pub(crate) struct AnnouncedCertificate {
+    pub(crate) peer_id: PeerId,
+    /// Whether this node neither admits nor dialed the peer. A guest's key costs nothing to make.
+    pub(crate) is_from_guest: bool,
+    pub(crate) encoded: Vec<u8>,
+    /// Present only if the peer has a higher wire version.
+    pub(crate) membership_proof: Option<Box<MembershipProof>>,
+}
+
+/// Decodes an option, which is also `None` at the end of `reader`.
+fn deserialize_appended_option<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    Option::deserialize_reader(&mut reader.chain(&[0][..]))
 }
 
 impl Announcement {

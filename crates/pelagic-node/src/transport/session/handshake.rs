@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Lane, PeerId};
+use pelagic_protocol::{Lane, MembershipProof, PeerId};
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -36,6 +36,10 @@ pub(crate) enum Purpose {
 pub(crate) trait ChainState: Send + Sync {
     fn compute_group_key_hash(&self) -> Option<[u8; 32]>;
     fn read_highest_certificate(&self) -> Option<Vec<u8>>;
+    /// Returns the proof that this node is in the committee of an encoded certificate.
+    fn prove_membership(&self, _certificate: &[u8]) -> Option<MembershipProof> {
+        None
+    }
 }
 
 /// What a node proves, announces and requires in a handshake.
@@ -134,6 +138,9 @@ impl Credentials {
             version: self.version.clone(),
             group_key_hash: self.chain.compute_group_key_hash(),
             upgrade_height: *self.upgrade_height.lock(),
+            membership_proof: final_certificate
+                .as_ref()
+                .and_then(|certificate| self.chain.prove_membership(certificate).map(Box::new)),
             final_certificate,
             instance_id: self.instance_id,
         };

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use crate::telemetry::metrics::LaneMetrics;
+use crate::transport::AnnouncedCertificate;
 use crate::transport::datagram::StreamEvent;
 use crate::transport::error::TransportError;
 use crate::transport::limits::{LaneLimits, Rate, RateLimiter};
@@ -39,7 +40,7 @@ pub(crate) struct LaneContext {
     /// Present if this lane's sessions key the datagrams.
     pub(crate) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
-    pub(crate) announced_certificates: mpsc::Sender<Vec<u8>>,
+    pub(crate) announced_certificates: mpsc::Sender<AnnouncedCertificate>,
     pub(crate) connected_peers: PeerSet,
     /// By address, the last announcement of each seed other than this node.
     pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,

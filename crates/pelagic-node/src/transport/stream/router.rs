@@ -14,6 +14,7 @@ use super::dialer::Dialer;
 use super::lane::LaneContext;
 use super::serving::serve_connection;
 use super::socket::relax_keepalive;
+use crate::transport::AnnouncedCertificate;
 use crate::transport::error::TransportError;
 use crate::transport::peers::{Action, DialPlan, Direction, PeerTable};
 use crate::transport::session::handshake::Session;
@@ -132,17 +133,27 @@ impl Router {
             return Err(TransportError::DuplicateIdentity);
         }
         let certificate = session.announcement.final_certificate.take();
+        let membership_proof = session.announcement.membership_proof.take();
         let is_admitted = self.access_table(|table| {
             if let Some(peer) = table.find_peer(session.peer_id) {
                 peer.announcement = Some(session.announcement.clone());
             }
             table.is_admitted(session.peer_id)
         });
-        // A guest's key costs nothing to make, so guests could keep the queue of certificates full.
-        if let Some(certificate) = certificate.filter(|_| is_admitted || direction == Direction::Outbound) {
-            let _ = self.context.announced_certificates.try_send(certificate);
-        }
         let (remote, local) = (&session.announcement.version, &credentials.version);
+        let queue = &self.context.announced_certificates;
+        let is_from_guest = !is_admitted && direction != Direction::Outbound;
+        // Guests get only half of the queue, so that they cannot keep it full.
+        if let Some(encoded) =
+            certificate.filter(|_| !is_from_guest || queue.capacity() > queue.max_capacity() / 2)
+        {
+            let _ = queue.try_send(AnnouncedCertificate {
+                peer_id: session.peer_id,
+                is_from_guest,
+                encoded,
+                membership_proof: membership_proof.filter(|_| remote.wire > local.wire),
+            });
+        }
         if remote.wire != local.wire {
             return Err(TransportError::WireVersion { remote: remote.clone(), local: local.clone() });
         }

@@ -1,0 +1,44 @@
+//! Proves to outdated peers that this node is in a committee that they may not know.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pelagic_certificate::Certificate;
+use pelagic_protocol::{Bytes, Hash, MembershipProof, PeerId};
+
+use crate::storage::DataDirectory;
+use crate::transport::ChainState;
+
+/// The [`ChainState`] of a data directory, with the proofs of one peer.
+pub(crate) struct MembershipProver {
+    directory: Arc<DataDirectory>,
+    peer_id: PeerId,
+    /// The result for the last `committee_root`. A dialer requests it before it is authenticated.
+    cache: Mutex<Option<(Hash, Option<MembershipProof>)>>,
+}
+
+impl MembershipProver {
+    pub(crate) fn new(directory: Arc<DataDirectory>, peer_id: PeerId) -> Self {
+        Self { directory, peer_id, cache: Mutex::default() }
+    }
+}
+
+impl ChainState for MembershipProver {
+    fn compute_group_key_hash(&self) -> Option<[u8; 32]> {
+        self.directory.compute_group_key_hash()
+    }
+
+    fn read_highest_certificate(&self) -> Option<Vec<u8>> {
+        self.directory.read_highest_certificate()
+    }
+
+    fn prove_membership(&self, certificate: &[u8]) -> Option<MembershipProof> {
+        let root = Bytes(Certificate::decode(certificate).ok()?.body.committee_root);
+        let mut cache = self.cache.lock();
+        if cache.as_ref().is_none_or(|(cached_root, _)| *cached_root != root) {
+            let members = MembershipProof::read_members(&*self.directory, root)?;
+            *cache = Some((root, MembershipProof::new(&members, self.peer_id)));
+        }
+        cache.as_ref()?.1.clone()
+    }
+}

@@ -1,0 +1,107 @@
+//! The boundaries of the switching rule, with real certificates and membership proofs.
+
+use pelagic_certificate::{compute_member_path, compute_path_root};
+use pelagic_protocol::UpgradeClaim::{Scheduled, Upgraded};
+use pelagic_protocol::{
+    Committee, MembershipProof, OverdueUpgrade, UpgradeClaim, UpgradeEvidence, UpgradeObservations,
+    UpgradeSchedule, compute_committee_root,
+};
+use pelagic_test_support::TestChain;
+
+use crate::support::Network;
+
+const SCHEDULE: UpgradeSchedule = UpgradeSchedule { height: 5, scheduled_at: None };
+
+fn create_committee() -> Committee {
+    Committee::new(Network::create().list_identities()).unwrap()
+}
+
+/// The first members of `committee` have `claims`, and the height of [`SCHEDULE`] is final.
+fn create_observations<'a>(
+    committee: &Committee,
+    claims: &[UpgradeClaim],
+    evidence: &'a UpgradeEvidence,
+) -> UpgradeObservations<'a> {
+    let members = Vec::from_iter((0..4).map(|index| committee.get_peer(index)));
+    UpgradeObservations {
+        has_anchor: true,
+        final_height: Some(SCHEDULE.height),
+        share_holders: members.clone(),
+        next_committees: Vec::new(),
+        claims: members.iter().copied().zip(claims.iter().copied()).collect(),
+        members,
+        evidence,
+    }
+}
+
+#[test]
+fn only_the_first_switch_needs_prepared_share_holders_and_successors() {
+    let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
+    let mut observations = create_observations(&committee, &[Scheduled(5); 3], &evidence);
+    observations.next_committees = vec![observations.members.clone(); 2];
+    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(true));
+    observations.next_committees[1][0] = create_committee().get_peer(0);
+    let expected = OverdueUpgrade::UnpreparedNextCommittee { height: 5, prepared_count: 2, quorum: 3 };
+    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Err(expected));
+    observations.share_holders.remove(0);
+    let expected = OverdueUpgrade::UnpreparedShareHolders { height: 5, prepared_count: 2, quorum: 3 };
+    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Err(expected));
+    observations.claims.insert(committee.get_peer(1), Upgraded);
+    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(true));
+}
+
+#[test]
+fn new_validator_does_not_follow_genesis_members_before_its_height() {
+    let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
+    for (final_height, expected) in [(None, false), (Some(1), true)] {
+        let observations = UpgradeObservations {
+            final_height,
+            ..create_observations(&committee, &[Upgraded; 2], &evidence)
+        };
+        assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(expected));
+    }
+}
+
+#[test]
+fn membership_counts_once_per_owner_within_one_recent_certified_committee() {
+    let [known, first, second, forged] = [(); 4].map(|()| create_committee());
+    let (anchor, mut evidence) = (TestChain::new(1, 4).anchor, UpgradeEvidence::default());
+    for (committee, seed) in [(&first, 1), (&second, 1), (&forged, 2)] {
+        let mut chain = TestChain::new(seed, 4);
+        chain.committee_root = compute_committee_root(committee.get_members()).0;
+        evidence.add_certificate(&chain.sign_height(5).encode(), &anchor);
+    }
+    let add_member = |evidence: &mut UpgradeEvidence, committee: &Committee, sender, owner| {
+        let proof = MembershipProof::new(committee.get_members(), committee.get_peer(owner)).unwrap();
+        evidence.add_member(committee.get_peer(sender), &proof)
+    };
+    let is_switching = |evidence: &UpgradeEvidence, height, final_height| {
+        let observations = UpgradeObservations { final_height, ..create_observations(&known, &[], evidence) };
+        UpgradeSchedule { height, ..SCHEDULE }.decide_switch(&known, &observations) == Ok(true)
+    };
+    for (committee, sender, expected) in
+        [(&first, 0, true), (&first, 0, false), (&first, 1, false), (&second, 0, true), (&forged, 0, false)]
+    {
+        assert_eq!(add_member(&mut evidence, committee, sender, 0), expected);
+    }
+    assert!(!is_switching(&evidence, 5, None));
+    assert!(add_member(&mut evidence, &first, 1, 1));
+    for (height, final_height, expected) in
+        [(5, None, true), (5, Some(5), true), (5, Some(6), false), (6, None, false)]
+    {
+        assert_eq!(is_switching(&evidence, height, final_height), expected, "{height}, {final_height:?}");
+    }
+}
+
+#[test]
+fn each_member_path_yields_the_committee_root() {
+    for size in [4u16, 5, 7, 8, 9, 31] {
+        let members = Vec::from_iter((0..size).map(u16::to_le_bytes));
+        let expected = pelagic_certificate::compute_committee_root(&members);
+        for (index, member) in (0..).zip(&members) {
+            let path = compute_member_path(&members, index);
+            assert_eq!(compute_path_root(member, index, &path), expected);
+            assert_ne!(compute_path_root(member, index ^ 1, &path), expected);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What upgraded peers prove in their handshakes: a final height, and their membership in its committee.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_certificate::{
+    Certificate, FinalCertificate, TrustAnchor, compute_member_path, compute_path_root,
+};
+
+use crate::types::bytes::{Bytes, Hash, encode_value};
+use crate::types::identifiers::PeerId;
+use crate::types::identity::PublicIdentity;
+use crate::types::object::{EncodedObject, ObjectId};
+use crate::types::store::Store;
+
+/// A leaf of a `committee_root` with its Merkle path. Every wire version reads this encoding, so it cannot change.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct MembershipProof {
+    index: u16,
+    member: PublicIdentity,
+    path: Vec<Option<[u8; 32]>>,
+}
+
+impl MembershipProof {
+    /// Returns the proof for `peer`, if it is one of `members`.
+    pub fn new(members: &[PublicIdentity], peer: PeerId) -> Option<Self> {
+        let (index, member) = (0..).zip(members).find(|(_, member)| member.transport_key == peer)?;
+        let path = compute_member_path(members.iter().map(encode_value), index);
+        Some(Self { index, member: member.clone(), path })
+    }
+
+    /// Returns the members of the committee `root`, if `store` has them intact.
+    pub fn read_members(store: &dyn Store, root: Hash) -> Option<Vec<PublicIdentity>> {
+        let encoded = EncodedObject::read_from(store, ObjectId::Committee(root)).ok()??;
+        borsh::from_slice(&encoded.into_bytes()).ok()
+    }
+}
+
+/// The verified part of what upgraded peers have announced. Only certified committees and their members take memory.
+#[derive(Default)]
+pub struct UpgradeEvidence {
+    highest_certificate: Option<FinalCertificate>,
+    committees: BTreeMap<Hash, CertifiedCommittee>,
+}
+
+#[derive(Default)]
+struct CertifiedCommittee {
+    /// The highest height that it is known to have certified.
+    final_height: u64,
+    upgraded_members: BTreeSet<PeerId>,
+}
+
+impl UpgradeEvidence {
+    /// Records `encoded` if it is a valid final certificate, and the highest of its committee.
+    pub fn add_certificate(&mut self, encoded: &[u8], anchor: &TrustAnchor) {
+        let Ok(certificate) = Certificate::decode(encoded) else { return };
+        let (root, height) = (Bytes(certificate.body.committee_root), certificate.body.height);
+        if self.committees.get(&root).is_none_or(|committee| committee.final_height < height)
+            && let Ok(certificate) = certificate.verify_final(anchor)
+        {
+            self.committees.entry(root).or_default().final_height = height;
+            if self.get_final_height() < Some(height) {
+                self.highest_certificate = Some(certificate);
+            }
+        }
+    }
+
+    /// Records that the authenticated `peer` has upgraded, if `proof` places it in the committee of a recorded
+    /// certificate. Returns whether that is new.
+    pub fn add_member(&mut self, peer: PeerId, proof: &MembershipProof) -> bool {
+        let root = Bytes(compute_path_root(&encode_value(&proof.member), proof.index, &proof.path));
+        proof.member.transport_key == peer
+            && self.committees.get_mut(&root).is_some_and(|committee| committee.upgraded_members.insert(peer))
+    }
+
+    /// Returns the highest recorded certificate.
+    pub fn get_highest_certificate(&self) -> Option<&FinalCertificate> {
+        self.highest_certificate.as_ref()
+    }
+
+    pub(super) fn get_final_height(&self) -> Option<u64> {
+        self.highest_certificate.as_ref().map(|certificate| certificate.body.height)
+    }
+
+    /// Returns the most upgraded members in one committee that has certified `min_height` or a higher height.
+    pub(super) fn count_upgraded_members(&self, min_height: u64) -> usize {
+        let committees = self.committees.values().filter(|committee| committee.final_height >= min_height);
+        committees.map(|committee| committee.upgraded_members.len()).max().unwrap_or(0)
+    }
+}

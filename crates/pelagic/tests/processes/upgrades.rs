@@ -1,0 +1,128 @@
+//! Scheduled upgrades with a sealed handoff, a refused reload, or a signal at the switch.
+
+use std::fs;
+use std::ops::Range;
+
+use pelagic_node::files::replace_file_with_mode;
+use rustix::process::Signal;
+
+use crate::support::network::{CURRENT_BINARY, Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
+use crate::support::process::send_signal;
+use crate::support::{TIMEOUT, wait_until};
+
+const BINARY_NAME: &str = "pelagic-next";
+
+/// Writes the binary of the next wire version, which first runs the shell command `prelude`.
+fn write_next_binary(network: &Network, prelude: &str) {
+    let path = network.workspace.join(BINARY_NAME);
+    let script =
+        format!("#!/bin/sh\n{prelude}\nPELAGIC_NEXT_WIRE_VERSION=1 exec '{CURRENT_BINARY}' \"$@\"\n");
+    replace_file_with_mode(&path, &[script.as_bytes()], 0o755).unwrap();
+    // A child that another test has just forked may still have the file open for writing.
+    wait_until("the script runs", TIMEOUT, || std::process::Command::new(&path).output().ok());
+}
+
+fn schedule_upgrade(network: &Network, index: usize, height: u64) {
+    network.nodes[index].edit_config(|config| {
+        config.upgrade_height = Some(height);
+        config.upgrade_binary = Some(network.workspace.join(BINARY_NAME));
+    });
+}
+
+fn start_network(prepared_indices: Range<usize>, upgrade_height: u64, prelude: &str) -> Network {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    write_next_binary(&network, prelude);
+    prepared_indices.for_each(|index| schedule_upgrade(&network, index, upgrade_height));
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    network
+}
+
+fn reload_config(network: &Network, index: usize) {
+    send_signal(network.processes[index].as_ref().unwrap().get_pid(), Signal::HUP);
+}
+
+/// Waits until each running validator has started a second time in its process.
+fn wait_for_switch(network: &mut Network) {
+    for process in network.processes.iter_mut().flatten() {
+        wait_until("the next binary has started", TIMEOUT, || {
+            assert_eq!(process.poll_exit(), None);
+            (process.read_log().matches("the validator started").count() == 2).then_some(())
+        });
+    }
+}
+
+#[track_caller]
+fn wait_for_problem(network: &Network, index: usize, code: &str, expected: &str) {
+    network.nodes[index].wait_for_status(&format!("reports {code}"), TIMEOUT, |status| {
+        let mut problems = status["problems"].as_array().into_iter().flatten();
+        problems
+            .any(|problem| problem["code"] == code && problem["message"].as_str().unwrap().contains(expected))
+    });
+}
+
+#[test]
+fn switch_waits_for_a_quorum_of_the_sealed_committee() {
+    let upgrade_height = SUPPLIED_HANDOFF_OFFSET + 1;
+    let mut network = start_network(0..3, upgrade_height, "");
+    network.start_nodes([4]);
+    network.submit_roster();
+    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.submit_block(&derive_main_block(upgrade_height));
+    for index in 0..3 {
+        wait_for_problem(
+            &network,
+            index,
+            "upgrade_overdue",
+            "2 of the required 3 members of the next committee",
+        );
+    }
+    network.kill_nodes([3]);
+    schedule_upgrade(&network, 4, upgrade_height);
+    reload_config(&network, 4);
+    wait_for_switch(&mut network);
+}
+
+#[test]
+fn next_binary_runs_with_the_settings_before_a_refused_reload() {
+    let mut network = start_network(0..4, 1, "");
+    network.nodes[0].edit_config(|config| config.upgrade_binary = Some("missing".into()));
+    fs::write(network.locate_file(1, "node.toml"), "upgrade_height = ").unwrap();
+    let causes = [(0, "`upgrade_binary`"), (1, "line 1")];
+    for (index, expected) in causes {
+        reload_config(&network, index);
+        wait_for_problem(&network, index, "config_refused", expected);
+    }
+    network.submit_block(&derive_main_block(1));
+    wait_for_switch(&mut network);
+    network.finalize_height(2);
+    network.kill_nodes([0]);
+    network.start_nodes([0]);
+    network.finalize_height(3);
+    causes
+        .iter()
+        .for_each(|(index, expected)| wait_for_problem(&network, *index, "config_refused", expected));
+    schedule_upgrade(&network, 0, 1);
+    reload_config(&network, 0);
+    network.nodes[0].wait_for_status("accepts the file", TIMEOUT, |status| {
+        !status["problems"].to_string().contains("config_refused")
+    });
+}
+
+#[test]
+fn signals_keep_their_effect_during_the_switch() {
+    let mut network = start_network(0..4, 1, r#"[ "$1" = node ] && kill -HUP $$"#);
+    network.submit_block(&derive_main_block(1));
+    wait_for_switch(&mut network);
+    // The first signal precedes the `exec`, and the second precedes the next binary's handlers.
+    for prelude in [
+        r#"[ "$1" = --version ] && [ -z "$PELAGIC_NEXT_WIRE_VERSION" ] && kill $PPID"#,
+        r#"[ "$1" = node ] && kill $$"#,
+    ] {
+        network.kill_nodes(0..4);
+        write_next_binary(&network, prelude);
+        network.start_nodes([0]);
+        assert_eq!(network.processes[0].as_mut().unwrap().wait_for_exit().code(), Some(0), "{prelude}");
+    }
+}
