@@ -88,10 +88,18 @@ fn read_sharing_entries(store: &dyn Store, root: Hash, sharing: &Sharing) -> io:
 
 /// Returns the ceremonies of `entries`, with every complaint that this validator has verified.
 fn build_reports(store: &dyn Store, entries: &[Arc<Entry>]) -> io::Result<Vec<CeremonyReport>> {
+    build_reports_with(entries, |ceremony| read_complaints(store, ceremony))
+}
+
+/// Returns the ceremonies of `entries`, with the further complaints that `list_complaints` returns for each.
+fn build_reports_with(
+    entries: &[Arc<Entry>],
+    list_complaints: impl Fn(CeremonyId) -> io::Result<Vec<Complaint>>,
+) -> io::Result<Vec<CeremonyReport>> {
     let mut reports = Reports::default();
     entries.iter().for_each(|entry| drop(reports.apply_entry(entry, None)));
     for header in entries.iter().filter_map(|entry| entry.get_open_header()) {
-        reports.add_complaints(header.ceremony, &read_complaints(store, header.ceremony)?);
+        reports.add_complaints(header.ceremony, &list_complaints(header.ceremony)?);
     }
     Ok(reports.iterate_reports().map(|(_, report)| report.clone()).collect())
 }
@@ -218,11 +226,14 @@ pub fn verify_transcript(
 ) -> Result<(CeremonyReport, PublicKey), TranscriptError> {
     let sharing = read_object::<Sharing>(store, root)?;
     let entries = read_sharing_entries(store, root, &sharing)?;
-    match &*entries[0] {
+    let complaints = match &*entries[0] {
         Entry::Open(open) => verify_archive(store, root, &read_parameters(store, genesis_hash, open)?)?,
-        _ => verify_archive_v1(store, root, &sharing, &entries)?,
-    }
-    let report = build_reports(store, &entries)?.pop().ok_or(TranscriptError::Incomplete { root })?;
+        // The complaints of version 0.1 are in `entries`, to which `root` commits.
+        _ => verify_archive_v1(store, root, &sharing, &entries).map(|()| Vec::new())?,
+    };
+    let report = build_reports_with(&entries, |_| Ok(complaints.clone()))?
+        .pop()
+        .ok_or(TranscriptError::Incomplete { root })?;
     Ok((report, sharing.public.get_group_key()))
 }
 
@@ -250,11 +261,12 @@ fn verify_complaint(
         .map_err(|cause| TranscriptError::InvalidComplaint { dealer, cause })
 }
 
+/// Returns the verified complaints of the archive.
 fn verify_archive(
     store: &dyn Store,
     root: Hash,
     parameters: &CeremonyParameters,
-) -> Result<(), TranscriptError> {
+) -> Result<Vec<Complaint>, TranscriptError> {
     let archive = read_archive(store, parameters.get_id())?.ok_or(TranscriptError::NotRetained { root })?;
     // Batch weights must be unpredictable to whoever wrote the archive.
     let rng = &mut RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-ARCHIVE-WEIGHTS-V1", &archive).0);
@@ -276,7 +288,8 @@ fn verify_archive(
         names.push(CompleteDealing { dealer, dealing_hash: completion.dealing_hash, completion_hash });
     }
     let is_match = DerivedSharing::new(parameters, names, &items)?.activation.transcript_root == root;
-    is_match.then_some(()).ok_or(TranscriptError::RootMismatch { root })
+    let complaints = accused.into_iter().map(|(_, complaint)| complaint).collect();
+    is_match.then_some(complaints).ok_or(TranscriptError::RootMismatch { root })
 }
 
 /// Version 0.1 archived the dealings of the last Close, so complaints against earlier ones are not judged again.

@@ -19,6 +19,18 @@ fn iterate_files(directory: &Path) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     entries.filter_map(|entry| Some((entry.path().to_owned(), std::fs::read(entry.path()).ok()?)))
 }
 
+/// Gives each ceremony that `blob_directory` archives a complaint of receiver 0 against dealer 3, with a proof of zeros.
+fn write_forged_complaints(blob_directory: &Path) {
+    let encoded = [&[1, 0, 0, 0, 3, 0, 0, 0][..], &[0; 32 + 48 + 64]].concat();
+    for (path, _) in iterate_files(blob_directory) {
+        if let Some(ceremony) = path.file_name().unwrap().to_str().unwrap().strip_prefix("archive-") {
+            let name = format!("complaints-{ceremony}");
+            let checksum = crc32fast::hash(&[name.as_bytes(), &encoded].concat()).to_le_bytes();
+            std::fs::write(blob_directory.join(name), [&encoded[..], &checksum].concat()).unwrap();
+        }
+    }
+}
+
 /// Adds the shares and decryption keys that are now on any validator's disk.
 pub fn collect_secrets(nodes: &[Node], secrets: &mut BTreeMap<[u8; 32], PathBuf>) {
     for node in nodes {
@@ -117,6 +129,8 @@ fn complete_turnover_keeps_the_key_and_history_and_erases_old_secrets() {
     assert!(
         output.starts_with(&format!("valid transcript {}", hex::encode(last_certificate.transcript_root)))
     );
+    write_forged_complaints(&nodes[2].data_directory.join("blobs"));
+    assert_eq!(devnet.workspace.expect_success(&verify_transcript(&last_certificate.encoded)), output);
     devnet.workspace.expect_failure(
         &verify_transcript(&certificates[0].encoded),
         1,
