@@ -7,7 +7,8 @@ use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message};
 use pelagic_protocol::{Config, rank_collectors};
 use pelagic_simulator::{
-    Envelope, LATENCY_LIMIT, Parameters, Percentiles, Placement, Plan, Scenario, Simulation, Step,
+    Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Percentiles, Placement, Plan, Scenario, Simulation,
+    Step,
 };
 
 use crate::support::{
@@ -239,7 +240,8 @@ fn lose_vote_of_exact_quorum(seed: u64) {
     let mut simulation = Simulation::new(Parameters::new_fault_free(seed));
     stop_chain_at(&mut simulation, 3);
     // A member sends its timeout just after the repeated vote, which independent random delays would let it overtake.
-    simulation.parameters.max_latency = Duration::ZERO;
+    let plan = Plan::new(Placement::Random, pelagic_dishonest::Behavior::Silent, 0);
+    simulation.parameters.plan = Some(Plan { ordering: MessageOrdering::Slowest, ..plan });
     simulation.crash_node(3);
     let (started_at, height) = (simulation.now, simulation.get_final_height().unwrap());
     simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
