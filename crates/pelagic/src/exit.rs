@@ -13,6 +13,10 @@ use pelagic_protocol::StartError;
 const USAGE_EXIT_CODE: u8 = 2;
 const TOO_OLD_EXIT_CODE: u8 = 3;
 const NO_RESTART_EXIT_CODE: u8 = 4;
+/// The ends of the names of the secret fields in `identity.json` and `initial-key.json`.
+const SECRET_FIELD_NAMES: [&str; 2] = ["secret_key", "decryption_key"];
+/// A run of this many hexadecimal digits may be part of a key.
+const MIN_KEY_DIGIT_COUNT: usize = 8;
 
 /// An argument, or a file that an argument names, that the command cannot use.
 #[derive(Debug)]
@@ -45,6 +49,20 @@ fn format_error(error: &Error) -> String {
     })
 }
 
+/// Truncates `message` at the first field of a key file that it quotes with a value. Any parser may get such a file by
+/// mistake.
+fn remove_quoted_keys(message: String) -> String {
+    let field_index = SECRET_FIELD_NAMES.iter().filter_map(|name| message.find(name)).min();
+    let Some((prefix, suffix)) = field_index.map(|index| message.split_at(index)) else { return message };
+    let mut hex_runs = suffix.split(|character: char| !character.is_ascii_hexdigit());
+    if hex_runs.any(|run| run.len() >= MIN_KEY_DIGIT_COUNT) {
+        return format!(
+            "{prefix}... (omitted: the input holds secret keys, so it is probably the wrong file)"
+        );
+    }
+    message
+}
+
 /// Prints the error, if any, and returns the exit code.
 pub fn report_result(result: Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
@@ -52,7 +70,7 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    let message = format_error(&error);
+    let message = remove_quoted_keys(format_error(&error));
     // `eprintln!` panics if the write fails, which would replace the exit code by an abort.
     crate::runtime::write_with_timeout(move || _ = writeln!(io::stderr(), "error: {message}"));
     if let Some(ClientError::TooOld { .. } | ClientError::FutureRound { .. }) = error.downcast_ref() {

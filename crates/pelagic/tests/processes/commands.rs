@@ -319,3 +319,18 @@ fn version_is_the_newest_one_of_the_changelog() {
     let output = std::process::Command::new(env!("CARGO_BIN_EXE_pelagic")).arg("--version").output().unwrap();
     assert!(output.stdout.starts_with(expected.as_bytes()), "{output:?}");
 }
+
+#[test]
+fn no_command_prints_the_keys_of_a_file_that_it_gets_by_mistake() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), "5a".repeat(32));
+    for field in ["vote_secret_key", "decryption_key"] {
+        let content = serde_json::json!({field: key}).to_string();
+        std::fs::write(directory.path().join("input"), serde_json::json!(content).to_string()).unwrap();
+        for arguments in ["verify-identity input", "provision --hosts input --output-directory output"] {
+            let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_pelagic"));
+            let output = command.args(arguments.split(' ')).current_dir(&directory).output().unwrap();
+            let message = String::from_utf8(output.stderr).unwrap();
+            assert!(!message.contains(&key) && message.contains("holds secret keys"), "{message}");
+        }
+    }
+}
