@@ -233,15 +233,21 @@ fn deputies_keep_a_collector_in_each_region() {
 
 #[test]
 fn lost_vote_of_an_exact_quorum_starts_no_view() {
-    (0..16).for_each(lose_vote_of_exact_quorum);
+    (0..16).for_each(|seed| lose_vote_of_exact_quorum(seed, MessageOrdering::Slowest));
 }
 
-fn lose_vote_of_exact_quorum(seed: u64) {
+/// Expected to fail: a member sends its timeout just after the repeated vote, and independent delays let it overtake that.
+#[test]
+#[should_panic(expected = "assertion `left == right` failed: after")]
+fn lost_vote_of_an_exact_quorum_starts_no_view_despite_reordering() {
+    (0..16).for_each(|seed| lose_vote_of_exact_quorum(seed, MessageOrdering::Random));
+}
+
+fn lose_vote_of_exact_quorum(seed: u64, ordering: MessageOrdering) {
     let mut simulation = Simulation::new(Parameters::new_fault_free(seed));
     stop_chain_at(&mut simulation, 3);
-    // A member sends its timeout just after the repeated vote, which independent random delays would let it overtake.
     let plan = Plan::new(Placement::Random, pelagic_dishonest::Behavior::Silent, 0);
-    simulation.parameters.plan = Some(Plan { ordering: MessageOrdering::Slowest, ..plan });
+    simulation.parameters.plan = Some(Plan { ordering, ..plan });
     simulation.crash_node(3);
     let (started_at, height) = (simulation.now, simulation.get_final_height().unwrap());
     simulation.set_message_filter(|envelope| envelope.sender != 0 && envelope.recipient != 0);
