@@ -23,7 +23,7 @@ fn iterate_files(directory: &Path) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
 fn write_forged_complaints(blob_directory: &Path) {
     let encoded = [&[1, 0, 0, 0, 3, 0, 0, 0][..], &[0; 32 + 48 + 64]].concat();
     for (path, _) in iterate_files(blob_directory) {
-        if let Some(ceremony) = path.file_name().unwrap().to_str().unwrap().strip_prefix("archive-") {
+        if let Some(ceremony) = path.file_name().unwrap().to_str().unwrap().strip_prefix("transcript-") {
             let name = format!("complaints-{ceremony}");
             let checksum = crc32fast::hash(&[name.as_bytes(), &encoded].concat()).to_le_bytes();
             std::fs::write(blob_directory.join(name), [&encoded[..], &checksum].concat()).unwrap();
