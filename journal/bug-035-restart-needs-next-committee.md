@@ -10,4 +10,4 @@ epoch, although `q` of its members run.
 **No fix was attempted.** Recovery could end per epoch. That rule also protects P1 and P5, and the design model does not have the
 recovery poll yet.
 
-**Test.** `restart-stalls-while-next-committee-lacks-quorum` in `known-issues/`.
+**Test.** `restart_stalls_while_next_committee_lacks_quorum.py` in `known-issues/`.

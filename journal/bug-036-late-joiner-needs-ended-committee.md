@@ -10,4 +10,4 @@ learns the seal.
 **No fix was attempted.** It could apply a seal once `q` members of the committee that it names have answered. That needs the same
 extension of the design model as [the restart after a seal](bug-035-restart-needs-next-committee.md).
 
-**Test.** `late-joiner-needs-quorum-of-ended-epoch` in `known-issues/`.
+**Test.** `late_joiner_needs_quorum_of_ended_epoch.py` in `known-issues/`.

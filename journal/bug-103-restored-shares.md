@@ -11,4 +11,4 @@ with one constant key. Only storage that is not rolled back, such as a TPM, coul
 **Left to try.** Encrypting each secret with an erasable key outside `data/` would make an archive of that directory alone
 harmless.
 
-**Tests.** `archived-shares-sign-after-erasure` and `past-committee-rollback-forks-chain` in `known-issues/`.
+**Tests.** `archived_shares_sign_after_erasure.py` and `past_committee_rollback_forks_chain.py` in `known-issues/`.

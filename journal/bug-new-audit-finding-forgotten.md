@@ -7,4 +7,4 @@ client or the scrub reads it. It never serves it.
 
 **Cause.** `check_records` records only wrong checksums. No fix was attempted.
 
-**Test.** `audit-finding-is-forgotten` in `known-issues/`.
+**Test.** `audit_finding_is_forgotten.py` in `known-issues/`.

@@ -6,4 +6,4 @@
 
 **Cause.** The scrub lists the existing files, and cannot tell a deleted log from one that a jump skipped. No fix was attempted.
 
-**Test.** `missing-past-log-not-refetched` in `known-issues/`.
+**Test.** `missing_past_log_not_refetched.py` in `known-issues/`.

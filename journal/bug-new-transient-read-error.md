@@ -11,4 +11,4 @@ was not traced.
 **Not fixed yet.** The scrub could reread the discarded heights, and return them to the ledger. The change that caused it stays,
 because one bad sector used to stop a node at every start.
 
-**Test.** `transient-read-error-stalls-chain` in `known-issues/`.
+**Test.** `transient_read_error_stalls_chain.py` in `known-issues/`.

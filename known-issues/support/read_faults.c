@@ -1,0 +1,25 @@
+// LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, reads of the certificate record file fail with EIO.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int is_record_file(int descriptor) {
+    char link_path[64];
+    char path[PATH_MAX] = {0};
+    (void)snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
+    return readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, "certificates-v1") != NULL;
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t size, off64_t offset) {
+    const char *trigger_path = getenv("FAULT_TRIGGER_PATH");
+    if (trigger_path != NULL && access(trigger_path, F_OK) == 0 && is_record_file(descriptor)) {
+        errno = EIO;
+        return -1;
+    }
+    return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
