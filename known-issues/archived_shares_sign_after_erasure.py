@@ -30,7 +30,7 @@ async def check_erasure():
         await asyncio.sleep(2)
         share_paths = [path for node in archived for path in node.list_files("secrets/share-*")]
         for node in archived:
-            subprocess.run(
+            subprocess.run(  # noqa: ASYNC221
                 ["tar", "-cf", "backup.tar", *(["--exclude-caches"] if IS_CONTROL else []), "data"],
                 cwd=node.directory,
                 check=True,
@@ -45,7 +45,7 @@ async def check_erasure():
         for node in network.members:
             node.delete_data()
         for node in archived:
-            subprocess.run(["tar", "-xpf", "backup.tar"], cwd=node.directory, check=True)
+            subprocess.run(["tar", "-xpf", "backup.tar"], cwd=node.directory, check=True)  # noqa: ASYNC221
             node.has_chain_node = False
             node.start_process()
         certificate = None
@@ -55,7 +55,7 @@ async def check_erasure():
             )
             certificate = await wait_until(lambda: archived[0].get_certificate(BACKUP_HEIGHT + 1), 20)
         if certificate:
-            subprocess.run(
+            subprocess.run(  # noqa: ASYNC221
                 [
                     BINARY,
                     "verify",

@@ -46,7 +46,7 @@ async def check_finality():
         await wait_for_status(partition, lambda status: status["state"] == "active", 20)
         await asyncio.gather(*(node.submit_block(create_block(HEIGHT, "sibling")) for node in partition))
         certificate = await wait_until(lambda: absent.get_certificate(HEIGHT), 15) or original
-        subprocess.run(
+        subprocess.run(  # noqa: ASYNC221
             [
                 BINARY,
                 "verify",

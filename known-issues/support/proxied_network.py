@@ -18,8 +18,8 @@ import traceback
 from pathlib import Path
 
 BINARY = os.path.abspath(os.environ.get("PELAGIC_BINARY", "target/release/pelagic"))
-BASE_PORT = int(os.environ.get("PELAGIC_BASE_PORT", 20000))
-STALL_TIMEOUT = int(os.environ.get("STALL_TIMEOUT", 45))
+BASE_PORT = int(os.environ.get("PELAGIC_BASE_PORT", "20000"))
+STALL_TIMEOUT = int(os.environ.get("STALL_TIMEOUT", "45"))
 IS_CONTROL = "--control" in sys.argv
 NETWORK_ERRORS = (OSError, EOFError, asyncio.TimeoutError, ValueError, IndexError)
 RETRYABLE_STATUSES = (0, 408, 429, 503)
@@ -503,7 +503,7 @@ def run_scenario(scenario):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         is_promise_kept, expected, actual = asyncio.run(scenario())
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001
         traceback.print_exc()
         print(f"HARNESS ERROR: {error}")
         sys.exit(2)

@@ -27,7 +27,7 @@ import traceback
 from pathlib import Path
 
 BINARY = os.environ.get("PELAGIC_BINARY", str(Path("target/release/pelagic").resolve()))
-BASE_PORT = int(os.environ.get("PELAGIC_BASE_PORT", 14000))
+BASE_PORT = int(os.environ.get("PELAGIC_BASE_PORT", "14000"))
 IS_CONTROL = "--control" in sys.argv
 NETWORK_ERRORS = (OSError, EOFError, asyncio.TimeoutError, ValueError, IndexError)
 START_TIME = time.monotonic()
@@ -193,7 +193,7 @@ class Validator:
                 [*self.command, "--config", self.directory / "node.toml"],
                 stdout=log_file,
                 stderr=log_file,
-                preexec_fn=prepare_process,
+                preexec_fn=prepare_process,  # noqa: PLW1509
             )
 
     def stop_process(self, signal_number=signal.SIGKILL):
@@ -311,7 +311,7 @@ class Network:
             round_interval_ms,
         ]
         options += ["--phase-window-ms", phase_window_ms] if phase_window_ms else []
-        result = subprocess.run(
+        result = subprocess.run(  # noqa: PLW1510
             [
                 BINARY,
                 "genesis",
@@ -377,7 +377,7 @@ class Network:
         await self.submit_blocks(validators, blocks)
         for validator in validators:
             require_condition(
-                await wait_until(lambda: validator.get_certificate(blocks[-1]["height"]), timeout),
+                await wait_until(lambda: validator.get_certificate(blocks[-1]["height"]), timeout),  # noqa: B023
                 f"height {blocks[-1]['height']} is not final on validator {validator.index} after {timeout} s",
             )
         return blocks[-1]
@@ -388,7 +388,7 @@ def run_test(main):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         holds, expected, actual = asyncio.run(main())
-    except Exception as error:
+    except Exception as error:  # noqa: BLE001
         traceback.print_exc()
         print(f"HARNESS ERROR: {error}")
         sys.exit(2)
