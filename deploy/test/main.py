@@ -219,7 +219,12 @@ def check_keygen_keeps_keys() -> None:
     """Without --reuse-keys, a second run changes no credential, and leaves none decrypted."""
     checksum_command = "sha256sum /etc/pelagic/credentials/*"
     expected_checksums = run_shell(checksum_command)
-    assert "never overwrites a key" in run_shell("! pelagic-keygen --address validator.example.org:7400 2>&1")
+    for name in ("other.json", "identity.json"):
+        run_shell(
+            f"""sed -i -e '1i identity_file = "{name}"' -e /^identity_file/d /var/lib/pelagic/node.toml"""
+        )
+        output = run_shell("! pelagic-keygen --address validator.example.org:7400 2>&1")
+        assert "never overwrites a key" in output
     assert run_shell(checksum_command) == expected_checksums
     run_shell("test ! -e /var/lib/pelagic/identity.json -a ! -e /var/lib/pelagic/chain-token")
 

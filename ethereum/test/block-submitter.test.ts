@@ -253,6 +253,37 @@ test("submits while the validator has not backfilled the certificate that confir
   assert.deepEqual(await runStep(createSubmitter(CLOCK)), [5]);
 });
 
+test("submits while the chain node lacks the block that confirms the clock, and checks it later", async (context) => {
+  const { mineBlocks, provider, validator, runStep } = await createFixture(context, 2);
+  await mineBlocks([0, 0]);
+  await runStep();
+  validator.finalizeBlocks();
+  await mineBlocks([40]);
+  const chain = new Chain(createRpcClient(new Endpoint(provider.url)));
+  const lateClock = { ...CLOCK, genesisTimeMs: CLOCK.genesisTimeMs + CLOCK.roundIntervalMs };
+  const submitter = new BlockSubmitter(chain, validator, 0, new RoundSchedule([lateClock]));
+  const isPruned = (request: unknown): boolean =>
+    JSON.stringify(request).includes(String(validator.certified[1]?.block_hash));
+
+  provider.requests.length = 0;
+  provider.behavior = (exchange) =>
+    (provider.requests.some(isPruned) ? FAULTS.nullResult : forwardRequest)(exchange);
+  await assert.rejects(runStep(submitter), /returned null/);
+  provider.behavior = (exchange) =>
+    (isPruned(provider.requests.at(-1)) ? FAULTS.nullResult : forwardRequest)(exchange);
+  assert.deepEqual(await runStep(submitter), [5]);
+
+  provider.behavior = forwardRequest;
+  const getTimeMs = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getTimeMs() + 10_000);
+  await waitUntil("round_mismatch", () =>
+    runStep(submitter).then(
+      () => false,
+      (error) => error.code === "round_mismatch",
+    ),
+  );
+});
+
 test("reports a block that stays uncertified, and still submits blocks and reports heights", async (context) => {
   const { createSubmitter, mineBlocks, validator, runStep } = await createFixture(context, 1);
   const submitter = createSubmitter(CLOCK);

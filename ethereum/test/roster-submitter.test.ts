@@ -11,7 +11,7 @@ import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-c
 import { Endpoint } from "../src/endpoint.ts";
 import { computeBlockHash, MockChain } from "../test-support/mock-chain.ts";
 
-/** The mock validator refuses an identity with the code in its field `verdict`, and repeats its fields on the first staker. */
+/** The mock validator refuses an identity with the code in its field `verdict`, and repeats its fields on the first staker and the genesis. */
 function createIdentity(number: number, overrides: PublicIdentity = {}): PublicIdentity {
   const [transport_key, vote_key, authentication_key] = [..."abc"].map((digit) => digit + number);
   return { address: `host:${number}`, transport_key, vote_key, authentication_key, ...overrides };
@@ -21,7 +21,7 @@ const MEMBERS = [0, 1, 2, 3].map((number) => createIdentity(number));
 const JOINER = createIdentity(4);
 const ROSTER_WITH_JOINER = MEMBERS.with(3, JOINER);
 
-type Row = [identity: PublicIdentity, owner?: Address, hasEnded?: boolean];
+type Row = [identity: PublicIdentity, owner?: Address, hasEnded?: boolean, joinHeight?: number];
 
 /** The ranking has `topRows`, then members 0 to 2, then `JOINER`. */
 async function createFixture(context: TestContext, topRows: readonly Row[] = []) {
@@ -49,7 +49,10 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
         has_first_staker,
         genesis_sequence,
       }));
-      return sendJson(response, { absent_indices: [], results });
+      const genesis_indices = body.candidates.flatMap(({ genesis_index: index }) =>
+        index === undefined ? [] : [index],
+      );
+      return sendJson(response, { absent_indices: [], genesis_indices, results });
     }
     if (body.members) {
       const isRefused = headers["if-none-match"] === "*" && state.rosters.has(number);
@@ -71,8 +74,9 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
   const staking = {
     async rankRegistrations(head: Header) {
       state.stateHashes.push(head.block_hash);
-      return rows.map(([identity, owner = "0xaa", hasEnded = false], id) => ({
+      return rows.map(([identity, owner = "0xaa", hasEnded = false, joinHeight = 0], id) => ({
         id,
+        joinHeight,
         owner,
         hasEnded,
         identityText: JSON.stringify(identity),
@@ -125,6 +129,69 @@ test("restores a correction after the validator loses its disk, for that epoch o
   endpoint.headHash = computeBlockHash(101);
   await submitter.submitNextRoster();
   assert.deepEqual(state.rosters.get(2), ROSTER_WITH_JOINER);
+});
+
+test("restores a correction that differs only in a joiner's signed fields", async (context) => {
+  const { state, submitter } = await createFixture(context, [[{ ...JOINER, initial_key: "0xAB" }]]);
+  const createRoster = (initial_key: string) => MEMBERS.with(3, { ...JOINER, initial_key });
+  state.rosters.set(1, createRoster("ab"));
+  assert.equal((await submitter.submitNextRoster())?.isOverridden, false);
+  state.rosters.set(1, createRoster("cd"));
+  assert.equal((await submitter.submitNextRoster())?.isOverridden, true);
+  state.rosters.clear();
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(1), createRoster("cd"));
+});
+
+test("restores a correction after the validator has reported an older epoch", async (context) => {
+  const { state, endpoint, submitter } = await createFixture(context);
+  const [olderStatus, status] = [state.status, { sealed_epoch: 1, final_height: 101 }];
+  state.committees.push(MEMBERS);
+  endpoint.headHash = computeBlockHash(101);
+  state.rosters.set(2, MEMBERS);
+  state.status = status;
+  await submitter.submitNextRoster();
+  for (state.status of [olderStatus, status]) {
+    state.rosters.clear();
+    await submitter.submitNextRoster();
+  }
+  assert.deepEqual(state.rosters.get(2), MEMBERS);
+});
+
+/** The first height is 1. Only these identities have a verdict on the genesis. */
+const FORMER = createIdentity(5, { genesis_index: null });
+const NEWCOMER = createIdentity(6, { genesis_index: null });
+
+function createGenesisRow(index: number, joinHeight = 1, fields: PublicIdentity = {}): Row {
+  return [createIdentity(index, { genesis_index: index, ...fields }), "0xaa", false, joinHeight];
+}
+
+test("seats no registration of a former network, or of the outage that followed it", async (context) => {
+  const rows: Row[] = [[FORMER], [NEWCOMER, "0xaa", false, 1]];
+  assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
+  // Neither a repetition nor another account's copy is a second genesis member.
+  const others = [
+    createGenesisRow(0),
+    createGenesisRow(0),
+    createGenesisRow(1, 1, { staker: "0xbb" }),
+  ];
+  assert.deepEqual(await electRoster(context, ...rows, ...others), MEMBERS);
+});
+
+test("seats only a later registration once f + 1 genesis members have followed a former network", async (context) => {
+  const leaver: Row = [createGenesisRow(3)[0], "0xaa", true, 1];
+  const rows: Row[] = [[FORMER], createGenesisRow(0), leaver, [NEWCOMER, "0xaa", false, 1]];
+  assert.deepEqual(await electRoster(context, ...rows), MEMBERS.with(3, NEWCOMER));
+});
+
+test("seats an identity that names this chain although no genesis member has registered", async (context) => {
+  const joiner = { ...NEWCOMER, genesis_hash: "01" };
+  assert.deepEqual(await electRoster(context, [FORMER], [joiner]), MEMBERS.with(3, joiner));
+});
+
+test("seats the earliest registration if f + 1 genesis members also precede the first height", async (context) => {
+  const rows: Row[] = [[NEWCOMER], createGenesisRow(0, 0), createGenesisRow(1, 0)];
+  assert.deepEqual(await electRoster(context, ...rows), MEMBERS.with(3, NEWCOMER));
 });
 
 for (const verdict of [

@@ -6,6 +6,7 @@ import {
   normalizeHex,
   type SkipHandler,
 } from "./election.ts";
+import { findFirstRegistrationId, type RegistrationOrigin } from "./former-network.ts";
 import type { Registration } from "./staking.ts";
 import type { PublicIdentity, ValidatorClient } from "./validator-client.ts";
 
@@ -19,13 +20,19 @@ const ADMISSION_CODES = [
   "wrong_chain",
 ];
 
+const FORMER_NETWORK_REFUSAL = {
+  code: "former_network",
+  message:
+    "it names no chain, and precedes the registrations of f + 1 genesis members; its owner registers again after them",
+};
+
 /** The operators' agreement to ignore a registration in the rosters from `firstEpoch` on. */
 export interface Exclusion {
   readonly registrationId: number;
   readonly firstEpoch: number;
 }
 
-export interface ValidRegistration extends Omit<Registration, "identityText"> {
+export interface ValidRegistration extends Omit<Registration, "identityText" | "joinHeight"> {
   /** Its owner has signed its `staker` and `validity`, if it has them. */
   readonly identity: PublicIdentity;
   /** Whether the keys entered this chain with the `staker` of `identity`. */
@@ -38,6 +45,7 @@ export interface ValidRegistration extends Omit<Registration, "identityText"> {
 
 export interface SelectionContext {
   readonly epoch: number;
+  readonly firstHeight: number;
   /** The sealed committee of `epoch - 1`. */
   readonly members: readonly PublicIdentity[];
   readonly exclusions: readonly Exclusion[];
@@ -46,16 +54,16 @@ export interface SelectionContext {
 /** Throws if the validator gives no verdict, since a guess would make this roster differ. */
 export async function selectCandidates(
   validator: ValidatorClient,
-  { epoch, members, exclusions }: SelectionContext,
+  { epoch, firstHeight, members, exclusions }: SelectionContext,
   registrations: readonly Registration[],
   onSkip: SkipHandler,
 ): Promise<Candidate[]> {
-  const valid: ValidRegistration[] = [];
+  const valid: (ValidRegistration & RegistrationOrigin)[] = [];
   for (const registration of registrations) {
     const { id, hasEnded, identityText } = registration;
     const identity = parseObject(identityText);
     let reason = "the identity is not a JSON object";
-    if (identity && (!hasEnded || identity.staker)) {
+    if (identity) {
       const verdict = await validator.checkCandidate(epoch, identity);
       if (verdict.valid || ADMISSION_CODES.includes(verdict.code)) {
         const refusal = verdict.valid ? undefined : verdict;
@@ -64,6 +72,7 @@ export async function selectCandidates(
           identity,
           hasFirstStaker: verdict.has_first_staker,
           genesisSequence: verdict.genesis_sequence,
+          genesisIndex: verdict.genesisIndex,
           refusal,
         });
         continue;
@@ -75,7 +84,17 @@ export async function selectCandidates(
   const excludedIds = exclusions.flatMap((entry) =>
     entry.firstEpoch <= epoch ? entry.registrationId : [],
   );
-  return filterRegistrations(valid, excludedIds, onSkip, members);
+  const firstId = findFirstRegistrationId(
+    valid.filter(({ identity, owner }) => isSameAccount(identity.staker ?? owner, owner)),
+    firstHeight,
+    members.length,
+  );
+  const judged = valid.map((registration) =>
+    registration.id >= firstId || registration.identity.genesis_hash
+      ? registration
+      : { ...registration, refusal: registration.refusal ?? FORMER_NETWORK_REFUSAL },
+  );
+  return filterRegistrations(judged, excludedIds, onSkip, members);
 }
 
 /**

@@ -64,7 +64,7 @@ export function computeRoster(
     .filter((index) => incumbents[index] === undefined)
     .sort((left, right) => getRank(right) - getRank(left));
   const isAbsent = (index: number): boolean => absentIndices.includes(index);
-  const faultBudget = Math.floor((members.length - 1) / 3);
+  const faultBudget = computeFaultBudget(members.length);
   const spareCount = Math.max(Math.ceil(faultBudget / 2) - absentIndices.length, 0);
   const replaceableIndices = [
     ...vacantIndices.filter(isAbsent),
@@ -88,6 +88,23 @@ export function computeRoster(
     .filter((_, rank) => absentFingerprints.has(ranking[rank]))
     .map(({ registrationId }) => registrationId);
   return { roster, deferredIds, criticalJoiners, absentIds };
+}
+
+export function computeFaultBudget(memberCount: number): number {
+  return Math.floor((memberCount - 1) / 3);
+}
+
+/**
+ * Returns whether two valid rosters also agree in their signed fields, which a sealed committee lacks.
+ * The signature in `initial_key` covers the other fields.
+ */
+export function isSameSignedRoster(
+  left: readonly PublicIdentity[],
+  right: readonly PublicIdentity[],
+): boolean {
+  const formatKeys = (roster: readonly PublicIdentity[]): string =>
+    roster.map((member) => normalizeHex(String(member.initial_key ?? ""))).join();
+  return isSameRoster(left, right) && formatKeys(left) === formatKeys(right);
 }
 
 /** Returns whether two rosters have the same keys and addresses at each index. */

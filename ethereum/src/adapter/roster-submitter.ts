@@ -15,6 +15,7 @@ import {
   computeRoster,
   type Election,
   isSameRoster,
+  isSameSignedRoster,
   type SkipHandler,
 } from "./election.ts";
 import type { StakingContract } from "./staking.ts";
@@ -40,8 +41,8 @@ export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
   #election: (Election & { readonly epoch: number }) | undefined;
-  /** The last roster that the validator held instead of the computed one. */
-  #correction: PublicIdentity[] | undefined;
+  /** By epoch, the last roster that the validator held instead of the computed one. */
+  readonly #corrections = new Map<number, PublicIdentity[] | undefined>();
   /** The last epoch whose sealed committee needs no further comparison with its roster. */
   #comparedEpoch = 0;
 
@@ -63,25 +64,27 @@ export class RosterSubmitter {
       const election = await this.#runElection(epoch, finalHeight);
       if (election === undefined) return undefined;
       this.#election = { ...election, epoch };
-      this.#correction = undefined;
+      // A validator that was rolled back reaches the later epochs again.
+      for (const key of this.#corrections.keys()) if (key < epoch) this.#corrections.delete(key);
     }
     const { roster, deferredIds, criticalJoiners } = this.#election;
     const needsProbe =
-      !this.#correction && criticalJoiners.length > 0 && !(await validator.getRoster(epoch));
+      !this.#corrections.get(epoch) &&
+      criticalJoiners.length > 0 &&
+      !(await validator.getRoster(epoch));
     const probeFailure = needsProbe ? await this.#probeJoiners(criticalJoiners) : undefined;
     // An operator may have submitted a roster during the probe.
     const held = await validator.getRoster(epoch);
-    if (held) this.#correction = isSameRoster(held, roster) ? undefined : held;
+    if (held) this.#corrections.set(epoch, isSameSignedRoster(held, roster) ? undefined : held);
+    const correction = this.#corrections.get(epoch);
     const withholdingCause = held ? undefined : probeFailure;
     if (held === undefined && withholdingCause === undefined) {
-      await validator
-        .submitRosterIfAbsent(epoch, this.#correction ?? roster)
-        .catch((error: unknown) => {
-          const isFixed = error instanceof ResponseError && error.status === 409;
-          throw isFixed ? new Problem("roster_mismatch", error.message) : error;
-        });
+      await validator.submitRosterIfAbsent(epoch, correction ?? roster).catch((error: unknown) => {
+        const isFixed = error instanceof ResponseError && error.status === 409;
+        throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+      });
     }
-    const isOverridden = this.#correction !== undefined;
+    const isOverridden = correction !== undefined;
     const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);
     return { epoch, deferredCount, withholdingCause, isOverridden };
   }
@@ -137,7 +140,7 @@ export class RosterSubmitter {
     const registrations = await staking.rankRegistrations(head, snapshotHeight);
     const candidates = await selectCandidates(
       validator,
-      { epoch, members, exclusions },
+      { epoch, firstHeight: schedule.first_height, members, exclusions },
       registrations,
       onSkip,
     );

@@ -3,14 +3,21 @@ import type { Chain } from "./chain.ts";
 import type { CertifiedHeader } from "./rounds.ts";
 import type { Block, ValidatorClient } from "./validator-client.ts";
 
-/** A chain node may have pruned the blocks that are deeper than this. */
-const MIN_RETAINED_BLOCK_COUNT = 8192;
+const RETRY_INTERVAL_MS = 10_000;
+
+interface Run {
+  readonly first: Block;
+  /** Undefined while the chain node lacks `first`. */
+  start?: CertifiedHeader;
+  /** When `start` was last requested. */
+  requestTimeMs: number;
+}
 
 /** A run is a longest sequence of blocks with consecutive rounds. */
 export class RoundHistory {
   readonly #chain: Chain;
   readonly #validator: ValidatorClient;
-  #lastRun: { readonly offset: number; readonly start: CertifiedHeader | undefined } | undefined;
+  #lastRun: Run | undefined;
 
   constructor(chain: Chain, validator: ValidatorClient) {
     this.#chain = chain;
@@ -19,17 +26,26 @@ export class RoundHistory {
 
   /** Returns the first block of the run of `last`, unless that is pruned or not backfilled yet. */
   async findRunStart(last: Block): Promise<CertifiedHeader | undefined> {
-    const offset = computeOffset(last);
-    if (this.#lastRun?.offset !== offset) {
+    if (!this.#lastRun || computeOffset(this.#lastRun.first) !== computeOffset(last)) {
       const first = await this.#searchCertificates(last);
       if (first === undefined) return undefined;
-      const header = await this.#chain.getBlockByHash(first.block_hash).catch((error: unknown) => {
-        if (last.height - first.height > MIN_RETAINED_BLOCK_COUNT) return undefined;
-        throw error;
-      });
-      this.#lastRun = { offset, start: header && { ...header, round: first.round } };
+      const run = { first, requestTimeMs: performance.now() };
+      // Chain nodes agree on no answer for a pruned block, but one that has failed lacks `last` too.
+      await this.#fetchStart(run).catch(() => this.#chain.getBlockByHeight(last.height));
+      this.#lastRun = run;
     }
-    return this.#lastRun.start;
+    const run = this.#lastRun;
+    if (!run.start && performance.now() - run.requestTimeMs >= RETRY_INTERVAL_MS) {
+      run.requestTimeMs = performance.now();
+      // A failed request takes over a second, for which no block may wait.
+      void this.#fetchStart(run).catch(() => undefined);
+    }
+    return run.start;
+  }
+
+  async #fetchStart(run: Run): Promise<void> {
+    const { block_hash, round } = run.first;
+    run.start = { ...(await this.#chain.getBlockByHash(block_hash)), round };
   }
 
   /** An exponential search, since a validator backfills the newest certificates first. */

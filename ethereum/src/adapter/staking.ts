@@ -13,6 +13,7 @@ const { abi } = ExampleStaking;
 export interface Registration {
   readonly id: number;
   readonly owner: Address;
+  readonly joinHeight: number;
   /** Whether it was deregistered at or below the snapshot's height. */
   readonly hasEnded: boolean;
   /** Any text that a staker has sent. */
@@ -51,9 +52,15 @@ export class StakingContract {
       .filter((entry) => entry.joinHeight <= snapshotHeight)
       .sort((left, right) => Number(right.stake - left.stake) || left.id - right.id);
     const registrations: Registration[] = [];
-    for (const { id, owner, leaveHeight } of ranking) {
+    for (const { id, owner, joinHeight, leaveHeight } of ranking) {
       const identityText = await this.#readIdentity(block, id);
-      registrations.push({ id, owner, hasEnded: leaveHeight <= snapshotHeight, identityText });
+      registrations.push({
+        id,
+        owner,
+        joinHeight: Number(joinHeight),
+        hasEnded: leaveHeight <= snapshotHeight,
+        identityText,
+      });
     }
     return registrations;
   }

@@ -28,6 +28,8 @@ export type Verdict = {
   /** Whether the identity's keys entered this chain with its `staker`. */
   readonly has_first_staker?: boolean;
   readonly genesis_sequence?: number;
+  /** The index of its keys in the genesis, or null. */
+  readonly genesisIndex?: number | null;
 } & (
   | { readonly valid: true }
   | { readonly valid: false; readonly code: string; readonly message: string }
@@ -36,6 +38,7 @@ export type Verdict = {
 interface CandidateReport {
   readonly results: readonly Verdict[];
   readonly absent_indices: readonly number[];
+  readonly genesis_indices?: readonly (number | null)[];
 }
 
 export interface Schedule {
@@ -126,7 +129,8 @@ export class ValidatorClient {
   async checkCandidate(epoch: number, identity: PublicIdentity): Promise<Verdict> {
     // JSON that only one of the two parsers accepts fails a whole request, so each has one candidate.
     const report = await this.#checkCandidates(epoch, [identity]).catch(ignoreStatuses(400));
-    if (report) return report.results[0] as Verdict;
+    if (report)
+      return { ...(report.results[0] as Verdict), genesisIndex: report.genesis_indices?.[0] };
     return { valid: false, code: "malformed", message: "the validator cannot parse the JSON" };
   }
 

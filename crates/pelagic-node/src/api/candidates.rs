@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pelagic_protocol::{
-    Committee, Genesis, Hash, IdentityError, PublicIdentity, RosterRole, SealedIdentities,
+    Committee, Genesis, Hash, IdentityError, PublicIdentity, RosterRole, SealedIdentities, Validity,
 };
 use serde::Deserialize;
 use serde::de::Error;
@@ -27,16 +27,48 @@ pub(super) struct Chain {
     genesis_hash: Hash,
     /// `None` if `genesis_hash` omits the members' signed fields, in which validators' files can then differ.
     genesis_committee: Option<Arc<Committee>>,
+    /// Only the keys of these members are the same on every validator.
+    genesis_members: Arc<Committee>,
+    /// A joiner's identity that names no chain and has a lower `sequence` is older than the genesis.
+    min_sequence: u64,
 }
 
 impl Chain {
     pub(super) fn new(genesis: &Genesis) -> Self {
         let covers_signed_fields = genesis.members_hash != genesis.committee.get_root();
+        let can_have_predecessor = genesis.schedule.first_height > 1;
         Self {
             genesis_hash: genesis.hash,
             genesis_committee: covers_signed_fields.then(|| genesis.committee.clone()),
+            genesis_members: genesis.committee.clone(),
+            min_sequence: match covers_signed_fields && can_have_predecessor {
+                true => compute_min_sequence(&genesis.committee),
+                false => 0,
+            },
         }
     }
+
+    /// Refuses a joiner's `identity` that may be from the network which this one has replaced: it names no chain, has no
+    /// keys of the genesis, and is older. `keygen` signs the time as `sequence`.
+    pub(super) fn check_joiner_age(&self, identity: &PublicIdentity) -> Result<(), IdentityError> {
+        let min_sequence = self.min_sequence;
+        match (identity.genesis_hash, identity.validity) {
+            (None, Some(Validity { sequence, .. }))
+                if sequence < min_sequence
+                    && self.genesis_members.find_member(&identity.get_keys()).is_none() =>
+            {
+                Err(IdentityError::PrecedesGenesis { sequence, min_sequence })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the lowest `sequence` of all but `f` members, who therefore cannot move it with wrong clocks.
+fn compute_min_sequence(committee: &Committee) -> u64 {
+    let get_sequence = |member: &PublicIdentity| member.validity.map_or(0, |validity| validity.sequence);
+    let mut sequences = Vec::from_iter(committee.get_members().iter().map(get_sequence));
+    *sequences.select_nth_unstable(committee.get_weak_quorum() - 1).1
 }
 
 /// Returns the response to the request `body`. `sealed` are the identities of the epoch before `epoch`.
@@ -56,7 +88,9 @@ pub(super) fn check_candidates(
     let describe_candidate = |candidate: Box<RawValue>| {
         let identity: PublicIdentity = match parse_candidate(candidate.get()) {
             Ok(identity) => identity,
-            Err(error) => return json!({"valid": false, "code": "malformed", "message": error.to_string()}),
+            Err(error) => {
+                return (json!({"valid": false, "code": "malformed", "message": error.to_string()}), None);
+            }
         };
         let verdict =
             Committee::check_member(&identity).map(|()| check_identity(chain, sealed, &identity, epoch));
@@ -72,10 +106,13 @@ pub(super) fn check_candidates(
                 result["genesis_sequence"] = validity.sequence.into();
             }
         }
-        result
+        (result, chain.genesis_members.find_member(&identity.get_keys()))
     };
-    let results: Vec<Value> = candidates.into_iter().map(describe_candidate).collect();
-    Ok(json!({"epoch": epoch, "absent_indices": sealed.absent_indices, "results": results}))
+    let (results, genesis_indices): (Vec<Value>, Vec<Option<u16>>) =
+        candidates.into_iter().map(describe_candidate).collect();
+    Ok(
+        json!({"epoch": epoch, "absent_indices": sealed.absent_indices, "genesis_indices": genesis_indices, "results": results}),
+    )
 }
 
 /// Judges `identity`, which has passed [`Committee::check_member`].
@@ -101,6 +138,7 @@ fn check_identity(
     }
     match sealed.table.check_candidate(&chain.genesis_hash, &sealed.committee, identity, epoch) {
         Err(IdentityError::WrongChain { .. }) => Err(IdentityError::InitialKeyUsed),
+        Ok(role @ RosterRole::Joiner) => chain.check_joiner_age(identity).map(|()| role),
         verdict => verdict,
     }
 }
@@ -150,13 +188,59 @@ mod tests {
         sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(u64::MAX, 0))
     }
 
+    fn create_chain(genesis_hash: Hash, committee: Arc<Committee>) -> Chain {
+        Chain {
+            genesis_hash,
+            genesis_committee: Some(committee.clone()),
+            genesis_members: committee,
+            min_sequence: 0,
+        }
+    }
+
+    #[test]
+    fn joiner_without_a_chain_must_be_as_new_as_all_but_f_genesis_members() {
+        let sign_at = |seed, sequence, genesis_hash| {
+            let rng = &mut RandomGenerator::from_seed([seed; 32]);
+            let keys = IdentityKeys::generate(rng);
+            let unsigned = PublicIdentity { genesis_hash, ..create_identity(seed, 1) };
+            sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
+        };
+        let members =
+            [(1, 1), (2, 100), (3, 101), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
+        for (first_height, expected) in [(1, None), (2, Some("stale_sequence"))] {
+            let genesis = Genesis::new(GenesisFile {
+                version: 2,
+                chain_id: "test".into(),
+                first_height,
+                epoch_length: 100,
+                round_interval_ms: 500,
+                phase_window_ms: None,
+                members: members.to_vec(),
+            })
+            .unwrap();
+            let committee = genesis.committee.clone();
+            let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
+            let candidates = [
+                &sign_at(5, 99, None),
+                &sign_at(5, 100, None),
+                &sign_at(5, 99, Some(genesis.hash)),
+                &members[0],
+            ];
+            let body = json!({"candidates": candidates}).to_string();
+            let response = check_candidates(&Chain::new(&genesis), &sealed, 1, body.as_bytes()).unwrap();
+            let codes = [0, 1, 2, 3].map(|index| response["results"][index]["code"].as_str());
+            assert_eq!(codes, [expected, None, None, None]);
+            assert_eq!(response["genesis_indices"], json!([null, null, null, 0]));
+        }
+    }
+
     #[test]
     fn member_identity_for_another_chain_is_wrong_unless_the_genesis_lists_it() {
         let members = Vec::from_iter((1..5).map(|seed| create_identity(seed, 1)));
-        let chain = Chain {
-            genesis_hash: pelagic_protocol::Bytes([1; 32]),
-            genesis_committee: Some(Arc::new(Committee::new(members.clone()).unwrap())),
-        };
+        let chain = create_chain(
+            pelagic_protocol::Bytes([1; 32]),
+            Arc::new(Committee::new(members.clone()).unwrap()),
+        );
         let check_candidate = |members: Vec<PublicIdentity>, candidate: &PublicIdentity| {
             let committee = Arc::new(Committee::new(members).unwrap());
             let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
@@ -231,7 +315,7 @@ mod tests {
             table.derive_successor(committee, epoch)
         });
         let [genesis_committee, _, committee] = committees;
-        let chain = Chain { genesis_hash: Hash::ZERO, genesis_committee: Some(genesis_committee) };
+        let chain = create_chain(Hash::ZERO, genesis_committee);
         let sealed = SealedIdentities { committee, table: Arc::new(table), absent_indices: Vec::new() };
         for (seed, expected) in
             [(4, [true, false, true, false, false]), (5, [false, false, true, false, false])]
@@ -247,7 +331,7 @@ mod tests {
     fn candidate_that_would_make_its_roster_fail_is_malformed() {
         let committee =
             Arc::new(Committee::new((1..5).map(|seed| create_identity(seed, 1)).collect()).unwrap());
-        let chain = Chain { genesis_hash: Hash::ZERO, genesis_committee: Some(committee.clone()) };
+        let chain = create_chain(Hash::ZERO, committee.clone());
         let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
         let [valid, long_staker] =
             [128, 129].map(|length| serde_json::to_string_pretty(&create_identity(5, length)).unwrap());

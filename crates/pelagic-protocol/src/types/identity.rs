@@ -125,6 +125,10 @@ pub enum IdentityError {
         "sequence {sequence} does not exceed {sealed_sequence}, that of the owner's last sealed identity"
     )]
     StaleSequence { sequence: u64, sealed_sequence: u64 },
+    #[error(
+        "the identity may be a former network's: it has no genesis_hash, and sequence {sequence} is below {min_sequence}, that of the genesis members; if the keys are unused, their owner installs this chain's genesis file, and runs `pelagic keygen --reuse-keys`"
+    )]
+    PrecedesGenesis { sequence: u64, min_sequence: u64 },
     #[error("{field} is that of member {index} of the preceding committee, but another key differs")]
     PartialKeyMatch { field: &'static str, index: u16 },
 }
@@ -154,7 +158,7 @@ pub fn check_staker(staker: &str) -> Result<(), IdentityError> {
 }
 
 impl Validity {
-    /// The `sequence` of an identity that replaces no other.
+    /// The lowest `sequence` that `keygen` signs.
     pub const FIRST_SEQUENCE: u64 = 1;
     /// The longest range of epochs.
     pub const MAX_EPOCH_COUNT: u64 = 1024;
@@ -180,7 +184,7 @@ impl IdentityError {
             Self::NotYetValid { .. } => "not_yet_valid",
             Self::Expired { .. } => "expired",
             Self::InitialKeyUsed => "initial_key_used",
-            Self::StaleSequence { .. } => "stale_sequence",
+            Self::StaleSequence { .. } | Self::PrecedesGenesis { .. } => "stale_sequence",
             Self::PartialKeyMatch { .. } => "partial_key_match",
         }
     }

@@ -111,6 +111,20 @@ fn new_configuration_names_the_token_that_keygen_creates() {
 }
 
 #[test]
+fn keygen_writes_new_keys_only_to_the_given_identity_file() {
+    let workspace = Workspace::new();
+    fs::create_dir(workspace.join("custom")).unwrap();
+    workspace.write_file("node.toml", r#"identity_file = "custom/keys.json""#);
+    let command = "keygen --directory . --address a:1 --identity-file identity.json";
+    workspace.expect_success(command);
+    let paths = ["identity.json", "custom/initial-key.json", "custom/keys.json"];
+    assert_eq!(paths.map(|path| workspace.join(path).exists()), [true, true, false]);
+    workspace.expect_failure(command, 1, "identity.json exists");
+    fs::rename(workspace.join(paths[0]), workspace.join(paths[2])).unwrap();
+    workspace.expect_failure(command, 1, "keys.json exists");
+}
+
+#[test]
 fn keygen_refuses_the_public_identity_of_other_keys() {
     let workspace = Workspace::new();
     workspace.expect_success("keygen --directory old --address a:1 --staker 0xAb");
