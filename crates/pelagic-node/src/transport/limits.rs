@@ -37,6 +37,9 @@ pub(crate) struct LaneLimits {
     pub(super) rate: Rate,
     /// The bytes that may be queued for one peer.
     pub(super) queue_limit: usize,
+    /// The same while the peer refuses connections. All members would otherwise fill the link of one that starts with
+    /// messages of final heights. The protocol repeats those of the open ones (T4).
+    pub(super) refused_queue_limit: usize,
     /// How long a message waits for a connection.
     pub(super) queue_timeout: Duration,
     /// How long after the last message a peer is dialed through a network failure, with an empty queue.
@@ -98,6 +101,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         read_size: 4 << 10,
         rate: Rate { cost_per_second: 2 << 20, burst: Duration::from_millis(500) },
         queue_limit: 128 << 10,
+        refused_queue_limit: 4 << 10,
         queue_timeout: Duration::from_secs(2),
         redial_duration: Duration::from_secs(5),
         min_dial_delay: Duration::from_millis(50),
@@ -116,6 +120,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         read_size: MAX_READ_SIZE,
         rate: Rate { cost_per_second: 8 << 20, burst: Duration::from_millis(500) },
         queue_limit: 2 << 20,
+        refused_queue_limit: 2 << 20,
         queue_timeout: Duration::from_secs(10),
         redial_duration: Duration::ZERO,
         min_dial_delay: Duration::from_millis(250),

@@ -206,7 +206,9 @@ impl<C> PeerTable<C> {
         }
         peer.queue.push_message(now, payload.clone());
         peer.last_queued = Some(now);
-        self.dropped_count += peer.queue.drop_excess(self.limits.queue_limit);
+        let is_refused = peer.connections.is_empty() && peer.backoff.is_refused();
+        let size_limit = if is_refused { self.limits.refused_queue_limit } else { self.limits.queue_limit };
+        self.dropped_count += peer.queue.drop_excess(size_limit);
     }
 
     /// Adds an authenticated connection. Returns whether the peer may connect.
@@ -426,6 +428,26 @@ mod tests {
         assert!(table.plan_dial(now, LOWER).is_some());
         assert!(table.plan_dial(now + get_limits(Lane::Background).queue_timeout, LOWER).is_none());
         assert_eq!(table.take_dropped_count(), 1);
+    }
+
+    #[test]
+    fn peer_that_refuses_connections_gets_only_the_newest_messages() {
+        let (mut table, now) = create_table(Lane::Certification, 0);
+        table.record_dial_failure(
+            now,
+            LOWER,
+            &std::io::Error::from(std::io::ErrorKind::ConnectionRefused).into(),
+        );
+        table.record_dial_failure(now, HIGHER, &TransportError::create_timeout());
+        let list_retained = |table: &mut PeerTable<u8>, id, size| {
+            (0..20).for_each(|index| table.queue_message(now, id, &vec![index; size].into()));
+            Vec::from_iter(std::iter::from_fn(|| Some(table.find_peer(id)?.queue.pop_message()?[0])))
+        };
+        assert_eq!(list_retained(&mut table, LOWER, 1000), [17, 18, 19]);
+        assert_eq!(list_retained(&mut table, LOWER, Lane::Certification.get_message_limit()), [19]);
+        assert_eq!(list_retained(&mut table, HIGHER, 1000).len(), 20);
+        table.add_connection(now, LOWER, Inbound, 0);
+        assert_eq!(list_retained(&mut table, LOWER, 1000).len(), 20);
     }
 
     #[test]

@@ -45,9 +45,9 @@ impl MessageQueue {
         Some(message)
     }
 
-    /// Drops the oldest messages until at most `size_limit` bytes remain, and returns their number.
+    /// Drops the oldest messages until at most `size_limit` bytes or one message remain, and returns their number.
     pub(super) fn drop_excess(&mut self, size_limit: usize) -> u64 {
-        self.drop_while(|queue| queue.size > size_limit)
+        self.drop_while(|queue| queue.size > size_limit && queue.entries.len() > 1)
     }
 
     /// Drops the messages that have waited for `timeout`, and returns their number.
