@@ -42,7 +42,7 @@ pub(crate) struct Ledger {
     peak_height: Height,
     /// Final certificates that end at `final_height`.
     recent: VecDeque<FinalCertificate>,
-    /// Final certificates that await a lower one: those in the window, and the highest.
+    /// Final certificates that await a lower one: those in the window, those up to a stored height, and the highest.
     early_finals: BTreeMap<Height, FinalCertificate>,
     /// The first certificate of each height above `final_height`.
     certified: BTreeMap<Height, Verified<Certificate>>,
@@ -231,10 +231,32 @@ impl Ledger {
             self.skip_stored_heights();
         }
         self.recent.drain(..self.recent.len().saturating_sub(self.limits.max_recent_certificates));
-        let window = self.final_height + 1..=self.final_height + self.limits.window_size;
+        let window_end = self.final_height + self.limits.window_size;
+        let window = self.final_height + 1..=window_end.max(self.get_last_stored_above());
         let highest_height = self.get_highest_final_height().max(*window.end());
         self.early_finals.retain(|height, _| window.contains(height) || *height == highest_height);
         self.certified.retain(|height, _| height >= window.start());
+    }
+
+    fn get_last_stored_above(&self) -> Height {
+        Height(self.stored_above.last().map_or(0, |range| *range.end()))
+    }
+
+    /// Returns the ascending heights that the final height needs to pass the stored ones above it: the holes, and those
+    /// that [`Self::skip_stored_heights`] does not pass.
+    pub fn iterate_required_above(&self) -> impl Iterator<Item = u64> {
+        let find_successor = |height: &u64| {
+            let last_height = self.stored_above.get(&(height + 1)).map(|range| *range.end());
+            Some(last_height.filter(|last| *last > height + self.limits.window_size).unwrap_or(height + 1))
+        };
+        std::iter::successors(Some(self.final_height.0 + 1), find_successor)
+            .take_while(|height| *height <= self.get_last_stored_above().0)
+            .filter(|height| !self.early_finals.contains_key(&Height(*height)))
+    }
+
+    /// Returns how many final certificates await a lower one.
+    pub fn count_early_finals(&self) -> usize {
+        self.early_finals.len()
     }
 
     /// Passes the stored heights that follow a filled hole, except the last, whose certificate the next height needs.
