@@ -206,25 +206,42 @@ pub fn split_range(
         .map(move |start| start..=last_height.min(start.saturating_add(size as u64 - 1)))
 }
 
-/// Returns the verified certificates of `heights`, each from one of `histories` that has its record.
+/// Returns the verified certificates of `heights`, each from one of `histories` that has a valid record.
 pub fn verify_heights(
     histories: &[History],
     anchor: &TrustAnchor,
     heights: &RangeInclusive<u64>,
 ) -> Result<Vec<FinalCertificate>> {
-    let verify_batch = |batch: RangeInclusive<u64>| {
-        let expected_count = batch.clone().count();
-        let mut records = Vec::new();
-        while records.len() < expected_count {
-            let (height, limit) = (batch.start() + records.len() as u64, expected_count - records.len());
-            let mut runs = histories.iter().map(|history| history.read_range(height, limit));
-            let run = runs.find(|run| !run.as_ref().is_ok_and(Vec::is_empty));
-            records.extend(run.with_context(|| format!("the record of height {height} is corrupt"))??);
+    let select_batch = |batch: RangeInclusive<u64>| match verify_batch(histories, anchor, batch.clone()) {
+        Err(_) if histories.len() > 1 => {
+            batch.map(|height| select_valid_record(histories, anchor, height)).collect()
         }
-        let certificates =
-            records.iter().map(|record| Certificate::decode(record)).collect::<Result<_, _>>()?;
-        Ok(verify_final_certificates(certificates, anchor, &mut create_random_generator())?)
+        result => result,
     };
     let batches: Vec<_> = split_range(heights, BATCH_SIZE).collect();
-    Ok(batches.into_par_iter().map(verify_batch).collect::<Result<Vec<_>>>()?.concat())
+    Ok(batches.into_par_iter().map(select_batch).collect::<Result<Vec<_>>>()?.concat())
+}
+
+/// Returns the first valid record of `height` in `histories`, or else the error of the first one.
+fn select_valid_record(histories: &[History], anchor: &TrustAnchor, height: u64) -> Result<FinalCertificate> {
+    let verify_record = |histories| Ok(verify_batch(histories, anchor, height..=height)?.remove(0));
+    histories.chunks(1).map(verify_record).find(Result::is_ok).unwrap_or_else(|| verify_record(histories))
+}
+
+/// Verifies one record of each of `heights`, from any of `histories` in which its checksum is correct.
+fn verify_batch(
+    histories: &[History],
+    anchor: &TrustAnchor,
+    heights: RangeInclusive<u64>,
+) -> Result<Vec<FinalCertificate>> {
+    let expected_count = heights.clone().count();
+    let mut records = Vec::new();
+    while records.len() < expected_count {
+        let (height, limit) = (heights.start() + records.len() as u64, expected_count - records.len());
+        let mut runs = histories.iter().map(|history| history.read_range(height, limit));
+        let run = runs.find(|run| !run.as_ref().is_ok_and(Vec::is_empty));
+        records.extend(run.with_context(|| format!("the record of height {height} is corrupt"))??);
+    }
+    let certificates = records.iter().map(|record| Certificate::decode(record)).collect::<Result<_, _>>()?;
+    Ok(verify_final_certificates(certificates, anchor, &mut create_random_generator())?)
 }

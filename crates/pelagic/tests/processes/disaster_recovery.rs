@@ -330,3 +330,30 @@ fn checkpoint_combines_histories_that_are_complete_only_together() {
         ["actual", "expected"].map(|name| fs::read(workspace.join(name).join("checkpoint.json")).unwrap());
     assert_eq!(actual, expected);
 }
+
+#[test]
+fn checkpoint_takes_each_record_from_a_history_in_which_its_signatures_are_valid() {
+    let (workspace, chain) = (Workspace::new(), TestChain::new(1, 4));
+    let format_command = |directories: &str, output_directory| {
+        format_checkpoint_command(directories, 6, chain.build_body(6).block_hash, output_directory)
+    };
+    for (directory, unsigned_heights) in
+        [("whole", &[][..]), ("first", &[2, 6]), ("second", &[3]), ("third", &[2])]
+    {
+        let certificates = (1..=6).flat_map(|height| match unsigned_heights.contains(&height) {
+            true => chain.build_unsigned_range(height..=height),
+            false => chain.sign_range(height..=height),
+        });
+        store_history(&workspace, directory, &chain, &Vec::from_iter(certificates));
+    }
+    workspace.expect_success(&format_command("whole", "expected"));
+    workspace.expect_success(&format_command("first --data-directory second", "actual"));
+    let [actual, expected] =
+        ["actual", "expected"].map(|name| fs::read(workspace.join(name).join("checkpoint.json")).unwrap());
+    assert_eq!(actual, expected);
+    workspace.expect_failure(
+        &format_command("first --data-directory third", "."),
+        1,
+        "signature at height 2",
+    );
+}
