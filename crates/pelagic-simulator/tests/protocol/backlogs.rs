@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, Position};
+use pelagic_protocol::types::message::Subject;
 use pelagic_protocol::{Bytes, Config};
 use pelagic_simulator::overload::start_chain;
 use pelagic_simulator::{LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
 
 use crate::support::{
-    create_block, get_vote, record_traffic, stop_chain_at, submit_to_all, wait_for_height, wait_until,
+    create_block, get_subject, get_vote, record_traffic, stop_chain_at, submit_to_all, wait_for_height,
+    wait_until,
 };
 
 /// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
@@ -192,6 +194,38 @@ fn reconnection_repeats_a_whole_backlog_under_jitter() {
 #[should_panic(expected = "P6: ")]
 fn restart_within_a_burst_drains_within_the_latency_limit_under_jitter() {
     (0..40).for_each(assert_timely_restarts_within_bursts);
+}
+
+/// C14: node 3 returns more than a window behind. The timeouts are as long as an overload makes them.
+#[test]
+fn returning_member_keeps_the_messages_above_its_window() {
+    let timeout = Duration::from_secs(10);
+    for seed in 0..3 {
+        let mut simulation = start_chain(Parameters {
+            max_backlog: 0,
+            max_latency: Duration::from_millis(40),
+            config: Config { vote_timeout: timeout, retry_delay: timeout, ..Config::default() },
+            ..Parameters::new_with_hardware(seed, 4)
+        });
+        simulation.crash_node(3);
+        for last_height in [16, 32, 48] {
+            submit_burst(&mut simulation, last_height);
+            simulation.advance_time(Duration::from_secs(2));
+        }
+        // The last burst is certified, and then needs the receipts of node 3.
+        record_traffic(&mut simulation, |message| {
+            !matches!(get_subject(message), Some(Subject::Receipt { .. }))
+        });
+        submit_burst(&mut simulation, 64);
+        simulation.advance_time(Duration::from_secs(1));
+        assert!(simulation.get_certified_hash(64).is_some() && simulation.get_final_height() == Some(48));
+        simulation.crash_node(2);
+        simulation.set_message_filter(|_| true);
+        simulation.start_node(3);
+        let is_final =
+            simulation.run_until(LATENCY_LIMIT, |simulation| simulation.get_final_height() == Some(64));
+        assert!(is_final, "P6: seed {seed} has the final height {:?}", simulation.get_final_height());
+    }
 }
 
 /// Submits the 16 blocks up to `last_height`.
