@@ -49,5 +49,5 @@ It also found that [batches of blocks kept rule 3 in force](bug-new-batched-bloc
 [rule 2 delayed forks](bug-new-tripled-timeout-delays-forks.md). Rule 2 was removed, and
 [rule 4 was narrowed](bug-new-reconnection-omits-backlog.md). The table's figures precede these changes.
 
-**Still open.** On links of 120 kbit/s with that loss, a drain takes 29 s on average, and over 120 s in about one run of 100.
+**Still open.** On links of 120 kbit/s with that loss, a drain takes 23 s on average, and over 120 s in about one run of 600, with [a shorter hedging delay](bug-new-hedging-sustains-lag.md).
 `backlog_drains_within_20_seconds_beside_ceremonies_on_the_slowest_links` is expected to fail.

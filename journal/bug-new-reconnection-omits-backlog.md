@@ -1,4 +1,4 @@
-# Under jitter, a reconnection omitted most of a backlog (partly open)
+# Under jitter, a reconnection omitted most of a backlog
 
 **Found by** a model that tested [the rules for lasting backlogs](bug-new-backlog-after-restart-of-all.md), of which this is a regression.
 
@@ -19,5 +19,4 @@ was final up to 5.6 s later, instead of 2.5 s at af20bb4.
 
 **Cost.** Behind a queue of 50 to 250 ms, a reconnection repeats up to 16 heights instead of three.
 
-**Still open.** The 18 late restarts do not depend on this rule, and were not traced. An overload also disables joint retries, which is the first thing to examine.
-`restart_within_a_burst_drains_within_the_latency_limit_under_jitter` is expected to fail.
+The 18 late restarts had [another cause](bug-new-messages-above-window-dropped.md).

@@ -189,9 +189,8 @@ fn reconnection_repeats_a_whole_backlog_under_jitter() {
     assert_eq!(BTreeSet::from_iter(senders), BTreeSet::from_iter(0..4));
 }
 
-/// Expected to fail: about one such restart in 18 takes longer, and up to 6 s.
+/// Each crash loses the unsynced history, so the member may start more than a window below the burst (C14).
 #[test]
-#[should_panic(expected = "P6: ")]
 fn restart_within_a_burst_drains_within_the_latency_limit_under_jitter() {
     (0..40).for_each(assert_timely_restarts_within_bursts);
 }
