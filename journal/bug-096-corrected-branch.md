@@ -43,3 +43,24 @@ instead of 1.52. It was rejected, since it still misses the limit and breaks a c
 
 Each further height in view 2 adds at least one delay of 110 ms, and 16 take 3.24 s, so at most four fit. Signing a child earlier needs
 proof that no member was locked in view 0 or 1, which no message of this wire version carries.
+
+## A third attempt: a parent's lock of the same view
+
+A lock of view 2 is unsafe only because the child's signers may have locked the parent in views 0 and 2, around a quorum of view 1. The
+child's view is part of its certificate. So a prototype let a child of a view above 1 be signed only with a parent that is certified, or locked in that same view.
+The explorer passed 114,294,281 states with it, including a child of view 2 above a fork of four views.
+
+A trace with 31 members showed a second sequence. The corrected member follows its mistaken vote, whose round rules out the children. It so signs
+each height's timeout only after the parent's timeout quorum. The prototype followed the only candidate instead.
+
+These are the test's two corrections, with exactly `q` members, 220 ms between any two, and the model arithmetic.
+
+| option | 4 members | 31 members |
+| --- | --- | --- |
+| unchanged | 3.23 s, the first | 5.45 and 5.41 s |
+| following the corrected block | | 5.34 and 5.39 s |
+| the parent's lock of the same view | 1.68 and 1.91 s | 4.38 and 3.19 s |
+| both | | 2.33 and 2.33 s |
+
+Neither was adopted. With 31 members, the lowest block alone takes 1.94 s, and both together still miss the limit. The rule is also
+unsafe beside members that use today's S4: the explorer finds conflicting certificates when either rule may sign. It would need its own wire version and a transition.

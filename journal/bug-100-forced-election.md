@@ -45,3 +45,18 @@ certainty, and no member can tell a correct proposer in advance. The coalition g
 so the hour's 99th percentile holds, but not that of a short window.
 `equivocating_proposer_does_not_delay_one_fork_beyond_the_latency_limit` and
 `late_locks_in_every_third_round_keep_rounds_timely_despite_lost_views` are expected to fail.
+
+## Refusing a proposal against the highest vote quorum
+
+A prototype ignored a proposal for another value than that of the member's highest vote quorum, and voted for the latter after `2 D`.
+A second attacker kept the vote quorum of the preceding view hidden. It proposed the public value to all but one member, and then the other value to that one, with the quorum.
+
+| rounds above 2 s; longest | unchanged | the prototype |
+| --- | --- | --- |
+| the test's equivocating proposer, 40 first forks | 9; 5.8 s | 0; 1.92 s |
+| the second attacker, 40 first forks | 9; 5.8 s | 9; 5.8 s |
+| a withholding proposer, 480 rounds with 13 members | 29; 3.1 s | 29; 3.1 s |
+| early entries and a correct proposer, likewise | 34; 2.1 s | 38; 2.9 s |
+
+It would pass the test, gain nothing against a coalition that adapts, and delay views with a correct proposer. So it was not adopted. Each failed view gives the
+coalition the hidden quorum for the next one.

@@ -1,4 +1,4 @@
-# 400 members on shared processors exceed 2 s (open)
+# 400 members on shared processors exceed 2 s (partly open)
 
 **Found by** models that ran 400 validators on one machine with 32 cores.
 
@@ -51,11 +51,26 @@ The other five outages of `handoff-kills` had a first certificate after 4.8 to 7
 The logs and the metrics of every 10 s show no timer that delays either run. Three further causes are leads, not measurements:
 
 - A step took 62 ms or more with 6 cores in use, probably in syncs of the one disk. Backlogs mostly drained at 5 heights per second. The testbed
-  submits one block at a time, and each reply waits for up to two commits, which would explain that rate. No run used a tmpfs.
+  submits one block at a time, and each reply waits for up to two commits, which would explain that rate.
 - In the fourth outage, the protocol threads of 22 validators answered no status request for a while. They may have been the collectors, each of
   which gets 8% of a core among 400 runnable threads.
 - A refresh was due after that outage, and its registrations open the Background lane of every pair while the backlog drains. Version 0.1
   [held them](mass-restart.md#changes), which gained about 0.6 s. That was not tried again.
+
+## Both scenarios on a tmpfs
+
+Each ran once at 68c4377, with 400 validators on the same 32 idle cores, and passed every verdict.
+
+| scenario | worst window's p99 | at cdca1e5, on one disk | mean step | handoffs |
+| --- | --- | --- | --- | --- |
+| `rolled-back-disks` | 458 ms | 3,286 ms | 18 ms | 1 of 1, in 13 s |
+| `handoff-kills` | 265 ms | 5,436 ms | 21 ms | 3 of 3, in up to 32 s |
+
+After the six outages of `handoff-kills`, the first certificate took 2.3 to 3.4 s, and the backlog at most 1.4 s more.
+So the processors suffice for both, and the cause above was a wrong guess for them. The likely one is the disk that 400 validators shared,
+with nine syncs per height each. The builds differ too, so this is no controlled comparison.
+
+Holding a refresh's registrations was not tried, since these runs keep the limit without it.
 
 **Test.** `burst_of_30_blocks_drains_within_the_latency_limit_on_shared_processors` is expected to fail. At 25% instead of 35%, it drains
 in exactly 2.0 s, and on idle processors in 0.1 s.
