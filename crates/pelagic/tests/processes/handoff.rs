@@ -197,3 +197,17 @@ fn unfinished_handoff_carries_over_and_succeeds_in_a_later_epoch() {
         status["member_index"] == 0 && status["has_share"] == true
     });
 }
+
+/// The README's `cargo install` replaces the executable of a running devnet.
+#[test]
+fn devnet_starts_joiners_after_its_executable_is_replaced() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [program, replacement] = ["pelagic", "replacement"].map(|name| directory.path().join(name));
+    std::fs::hard_link(env!("CARGO_BIN_EXE_pelagic"), &program).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_pelagic"), &replacement).unwrap();
+    let options = format!("--validators 4 --epoch-length {EPOCH_LENGTH} --round-interval-ms 100");
+    let devnet = Devnet::start_program(&program, &options);
+    std::fs::rename(&replacement, &program).unwrap();
+    let nodes = devnet.wait_for_handoffs(2);
+    assert!(nodes.iter().any(|node| node.name == "validator-0005" && !node.exited));
+}

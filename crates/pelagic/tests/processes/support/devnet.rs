@@ -34,9 +34,16 @@ pub struct Devnet {
 impl Devnet {
     /// Starts a devnet in the default directory, and waits for its genesis ceremony.
     pub fn start(options: &str) -> Self {
+        Self::start_program(Path::new(env!("CARGO_BIN_EXE_pelagic")), options)
+    }
+
+    pub fn start_program(program: &Path, options: &str) -> Self {
         let (workspace, ports) = (Workspace::new(), PortBlock::reserve());
         let arguments = format!("devnet --base-port {} {options}", ports.base_port);
-        let mut process = workspace.spawn_command(&arguments, "devnet.log");
+        let mut process = Process::spawn(
+            workspace.build_program_command(program, &arguments),
+            &workspace.join("devnet.log"),
+        );
         process.wait_for_output("trust anchor");
         Self { process, oracle: Oracle::load(&workspace.join("devnet/anchor.json")), workspace, ports }
     }

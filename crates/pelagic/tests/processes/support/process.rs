@@ -27,7 +27,11 @@ impl Workspace {
 
     /// Builds `pelagic ARGUMENTS`; `arguments` is split at whitespace.
     pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_pelagic"));
+        self.build_program_command(Path::new(env!("CARGO_BIN_EXE_pelagic")), arguments)
+    }
+
+    pub fn build_program_command(&self, program: &Path, arguments: &str) -> Command {
+        let mut command = Command::new(program);
         command.args(arguments.split_whitespace()).current_dir(self.0.path());
         command.env("HOME", self.0.path()).env_remove("XDG_STATE_HOME");
         command
