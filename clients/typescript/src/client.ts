@@ -31,6 +31,8 @@ import { isOverload, type RequestContext } from "./transport.ts";
 /** Certificates per range request, and per batch verification. */
 const PAGE_SIZE = 100;
 const PROBE_DELAY_MS = 200;
+/** How often an endpoint is asked for `latest` if each answer expires during its request. */
+const MAX_LATEST_ATTEMPT_COUNT = 3;
 
 export interface ClientOptions extends EndpointOptions {
   /** The pinned trust anchor. Obtain it out of band, never from an endpoint. */
@@ -189,6 +191,9 @@ export class PelagicClient {
       yield parent;
       state.resumedAtMs = performance.now();
     }
+    // A generator that is suspended at `yield` does not reach `finally`.
+    const closeStream = (): void => stream?.close();
+    signal?.addEventListener("abort", closeStream);
     try {
       for (;;) {
         if (nextHeight > backlogEndHeight)
@@ -210,7 +215,8 @@ export class PelagicClient {
         }
       }
     } finally {
-      stream?.close();
+      signal?.removeEventListener("abort", closeStream);
+      closeStream();
     }
   }
 
@@ -285,8 +291,19 @@ export class PelagicClient {
   }
 
   async #selectLatest(call: Call, freshness: Freshness | undefined): Promise<FinalCertificate> {
-    const fetchAnswer = async (context: QueryContext): Promise<Answer<FinalCertificate>> => {
+    const fetchAnswer = async (
+      context: QueryContext,
+      attempt = 1,
+    ): Promise<Answer<FinalCertificate>> => {
+      const requestedAtMs = Date.now();
       const latest = await fetchLatest(context, () => call.lateEndpoints.add(context.endpoint));
+      const receivedAtMs = Date.now();
+      // After a suspension of this process, the endpoint may have a fresh certificate.
+      const hasExpired =
+        freshness?.isTooOld(latest.round, receivedAtMs) &&
+        !freshness.isTooOld(latest.round, requestedAtMs);
+      if (hasExpired && attempt < MAX_LATEST_ATTEMPT_COUNT)
+        return fetchAnswer(context, attempt + 1);
       const { gracePeriodMs } = this.#endpoints;
       return {
         rank: latest.height,
@@ -294,7 +311,7 @@ export class PelagicClient {
         verifyResult: async (isSuspect) => {
           if (isSuspect) await screenCertificate(this.anchor, latest);
           const verified = await verifySingle(this.anchor, latest);
-          freshness?.requireFresh(verified);
+          freshness?.requireFresh(verified, receivedAtMs);
           return verified;
         },
       };

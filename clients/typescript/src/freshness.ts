@@ -33,9 +33,13 @@ export class Freshness {
     return this.maxAgeMs - this.#computeAgeMs(certificate.round);
   }
 
-  requireFresh({ height, round }: Certificate): void {
-    const ageMs = this.#computeAgeMs(round);
-    if (ageMs <= this.maxAgeMs) return;
+  isTooOld(round: bigint, timeMs: number): boolean {
+    return this.#computeAgeMs(round, timeMs) > this.maxAgeMs;
+  }
+
+  requireFresh({ height, round }: Certificate, timeMs: number): void {
+    if (!this.isTooOld(round, timeMs)) return;
+    const ageMs = this.#computeAgeMs(round, timeMs);
     throw new PelagicError(
       "too_old",
       `latest height ${height} is ${ageMs} ms old, but maxAgeMs is ${this.maxAgeMs}`,
@@ -60,7 +64,7 @@ export class Freshness {
     return -this.#computeAgeMs(round) > Math.max(this.maxAgeMs, MIN_CLOCK_TOLERANCE_MS);
   }
 
-  #computeAgeMs(round: bigint): number {
-    return Date.now() - this.#genesisTimeMs - Number(round) * this.#roundIntervalMs;
+  #computeAgeMs(round: bigint, timeMs = Date.now()): number {
+    return timeMs - this.#genesisTimeMs - Number(round) * this.#roundIntervalMs;
   }
 }

@@ -244,7 +244,7 @@ test("watches from the latest height once an endpoint is ready", async (context)
   assert.deepEqual(codes, ["http_status"]);
 });
 
-for (const method of ["abort", "return"]) {
+for (const method of ["abort", "abort between two items", "return"]) {
   test(`closes the stream's connection on ${method}`, async (context) => {
     let connectionClosed: Promise<unknown> | undefined;
     const { client, codes } = await startClient(context, [
@@ -261,8 +261,10 @@ for (const method of ["abort", "return"]) {
       const pendingItem = stream.next();
       controller.abort();
       await assert.rejects(pendingItem, { name: "AbortError" });
-    } else {
+    } else if (method === "return") {
       await stream.return(undefined as never);
+    } else {
+      controller.abort();
     }
     await connectionClosed;
     assert.deepEqual(codes, []);

@@ -180,3 +180,27 @@ test("continues after a short outage without waiting for a silent endpoint", asy
   assert.deepEqual(listHeights(await collectItems(watcher, 2)), [6, 7]);
   assert.deepEqual(new Set(codes), new Set(["http_status"]));
 });
+
+test("asks again for an answer that has expired during its request", async (context) => {
+  setClock(context, 5, 100);
+  let height = 5;
+  const suspendClient: Handler = (url, response) => {
+    createChainHandler(chain, height)(url, response);
+    height = 20;
+    setClock(context, height, 100);
+  };
+  const { client } = await startClient(context, [suspendClient], { freshness });
+  assert.deepEqual(listHeights(await collectItems(client.watch(), 1)), [20]);
+});
+
+test("fails with too_old if every answer expires during its request", async (context) => {
+  let height = 20;
+  setClock(context, height, 100);
+  const delayAnswer: Handler = (url, response) => {
+    createChainHandler(chain, height)(url, response);
+    height += 20;
+    setClock(context, height, 100);
+  };
+  const { client } = await startClient(context, [delayAnswer], { freshness });
+  await assert.rejects(client.getLatest(), { code: "too_old", message: /height 60 / });
+});

@@ -9,10 +9,22 @@ use crate::endpoint_set::EndpointSet;
 use crate::high_water_mark::HighWaterMark;
 use crate::queries::{HeightQuery, LatestQuery, PageQuery, QueryContext, RoundQuery};
 use crate::verifier::Verifier;
-use crate::{ClientError, ClientOptions, Endpoint, HedgeDelay, RoundOutcome, Watcher};
+use crate::{ClientError, ClientOptions, Endpoint, EndpointError, HedgeDelay, RoundOutcome, Watcher};
 
 /// The most certificates in one request: 76 KB at 400 validators.
 pub const PAGE_SIZE: usize = 250;
+
+/// How often `latest` is queried if each answer expires during its query.
+const MAX_LATEST_ATTEMPT_COUNT: usize = 3;
+
+/// The result of asking every endpoint for `latest`.
+struct LatestAnswer {
+    /// An error means that the chain is empty.
+    certificate: Result<FinalCertificate, ClientError>,
+    /// The endpoints that failed, or missed the grace period.
+    failures: Vec<(Endpoint, EndpointError)>,
+    selected_at: SystemTime,
+}
 
 /// A verifying client. Its clones share the connections and the high-water mark.
 #[derive(Clone)]
@@ -56,11 +68,12 @@ impl Client {
     /// Returns the highest certificate among the endpoints. Its height is never below the high-water mark at the
     /// start of the call, nor below one that this client has returned since.
     pub async fn get_latest(&self) -> Result<FinalCertificate, ClientError> {
-        let certificate = self.query_latest(None).await??;
+        let LatestAnswer { certificate, selected_at, .. } = self.query_unexpired_latest(None).await?;
+        let certificate = certificate?;
         self.raise_high_water_mark(&certificate).await?;
         // A concurrent call may have returned a higher height since this one began.
         let certificate = self.high_water_mark.get_durable_certificate().unwrap_or(certificate);
-        self.check_age(&certificate)?;
+        self.check_age(&certificate, selected_at)?;
         Ok(certificate)
     }
 
@@ -184,7 +197,7 @@ impl Client {
     /// Returns how long the highest verified certificate stays fresh, or `None` if it is not (Q5).
     pub(crate) fn get_fresh_duration(&self) -> Option<Duration> {
         match self.options.freshness {
-            Some(_) => self.check_age(&self.verifier.get_highest()?).ok(),
+            Some(_) => self.check_age(&self.verifier.get_highest()?, SystemTime::now()).ok(),
             None => Some(Duration::MAX),
         }
     }
@@ -200,10 +213,10 @@ impl Client {
         &self,
         recheck_interval: Option<Duration>,
     ) -> Result<u64, ClientError> {
-        let query = LatestQuery { recheck_interval, ..self.create_latest_query(None)? };
-        let (answer, failures) = self.endpoints.select_answer_with_failures(query).await?;
-        match answer {
-            Ok(certificate) => match self.check_age(&certificate) {
+        let LatestAnswer { certificate, failures, selected_at } =
+            self.query_unexpired_latest(recheck_interval).await?;
+        match certificate {
+            Ok(certificate) => match self.check_age(&certificate, selected_at) {
                 Err(ClientError::TooOld { .. }) if !failures.is_empty() => {
                     Err(ClientError::AllEndpointsFailed { failures })
                 }
@@ -214,9 +227,36 @@ impl Client {
         }
     }
 
+    /// Repeats a query whose answer expired while it ran, during the grace period or a suspension of this process.
+    /// The endpoints have had their grace period then, so any fresh answer ends a repeated query.
+    async fn query_unexpired_latest(
+        &self,
+        recheck_interval: Option<Duration>,
+    ) -> Result<LatestAnswer, ClientError> {
+        let mut attempt = 1;
+        loop {
+            let started_at = SystemTime::now();
+            let query = LatestQuery { recheck_interval, ..self.create_latest_query(None, attempt > 1)? };
+            let (certificate, failures) = self.endpoints.select_answer_with_failures(query).await?;
+            let selected_at = SystemTime::now();
+            let is_too_old = |time| {
+                certificate.as_ref().is_ok_and(|latest| {
+                    matches!(self.check_age(latest, time), Err(ClientError::TooOld { .. }))
+                })
+            };
+            if attempt == MAX_LATEST_ATTEMPT_COUNT || is_too_old(started_at) || !is_too_old(selected_at) {
+                return Ok(LatestAnswer { certificate, failures, selected_at });
+            }
+            attempt += 1;
+        }
+    }
+
     /// Returns why the highest verified certificate is not fresh, or else `error`.
     pub(crate) fn select_age_error(&self, error: ClientError) -> ClientError {
-        self.verifier.get_highest().and_then(|highest| self.check_age(&highest).err()).unwrap_or(error)
+        self.verifier
+            .get_highest()
+            .and_then(|highest| self.check_age(&highest, SystemTime::now()).err())
+            .unwrap_or(error)
     }
 
     /// Runs `query`, and accepts an answer that `is_absent` only if a fresh certificate agrees with it (Q5).
@@ -239,28 +279,31 @@ impl Client {
         &self,
         sufficient_height: Option<u64>,
     ) -> Result<Result<FinalCertificate, ClientError>, ClientError> {
-        self.endpoints.select_answer(self.create_latest_query(sufficient_height)?).await
+        self.endpoints.select_answer(self.create_latest_query(sufficient_height, false)?).await
     }
 
     fn create_latest_query(
         &self,
         sufficient_height: Option<u64>,
+        is_fresh_sufficient: bool,
     ) -> Result<LatestQuery<impl Fn(&CertificateBody) -> bool + Clone + Send + Sync + use<>>, ClientError>
     {
         let ClientOptions { freshness, grace_period, .. } = self.options;
         let is_sufficient = move |body: &CertificateBody| {
             sufficient_height.is_some_and(|height| body.height >= height)
                 || freshness.is_some_and(|freshness| {
-                    freshness.is_current_round(body.round, grace_period, SystemTime::now())
+                    let now = SystemTime::now();
+                    freshness.is_current_round(body.round, grace_period, now)
+                        || is_fresh_sufficient && freshness.check_age(body, now).is_ok()
                 })
         };
         Ok(LatestQuery { context: self.create_context()?, is_sufficient, recheck_interval: None })
     }
 
-    /// Returns the time until `latest` is too old, or an error if it already is.
-    fn check_age(&self, latest: &FinalCertificate) -> Result<Duration, ClientError> {
+    /// Returns the time from `now` until `latest` is too old, or an error if it already is.
+    fn check_age(&self, latest: &FinalCertificate, now: SystemTime) -> Result<Duration, ClientError> {
         let freshness = self.options.freshness;
-        freshness.map_or(Ok(Duration::MAX), |freshness| freshness.check_age(&latest.body, SystemTime::now()))
+        freshness.map_or(Ok(Duration::MAX), |freshness| freshness.check_age(&latest.body, now))
     }
 
     fn create_context(&self) -> Result<QueryContext, ClientError> {

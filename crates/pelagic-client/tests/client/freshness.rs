@@ -140,3 +140,32 @@ async fn short_outage_is_not_too_old_beside_a_silent_or_stale_endpoint() {
     let (silent, stale) = (MockServer::start(|_| MockResponse::from_silence()), start_origin(3));
     tokio::join!(check_watcher(&silent.url), check_watcher(&stale.url));
 }
+
+/// Height 3 is fresh when it arrives, and expires during the grace period. Height 4 is final by then.
+#[tokio::test]
+async fn answer_that_expires_during_its_query_is_not_too_old() {
+    const GRACE_PERIOD: Duration = Duration::from_secs(5);
+    let silent = MockServer::start(|_| MockResponse::from_silence());
+    let start_client = || {
+        let request_count = AtomicUsize::new(0);
+        let healthy = MockServer::start(move |target| match request_count.fetch_add(1, Ordering::Relaxed) {
+            0 => encode_response(&sign_heights(&[3])),
+            _ if target.contains("stream") => MockResponse::from_events(&sign_heights(&[4])),
+            _ => encode_response(&sign_heights(&[4])),
+        });
+        let expiry_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() + GRACE_PERIOD * 9 / 10;
+        let freshness = Freshness {
+            genesis_time_ms: (expiry_time - 6 * HOUR).as_millis() as u64,
+            round_interval_ms: HOUR.as_millis() as u64,
+            max_age: 3 * HOUR,
+        };
+        let options =
+            ClientOptions { freshness: Some(freshness), grace_period: GRACE_PERIOD, ..build_options() };
+        (create_client_with(&[&healthy.url, &silent.url], options).unwrap(), healthy)
+    };
+    let ((client, _server), (watching_client, _other_server)) = (start_client(), start_client());
+    let mut watcher = watching_client.watch(None);
+    let (latest, first) =
+        tokio::join!(expect_completion(client.get_latest()), expect_completion(watcher.next_certificate()));
+    assert_eq!([latest.unwrap().body.height, first.unwrap().body.height], [4, 4]);
+}
