@@ -1,12 +1,16 @@
 //! Keeps secrets from other users, from storage that a restart discards, and from backups.
 
-use std::fs;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::FsWord;
 
-use crate::files::{FileError, IoContext, allow_missing, compare_origin, replace_file, update_origin};
+use crate::files::{
+    FileError, IoContext, allow_missing, compare_origin, get_parent_directory, replace_file, sync_file,
+    update_origin,
+};
 use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
 
@@ -25,7 +29,8 @@ const EXCLUSION_MARKERS: [(&str, &str); 2] = [
 /// With the value 1, it has the effect of `allow_volatile_storage` on every validator that inherits it.
 const ALLOW_VOLATILE_VARIABLE: &str = "PELAGIC_ALLOW_VOLATILE_STORAGE";
 
-/// Refuses secrets that other users can access, and marks the open data directory against backups.
+/// Refuses secrets that other users can access, marks the open data directory against backups, and syncs the keys and
+/// the configuration.
 pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     let name_key = NodeError::attribute_to_key;
     let [identity_path, token_path] = config.locate_credentials();
@@ -49,7 +54,21 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
              erase the shares in them"
         );
     }
+    sync_operator_files(config);
     Ok(update_origin(&config.data_directory)?)
+}
+
+/// Makes the files durable that the next start needs, because the operator's tools do not sync them.
+fn sync_operator_files(config: &NodeConfig) {
+    let files = [&config.identity_file, &config.chain_token_file, &config.genesis_file, &config.anchor_file];
+    let files = files.into_iter().chain(&config.source_file).filter(|path| path.is_file());
+    for path in BTreeSet::from_iter(files.flat_map(|path| [path, get_parent_directory(path)])) {
+        let file = File::open(path).add_context("open", path);
+        // A read-only image has no `fsync`, and this user may only traverse a directory.
+        if let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) {
+            tracing::warn!(%error, "a recent change of this file may not survive a power loss");
+        }
+    }
 }
 
 /// Fails if `path` is a regular file that gives its group or others more access than `max_mode` does.

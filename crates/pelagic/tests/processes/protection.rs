@@ -193,3 +193,17 @@ fn assert_backup_revives_no_share(mut network: Network, damage_files: fn(&Networ
     network.start_nodes(1..4);
     network.wait_for_shares([0]);
 }
+
+/// An operator's `cp` or editor does not sync them.
+#[test]
+fn files_that_a_start_needs_are_durable_before_the_validator_is_active() {
+    let mut network = Network::start(4);
+    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let synced_paths = fs::read_to_string(log_path).unwrap();
+    for name in ["node.toml", "genesis.json", "anchor.json", "identity.json", "chain-token"] {
+        assert!(
+            synced_paths.lines().any(|path| path.ends_with(name)),
+            "{name} is not durable:\n{synced_paths}"
+        );
+    }
+}
