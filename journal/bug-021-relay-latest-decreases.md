@@ -60,7 +60,7 @@ power loss, or the upgrade from an earlier release. One small file is replaced p
 failed status request. The test is `validator_that_resumes_after_a_pause_confirms_nothing_until_it_can_have_noticed_its_lag`.
 
 The same model found that a relay of 0.1, whose status has no age, never confirmed a lower one. Its new heights count again, as those
-of other earlier releases do through `upstream_age_ms`. The test is `new_height_confirms_only_through_a_relay_whose_status_has_no_age`.
+of other earlier releases do through `upstream_age_ms`. A [later rule](relay-confirmation.md) has undone that for 0.1.
 
 **No complete fix exists.** Take a relay whose directory is lost or rolled back, with upstream A down, and B stale but claiming to be
 current. Its disk and its inputs equal those of a relay that never served more, on a stalled chain, with a correct B. RL1 requires the

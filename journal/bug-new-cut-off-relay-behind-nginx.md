@@ -31,3 +31,10 @@
 - **Fix.** With the header, a full server's refusal is a 502 too. After a timeout, the second pass for `latest` waits 1 s per relay.
 - **Tests.** `uses_a_relay_without_upstreams_beside_one_at_its_connection_limit` and `serves_latest_of_a_cut_off_relay_beside_a_hung_one_within_the_timeout_of_a_client`.
 - **Cost.** nginx asks a full relay twice if no other is ready. In that second pass, a wait for `min_height` ends after 1 s.
+
+## Epochs
+
+- **Found by** a model testing the clients.
+- **Symptom.** 4 of 12 requests for the running epoch got 404 from the cut-off relay.
+- **Cause and fix.** The header applied only to certificates and rounds. It now covers epochs and `/v1/history` too.
+- **Test.** `takes_epochs_and_stored_ranges_from_a_cut_off_relay_only_if_no_other_answers`.

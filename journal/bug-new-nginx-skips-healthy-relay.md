@@ -5,4 +5,13 @@
 - **Cause.** The limit of 3.5 s, which bounds the waits for `min_height`, also ended the search for a plain `latest`.
 - **Fix.** Only a request with `min_height` has that limit. Any other tries every relay for 1 s.
 - **Test.** `serves_latest_of_a_healthy_relay_behind_two_hung_ones`.
-- **Cost.** None measured. With `min_height`, a third relay would answer after a client's timeout, so that request still tries two.
+- **Cost.** None measured.
+
+## With `min_height`
+
+- **Symptom.** That request still tried two relays, so two hung, trailing or cut-off ones hid a third that had the height.
+- **Cause.** nginx cannot tell a relay that waits for the height from a hung one, so each took 2 or 3 s.
+- **Fix.** It first asks every relay with `Prefer: wait=0`. Only if none has the height does it wait: as before, or for 1 s at each relay after a timeout.
+  A server that is asked with `Pelagic-Require-Ready` does not wait while it is unready.
+- **Tests.** `serves_min_height_of_a_healthy_relay_behind_two_hung_or_trailing_ones` and `waits_for_a_min_height_that_no_relay_has`.
+- **Cost.** A long poll takes one more request per relay. Beside a hung relay, it waits 1 s instead of 2 s.

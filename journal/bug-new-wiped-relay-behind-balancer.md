@@ -15,17 +15,22 @@
 A model testing it found all.
 
 - Any failed status request counted as an upstream without that route, so `latest` still fell, on 8 of 8 relays.
-- So did a maintenance page, after that correction. An upstream without a status now confirms only by a new height, 10 s after the start. The test is
-  `upstream_without_a_status_releases_latest_only_by_new_heights`.
+- So did a maintenance page, after that correction. An upstream without a status now confirms only by a new height, 10 s after the start.
 - Two relays polled in phase with nginx's round robin, and one got the cut-off relay's status for all 60 s. The interval is now random. The test is
   `status_polls_do_not_stay_in_phase_with_a_balancer`.
 
-## Open
+## Three more, and a new rule
 
-Another model testing the last correction found these. The first three have expected failures in `progress.rs`. No fix has been tried.
+Another model testing the last correction found these.
 
-- A maintenance page in JSON passes for a validator's status, and `latest` fell on 15 of 16 relays. Requiring `state` should fix it.
-- With a hidden status, a failover between two stale relays passes for new heights, and `latest` fell from 59 to 30.
-- With a hidden status and no new blocks, a new relay serves no `latest`. That is a regression, kept because the former wrong answer was worse.
-- In 3 of 6 runs, a relay did not catch up within 40 s. In the two inspected, it had stayed at the stale height beside a healthy upstream. The likely
-  cause is [its stream](bug-new-stream-stays-on-cut-off-relay.md).
+- A maintenance page in JSON passed for a validator's status, and `latest` fell on 15 of 16 relays.
+- With a hidden status, a failover between two stale relays passed for new heights, and `latest` fell from 59 to 30.
+- With a hidden status and no new blocks, a new relay served no `latest`.
+
+[One rule](relay-confirmation.md) has replaced the fix and its corrections, except for the random interval. The tests are
+`stale_relays_behind_a_replaced_status_release_no_latest`, `every_tier_becomes_ready_in_a_stall_although_proxies_hide_the_status` and
+`empty_relay_waits_although_its_only_upstream_claims_to_be_current`.
+
+In 3 of 6 runs, a relay also stayed at the stale height for 40 s. Behind the tester's proxy, which drops `Pelagic-Require-Ready`, each reopened stream could
+reach the stale relay again. A relay now requests `latest` each second while a status names a height that does not arrive. The test is
+`fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server`.

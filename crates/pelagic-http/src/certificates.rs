@@ -1,6 +1,7 @@
 //! Answers requests for stored certificates.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use http_body_util::Either;
 use hyper::Version;
@@ -35,10 +36,11 @@ pub(crate) async fn serve_height(
 pub(crate) async fn serve_latest(
     state: &State,
     min_height: Option<u64>,
+    timeout: Duration,
     format: Format,
 ) -> Result<ApiResponse, ApiError> {
     state.chain.check_ready()?;
-    state.chain.wait_for_height(min_height, state.config.min_height_timeout).await;
+    state.chain.wait_for_height(min_height, timeout).await;
     match (state.chain.get_progress().final_height, min_height) {
         (None, _) => Err(ApiError::unavailable("no_certificate", "no height is final yet")),
         (Some(height), Some(min_height)) if height < min_height => Err(ApiError::unavailable(

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http_body_util::Either;
 use hyper::Request;
@@ -13,11 +13,12 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use crate::ApiError;
 use crate::excess_connections::ExcessConnections;
 use crate::limits::ConnectionPermit;
+use crate::request_threads::RequestThreads;
 use crate::routes::{Outcome, route_request};
 use crate::state::State;
 use crate::stream::start_stream;
@@ -36,10 +37,14 @@ pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
     builder
 }
 
-/// Accepts connections and spreads them over the request threads' `runtimes`.
-pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>, runtimes: Vec<Handle>) {
+/// Accepts connections and spreads them over `threads`. Its own thread reads no file, so it can report a hung disk.
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    state: Arc<State>,
+    mut threads: RequestThreads,
+) {
     let mut excess_connections = ExcessConnections::default();
-    for runtime in runtimes.iter().cycle() {
+    loop {
         let (socket, address) = match listener.accept().await {
             Ok(connection) => connection,
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
@@ -51,8 +56,12 @@ pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<State>,
         };
         // The socket moves to another runtime's reactor.
         let Ok(socket) = socket.into_std() else { continue };
-        match state.limiter.admit_connection(address.ip()) {
-            Ok(permit) => drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit))),
+        let admission = (threads.select_runtime().await.ok_or_else(ApiError::disk_stalled))
+            .and_then(|runtime| Ok((runtime, state.limiter.admit_connection(address.ip())?)));
+        match admission {
+            Ok((runtime, permit)) => {
+                drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit)))
+            }
             Err(error) => excess_connections.add_connection(&state, socket, address.ip(), error).await,
         }
     }
@@ -64,11 +73,11 @@ async fn serve_connection(
     permit: ConnectionPermit,
 ) -> io::Result<()> {
     let mut socket = TcpStream::from_std(socket)?;
-    if let Some((next_height, requires_ready)) = serve_requests(&state, &mut socket, &permit).await {
-        if requires_ready {
+    if let Some((next_height, readiness_deadline)) = serve_requests(&state, &mut socket, &permit).await {
+        if readiness_deadline.is_some() {
             state.readiness_polling.call_once(|| drop(tokio::spawn(poll_readiness(Arc::clone(&state)))));
         }
-        start_stream(Arc::clone(&state.broadcaster), socket, permit, next_height, requires_ready)?;
+        start_stream(Arc::clone(&state.broadcaster), socket, permit, next_height, readiness_deadline)?;
     }
     Ok(())
 }
@@ -88,15 +97,15 @@ async fn serve_requests(
     state: &State,
     socket: &mut TcpStream,
     permit: &ConnectionPermit,
-) -> Option<(u64, bool)> {
+) -> Option<(u64, Option<Instant>)> {
     let (start_sender, mut start_receiver) = mpsc::channel(1);
     let start_sender = &start_sender;
     let service = service_fn(|request: Request<Incoming>| async move {
         state.metrics.requests.inc();
         Ok::<_, Infallible>(match route_request(state, permit, &request.into_parts().0).await {
             Ok(Outcome::Respond(response)) => response,
-            Ok(Outcome::Subscribe { next_height, requires_ready }) => {
-                let _ = start_sender.try_send((next_height, requires_ready));
+            Ok(Outcome::Subscribe { next_height, readiness_deadline }) => {
+                let _ = start_sender.try_send((next_height, readiness_deadline));
                 std::future::pending().await
             }
             Err(error) => error.into_response().map(Either::Left),

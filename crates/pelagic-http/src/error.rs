@@ -77,6 +77,10 @@ impl ApiError {
         Self::unavailable("catching_up", "the server is catching up")
     }
 
+    pub(crate) fn disk_stalled() -> Self {
+        Self::unavailable("disk_stalled", "the file reads of this server hang; check its disk")
+    }
+
     pub(crate) fn history_unavailable(height: u64) -> Self {
         Self::unavailable("history_unavailable", format!("height {height} is final but not yet stored here"))
     }

@@ -1,4 +1,5 @@
 //! Connections beyond a limit. Each gets one response: a refusal, or the answer to a full server's monitor.
+//! A server whose request threads all hang counts as full.
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -22,7 +23,7 @@ use crate::ApiError;
 use crate::connection::{MAX_HEADER_SIZE, create_connection_builder};
 use crate::headers::encode_closing_head;
 use crate::limits::compute_address_key;
-use crate::routes::{requires_readiness, route_operational};
+use crate::routes::{requires_readiness, route_operational, serve_status};
 use crate::socket::ResponseSocket;
 use crate::state::State;
 
@@ -114,6 +115,9 @@ async fn serve_connection(
         let result = match (request.method(), request.uri().path()) {
             (&Method::GET | &Method::HEAD, path @ ("/healthz" | "/metrics")) if is_server_full(refusal) => {
                 route_operational(state, path).await
+            }
+            (&Method::GET, "/v1/status") if *refusal == ApiError::disk_stalled() => {
+                Ok(serve_status(state).await)
             }
             // A balancer sees only the status of the last server, and an earlier one may have had an outdated answer.
             (_, path) if is_server_full(refusal) && requires_readiness(request.headers(), path) => {

@@ -28,6 +28,7 @@ mod metrics;
 mod page_cache;
 mod range_body;
 mod request;
+mod request_threads;
 mod response;
 mod response_cache;
 mod routes;

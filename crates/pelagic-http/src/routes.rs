@@ -1,6 +1,6 @@
 //! Maps requests to handlers.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hyper::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, CACHE_CONTROL,
@@ -8,6 +8,7 @@ use hyper::header::{
 };
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
+use serde_json::json;
 
 use crate::ApiError;
 use crate::assets::serve_asset;
@@ -25,8 +26,22 @@ use crate::stream::{build_stream_response, resolve_start_height};
 const PROMETHEUS_TEXT: HeaderValue = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
 /// A range counts against the rate limit as one more request per this many certificates.
 const CERTIFICATES_PER_REQUEST: u64 = 50;
+/// The fields of the status that tell how recently the server was current.
+const PROGRESS_FIELDS: [&str; 7] = [
+    "role",
+    "state",
+    "final_height",
+    "committee_size",
+    "reachable_members",
+    "upstream_age_ms",
+    "confirmation_age_ms",
+];
 /// A load balancer sets this header while it has other servers to try.
 const REQUIRE_READY: &str = "pelagic-require-ready";
+/// It sets this one instead if no server was ready. Another may recover, so the stream of an unready host must end.
+const PREFER_READY: &str = "pelagic-prefer-ready";
+/// How long such a stream lasts. The clients reopen an idle one sooner, and so see no error.
+const UNREADY_STREAM_DURATION: Duration = Duration::from_secs(6);
 
 #[allow(clippy::large_enum_variant, reason = "the value is returned, not stored")]
 pub(crate) enum Outcome {
@@ -34,8 +49,8 @@ pub(crate) enum Outcome {
     /// The connection becomes a stream.
     Subscribe {
         next_height: u64,
-        /// Whether the stream ends once the host is unready.
-        requires_ready: bool,
+        /// From this time on, the stream ends once the host is unready.
+        readiness_deadline: Option<Instant>,
     },
 }
 
@@ -57,8 +72,7 @@ pub(crate) async fn route_request(
     let result = route_read(state, permit, request).await;
     let requires_ready = requires_readiness(&request.headers, request.uri.path());
     if requires_ready && can_be_outdated(&result) {
-        // Unlike a 503, this tells the balancer that a request without the header has an answer.
-        state.host.check_readiness().await.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))?;
+        require_readiness(state).await?;
     }
     match result {
         // A balancer sees only the status of the last server, and an earlier one may have had such an answer.
@@ -69,9 +83,15 @@ pub(crate) async fn route_request(
     }
 }
 
+/// Unlike a 503, its error tells the balancer that a request without the header has an answer.
+async fn require_readiness(state: &State) -> Result<(), ApiError> {
+    state.host.check_readiness().await.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))
+}
+
 /// Returns whether a balancer expects a 502 if the server cannot give a current answer for `path`.
 pub(crate) fn requires_readiness(headers: &hyper::HeaderMap, path: &str) -> bool {
-    headers.contains_key(REQUIRE_READY) && is_certificate_path(path)
+    headers.contains_key(REQUIRE_READY)
+        && (is_certificate_path(path) || path.starts_with("/v1/epochs/") || path == "/v1/history")
 }
 
 fn is_certificate_path(path: &str) -> bool {
@@ -96,10 +116,12 @@ async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -
             let from = parse_resume_height(request)?.or(parse_query_integer(request, "from")?);
             let next_height = resolve_start_height(&state.chain, from)?;
             if request.method == Method::GET {
-                return Ok(Outcome::Subscribe {
-                    next_height,
-                    requires_ready: request.headers.contains_key(REQUIRE_READY),
-                });
+                let readiness_deadline =
+                    [(REQUIRE_READY, Duration::ZERO), (PREFER_READY, UNREADY_STREAM_DURATION)]
+                        .into_iter()
+                        .find(|(header, _)| request.headers.contains_key(*header))
+                        .map(|(_, delay)| Instant::now() + delay);
+                return Ok(Outcome::Subscribe { next_height, readiness_deadline });
             }
             build_stream_response()
         }
@@ -119,8 +141,16 @@ async fn route_resource(
     let format = Format::negotiate(request);
     match (resource, identifier) {
         ("certificates", "latest") => {
-            serve_latest(state, parse_query_integer(request, "min_height")?, format).await
+            let min_height = parse_query_integer(request, "min_height")?;
+            if min_height.is_some() && request.headers.contains_key(REQUIRE_READY) {
+                // An unready host would use up the time in which the balancer can wait at another.
+                require_readiness(state).await?;
+            }
+            let skips_wait = request.headers.get("prefer").is_some_and(|value| value == "wait=0");
+            let timeout = if skips_wait { Duration::ZERO } else { state.config.min_height_timeout };
+            serve_latest(state, min_height, timeout, format).await
         }
+        ("certificates", "progress") => Ok(serve_progress(state).await),
         ("certificates", "") => {
             let from = parse_query_integer(request, "from")?
                 .ok_or_else(|| ApiError::invalid_parameter("from is required".into()))?;
@@ -158,12 +188,26 @@ async fn route_resource(
     }
 }
 
-async fn serve_status(state: &State) -> ApiResponse {
+pub(crate) async fn serve_status(state: &State) -> ApiResponse {
     let mut status = state.host.get_status().await;
     let final_age = state.chain.get_progress().advance_time.map(|time| time.elapsed());
     status["final_age_ms"] = final_age.map(|age| age.as_millis() as u64).into();
     status["server_time_ms"] = (UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64).into();
     build_full_response(JSON, NO_STORE, status.to_string())
+}
+
+/// Serves what a relay needs of the status, on a path that a proxy forwards even if it hides `/v1/status`.
+async fn serve_progress(state: &State) -> ApiResponse {
+    let status = state.host.get_status().await;
+    let problems = status["problems"].as_array().into_iter().flatten();
+    let problems = Vec::from_iter(problems.map(|problem| json!({"code": problem["code"]})));
+    let mut progress = json!({"problems": problems});
+    for field in PROGRESS_FIELDS {
+        if let Some(value) = status.get(field) {
+            progress[field] = value.clone();
+        }
+    }
+    build_full_response(JSON, NO_STORE, progress.to_string())
 }
 
 pub(crate) async fn route_operational(state: &State, path: &str) -> Result<ApiResponse, ApiError> {

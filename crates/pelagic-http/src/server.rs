@@ -9,10 +9,11 @@ use std::time::Duration;
 use pelagic_history::History;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::connection::accept_connections;
+use crate::request_threads::RequestThreads;
 use crate::state::State;
 use crate::{Host, ServerConfig};
 
@@ -52,16 +53,13 @@ impl Server {
         let thread_count = config.thread_count.get();
         let state = Arc::new(State::new(config, host));
         let mut server = Self { state, local_address: listener.local_addr()?, request_threads: Vec::new() };
-        let mut runtimes = Vec::new();
-        for _ in 0..thread_count {
-            let runtime = Builder::new_current_thread().enable_all().thread_name("http-sync").build()?;
-            runtimes.push(runtime.handle().clone());
-            server.spawn_request_thread(runtime)?;
-        }
-        let accepting_runtime = runtimes[0].clone();
+        let runtimes = (0..thread_count)
+            .map(|_| server.spawn_runtime_thread("http-request"))
+            .collect::<io::Result<_>>()?;
+        let accepting_runtime = server.spawn_runtime_thread("http-accept")?;
         let _runtime_guard = accepting_runtime.enter();
         let listener = tokio::net::TcpListener::from_std(listener)?;
-        tokio::spawn(accept_connections(listener, Arc::clone(&server.state), runtimes));
+        tokio::spawn(accept_connections(listener, Arc::clone(&server.state), RequestThreads::new(runtimes)));
         Ok(server)
     }
 
@@ -91,16 +89,18 @@ impl Server {
         self.state.chain.set_ready(is_ready);
     }
 
-    fn spawn_request_thread(&mut self, runtime: Runtime) -> io::Result<()> {
+    fn spawn_runtime_thread(&mut self, name: &str) -> io::Result<Handle> {
+        let runtime = Builder::new_current_thread().enable_all().thread_name("http-sync").build()?;
+        let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
         let niceness_increment = self.state.config.niceness_increment;
-        let thread = thread::Builder::new().name("http-request".into()).spawn(move || {
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
             // The broadcast and sync threads are spawned from this one, and inherit its priority.
             apply_niceness(niceness_increment);
             let _ = runtime.block_on(stop_receiver);
         })?;
         self.request_threads.push((stop_sender, thread));
-        Ok(())
+        Ok(handle)
     }
 }
 

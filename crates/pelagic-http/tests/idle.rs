@@ -18,14 +18,16 @@ fn publishing_without_clients_wakes_no_thread_and_syncs_nothing() {
     let chain = TestChain::new(1, 4);
     let origin = Origin::start_with(&chain.anchor, |config| *config = pelagic_http::ServerConfig::for_node());
     let mut height = 0;
-    // The request thread may still be starting, so the first attempts can see it run.
+    // The threads may still be starting, so the first attempts can see them run.
     wait_until(|| {
         let before = describe_server_threads();
         for _ in 0..1000 {
             height += 1;
             origin.publish_certificates(&chain.build_unsigned_range(height..=height));
         }
-        before.len() == 1 && before[0].contains("sleeping") && before == describe_server_threads()
+        before.len() == 2
+            && before.iter().all(|thread| thread.contains("sleeping"))
+            && before == describe_server_threads()
     });
     assert!(origin.history.needs_sync(&(1..=1)));
 }

@@ -215,6 +215,19 @@ fn uses_a_relay_without_upstreams_only_if_no_other_answers() {
 
 #[test]
 #[ignore = "needs nginx, openssl and curl"]
+fn takes_epochs_and_stored_ranges_from_a_cut_off_relay_only_if_no_other_answers() {
+    let (cut_off, _) = start_cut_off_relay(&TestChain::new(1, 4));
+    let healthy = MockServer::start(|_| MockResponse::from_body("current"));
+    let [nginx, alone] =
+        [&[&*cut_off.url, &healthy.url][..], &[&cut_off.url]].map(|urls| Proxy(Nginx::start(urls)));
+    for (path, own_status) in [("/v1/epochs/2", 404), ("/v1/history", 200)] {
+        assert_eq!([(); 4].map(|()| nginx.fetch_path(path).body), [b"current"; 4], "{path}");
+        assert_eq!(alone.fetch_path(path).status, own_status);
+    }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
 fn uses_a_relay_without_upstreams_beside_one_that_catches_up_or_hangs() {
     let chain = TestChain::new(1, 4);
     let cut_off =
@@ -242,6 +255,48 @@ fn serves_latest_of_a_healthy_relay_behind_two_hung_ones() {
     let nginx = Proxy(Nginx::start(&[&hung[0].url, &hung[1].url, &healthy.url]));
     for _ in 0..3 {
         assert_eq!(nginx.fetch_path("/v1/certificates/latest").status, 200);
+    }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn serves_min_height_of_a_healthy_relay_behind_two_hung_or_trailing_ones() {
+    let chain = TestChain::new(1, 4);
+    let [trailing, healthy] = [2, 3].map(|height| {
+        let origin = Origin::start(&chain.anchor);
+        origin.publish_synced_certificates(&chain.sign_range(1..=height));
+        origin
+    });
+    let hung = MockServer::start(|_| MockResponse::from_silence());
+    for other_url in [&hung.url, &trailing.url] {
+        let nginx = Proxy(Nginx::start(&[other_url, other_url, &healthy.url]));
+        for _ in 0..3 {
+            assert_eq!(nginx.fetch_path("/v1/certificates/latest?min_height=3").status, 200);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn waits_for_a_min_height_that_no_relay_has() {
+    let chain = TestChain::new(1, 4);
+    let (healthy, (cut_off, _)) = (Origin::start(&chain.anchor), start_cut_off_relay(&chain));
+    healthy.publish_synced_certificates(&chain.sign_range(1..=5));
+    let url = format!("{}/v1/certificates/latest?min_height=6", cut_off.url);
+    fetch_response("GET", &url, &[("Pelagic-Require-Ready", "1")]).assert_error(502, "upstreams_lost");
+    let nginx = Proxy(Nginx::start(&[&cut_off.url, &cut_off.url, &healthy.url]));
+    for height in 6..=8 {
+        std::thread::scope(|scope| {
+            let start = std::time::Instant::now();
+            let publisher = scope.spawn(|| {
+                std::thread::sleep(Duration::from_millis(300));
+                healthy.publish_synced_certificates(&chain.sign_range(height..=height));
+                std::time::Instant::now()
+            });
+            let status = nginx.fetch_path(&format!("/v1/certificates/latest?min_height={height}")).status;
+            let is_late = publisher.join().unwrap() - start >= Duration::from_secs(2);
+            assert!(status == 200 || is_late, "height {height} got {status}");
+        });
     }
 }
 
@@ -277,7 +332,6 @@ fn serves_latest_of_a_cut_off_relay_beside_a_hung_one_within_the_timeout_of_a_cl
 
 #[test]
 #[ignore = "needs nginx, openssl and curl"]
-#[should_panic(expected = "known issue")]
 fn stream_that_opened_while_every_relay_was_cut_off_leaves_its_relay_when_another_recovers() {
     let chain = TestChain::new(1, 4);
     let relays = [(); 2].map(|()| start_cut_off_relay(&chain));
@@ -291,10 +345,7 @@ fn stream_that_opened_while_every_relay_was_cut_off_leaves_its_relay_when_anothe
     host.is_cut_off.store(false, Ordering::Relaxed);
     origin.publish_synced_certificates(&chain.sign_range(4..=4));
     let has_new_height = lines.any(|line| line == "id: 4");
-    assert!(
-        has_new_height || curl.0.wait().unwrap().success(),
-        "known issue: the stream neither advances nor ends"
-    );
+    assert!(has_new_height || curl.0.wait().unwrap().success(), "the stream neither advances nor ends");
 }
 
 #[test]

@@ -68,12 +68,11 @@ async fn follow_connection(
         return Err(FollowError::Behind(latest_height));
     }
     if let Some(latest) = latest {
-        catch_up_in_order(store, index, source, latest.body.height).await?;
-        store_delivery(store, index, vec![latest]).await?;
+        catch_up_in_order(store, index, source, latest).await?;
     }
     tokio::select! {
         result = store_stream(store, index, client) => result,
-        result = poll_lagging_upstream(store, index, client) => Ok(result?),
+        result = poll_lagging_upstream(store, index, client, source) => Ok(result?),
     }
 }
 
@@ -84,29 +83,33 @@ async fn store_stream(store: &Store, index: usize, client: &Client) -> Result<In
     }
 }
 
-/// The stream starts above the relay's height, so it does not show when a lagging upstream reaches that.
+/// The stream starts above the relay's height, so it does not show when a lagging upstream reaches that. Behind a
+/// load balancer, it can also come from a server that trails the one whose status the relay got.
 async fn poll_lagging_upstream(
     store: &Store,
     index: usize,
     client: &Client,
+    source: &PageSource<'_>,
 ) -> Result<Infallible, HistoryError> {
     loop {
         tokio::time::sleep(LAG_POLL_INTERVAL).await;
-        if !store.progress.get_snapshot().is_current(index)
+        let snapshot = store.progress.get_snapshot();
+        if (!snapshot.is_current(index) || snapshot.has_undelivered_height(index, LAG_POLL_INTERVAL))
             && let Ok(latest) = client.get_latest().await
         {
-            store_delivery(store, index, vec![latest]).await?;
+            catch_up_in_order(store, index, source, latest).await?;
         }
     }
 }
 
-/// Stores the missed heights below `latest_height` in order, alongside the other upstreams.
+/// Stores the missed heights in order, alongside the other upstreams, and then `latest`.
 async fn catch_up_in_order(
     store: &Store,
     index: usize,
     source: &PageSource<'_>,
-    latest_height: u64,
+    latest: FinalCertificate,
 ) -> Result<(), HistoryError> {
+    let latest_height = latest.body.height;
     while let from = get_next_height(store)
         && let Some(1..=MAX_IN_ORDER_GAP) = latest_height.checked_sub(from)
         && let Some(page) = split_pages(from, latest_height - 1).next()
@@ -123,7 +126,7 @@ async fn catch_up_in_order(
             _ => break,
         }
     }
-    Ok(())
+    store_delivery(store, index, vec![latest]).await
 }
 
 async fn store_delivery(

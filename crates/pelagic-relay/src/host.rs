@@ -188,8 +188,10 @@ fn find_own_problem(snapshot: &Snapshot, now: Instant) -> Option<Problem> {
         );
         return Some(Problem { code: UPSTREAMS_LOST.into(), message });
     }
-    (!snapshot.has_caught_up)
-        .then(|| Problem { code: BEHIND.into(), message: "this relay is catching up".into() })
+    (!snapshot.has_caught_up).then(|| Problem {
+        code: BEHIND.into(),
+        message: "this relay is catching up, or waits for a current validator to confirm its height".into(),
+    })
 }
 
 fn build_unavailable_error(path: &str) -> ApiError {

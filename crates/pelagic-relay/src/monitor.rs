@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use pelagic_client::{Endpoint, EndpointError};
-use serde_json::json;
+use serde_json::Value;
 
 use crate::progress::Progress;
 use crate::upstream_status::{MAX_STATUS_SIZE, UpstreamStatus};
@@ -18,14 +18,7 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
     let mut was_live = false;
     loop {
         let request_time = Instant::now();
-        let document =
-            match endpoint.fetch_json_with_limit("/v1/status", STATUS_TIMEOUT, MAX_STATUS_SIZE).await {
-                // A proxy hides the status. As with a relay of 0.1, only new heights are evidence.
-                Err(EndpointError::Status { status: 403 | 404, .. } | EndpointError::Malformed { .. }) => {
-                    Some(json!({"role": "relay"}))
-                }
-                result => result.ok(),
-            };
+        let document = fetch_status(endpoint).await;
         progress.record_status(index, document.as_ref().map(UpstreamStatus::new), request_time);
         let is_live = progress.get_snapshot().is_live(index, Instant::now());
         let has_stopped = was_live && !is_live;
@@ -36,4 +29,18 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
         }
         tokio::time::sleep(Duration::from_millis(fastrand::u64(POLL_INTERVAL_MS))).await;
     }
+}
+
+/// Returns the status, or its part beside the certificates if a proxy hides or replaces it.
+async fn fetch_status(endpoint: &Endpoint) -> Option<Value> {
+    for path in ["/v1/status", "/v1/certificates/progress"] {
+        match endpoint.fetch_json_with_limit(path, STATUS_TIMEOUT, MAX_STATUS_SIZE).await {
+            Ok(document) if document.get("final_height").is_some() => return Some(document),
+            // A second request could hide that the upstream was paused.
+            Err(EndpointError::Timeout { .. }) => break,
+            Err(error) if error.is_overload() => break,
+            _ => {}
+        }
+    }
+    None
 }

@@ -33,8 +33,8 @@ pub(crate) struct Snapshot {
     pub(crate) confirmation_time: Option<Instant>,
     /// A validator that calls itself current at this time has every height that an earlier process served.
     min_confirmation_time: Instant,
-    /// The start, unless the history bounds what an earlier process served.
-    min_relay_status_time: Option<Instant>,
+    /// Whether the history bounds what an earlier process served.
+    is_original: bool,
     last_advance_time: Instant,
 }
 
@@ -53,7 +53,7 @@ struct Upstream {
     pending_confirmation: Option<(Instant, Option<u64>)>,
     /// Whether the last status request failed.
     has_status_failed: bool,
-    /// When it last answered after such a failure. It may have been paused, and needs time to notice its lag.
+    /// When it last answered after such a failure. A validator may have been paused, and needs time to notice its lag.
     resumption_time: Option<Instant>,
     /// Whether it has reported its latest height since the start.
     has_reported: bool,
@@ -88,7 +88,7 @@ impl Progress {
             confirmation_time: None,
             min_confirmation_time: Instant::now()
                 + if is_original { Duration::ZERO } else { MAX_UNREPORTED_LAG },
-            min_relay_status_time: (!is_original).then(Instant::now),
+            is_original,
             last_advance_time: Instant::now(),
         }))
     }
@@ -178,18 +178,12 @@ impl Upstream {
         if std::mem::replace(&mut self.has_status_failed, status.is_none()) {
             self.resumption_time = Some(request_time.max(Instant::now()));
         }
-        if self.pending_confirmation.is_none()
-            && self.resumption_time.is_none_or(|time| request_time >= time + MAX_UNREPORTED_LAG)
+        let may_trail = self.resumption_time.is_some_and(|time| request_time < time + MAX_UNREPORTED_LAG);
+        // The age that a relay reports includes its own pause.
+        if let Some(status) = status.filter(|status| status.is_relay || !may_trail)
+            && let Some(time) = status.confirmation_age.and_then(|age| request_time.checked_sub(age))
         {
-            self.pending_confirmation = status.and_then(|status| {
-                // Such an upstream offers no evidence but its new heights.
-                let time = if status.lacks_ages {
-                    self.live_time
-                } else {
-                    request_time.checked_sub(status.confirmation_age?)
-                };
-                Some((time?, status.final_height))
-            });
+            self.pending_confirmation.get_or_insert((time, status.final_height));
         }
     }
 }
@@ -213,12 +207,18 @@ impl Snapshot {
         (0..self.upstreams.len()).filter(|&index| self.is_live(index, now)).count()
     }
 
-    /// Returns the status of the first live upstream that has one to forward.
+    /// Returns the status of the first live upstream that has one to forward. A validator also reports the problems of
+    /// its own chain node, so it prefers a status with problems only in a stall.
     pub(crate) fn find_live_status(&self, now: Instant) -> Option<&UpstreamStatus> {
         let live_indices = (0..self.upstreams.len()).filter(|&index| self.is_live(index, now));
         live_indices
             .filter_map(|index| self.upstreams[index].status.as_deref())
-            .find(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty())
+            .filter(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty())
+            .min_by_key(|status| {
+                let is_stalled =
+                    self.get_final_height_age(now) > LIVENESS_TIMEOUT + status.get_max_block_interval();
+                status.forwarded_problems.is_empty() == is_stalled
+            })
     }
 
     /// Returns the last time at which any upstream was known to follow the chain.
@@ -241,28 +241,20 @@ impl Snapshot {
         self.is_connected(index) && self.upstreams[index].height >= min_height
     }
 
-    /// Returns whether the reports since the start cover any height that an earlier process served (U2). The history
-    /// cannot tell: it may have been deleted, or restored from a backup. Nor can new heights: their upstream may trail.
+    /// Returns whether upstream `index` claims a higher height, although none has arrived for `timeout`.
+    pub(crate) fn has_undelivered_height(&self, index: usize, timeout: Duration) -> bool {
+        !self.holds_status_height(&self.upstreams[index]) && self.last_advance_time.elapsed() >= timeout
+    }
+
+    /// Returns whether the relay holds any height that an earlier process served (U2). Without the original history, only
+    /// a confirmation shows that. Reports and new heights do not: any upstream may be several servers, of which some trail.
     fn has_sufficient_reports(&self) -> bool {
         let Some(report_time) = self.report_time else { return false };
         let has_all_results =
             self.upstreams.iter().all(|upstream| upstream.connection != Connection::Unknown);
-        self.upstreams.iter().all(|upstream| self.covers_earlier_deliveries(upstream))
+        (self.is_original && self.upstreams.iter().all(|upstream| upstream.has_reported))
             || (self.confirmation_time >= Some(self.min_confirmation_time)
                 && (has_all_results || report_time.elapsed() >= DEFAULT_GRACE_PERIOD))
-    }
-
-    /// Returns whether the report of `upstream` bounds what it delivered to an earlier process. A relay may be one of
-    /// several behind a load balancer, so it must have followed the chain since the start.
-    fn covers_earlier_deliveries(&self, upstream: &Upstream) -> bool {
-        upstream.has_reported
-            && self.min_relay_status_time.is_none_or(|min_time| match &upstream.status {
-                Some(status) if status.is_relay => {
-                    upstream.status_time >= Some(min_time) && self.holds_status_height(upstream)
-                }
-                Some(_) => true,
-                None => false,
-            })
     }
 
     fn holds_status_height(&self, upstream: &Upstream) -> bool {
@@ -337,7 +329,8 @@ mod tests {
             [(2, 20_000, 2, false), (42, 0, 2, false), (42, 0, 42, true)]
         {
             let status = json!({"role": "relay", "final_height": status_height, "upstream_age_ms": age_ms});
-            progress.record_status(0, Some(UpstreamStatus::new(&status)), start + Duration::from_secs(1));
+            progress.record_status(0, Some(UpstreamStatus::new(&status)), start + Duration::from_secs(11));
+            progress.record_delivery(0, Some(stored_height), start);
             progress.record_stored_height(stored_height);
             assert_eq!(progress.poll_catch_up(), expected, "{status} at height {stored_height}");
         }
@@ -355,21 +348,24 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn foreign_json_in_place_of_a_status_releases_no_latest() {
-        assert!(!has_caught_up_with(json!({"message": "maintenance"}), 2), "known issue");
+        assert!(!has_caught_up_with(json!({"message": "maintenance"}), 2));
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn failover_between_stale_relays_without_a_status_releases_no_latest() {
-        assert!(!has_caught_up_with(json!({"role": "relay"}), 30), "known issue");
+        assert!(!has_caught_up_with(json!({"role": "relay"}), 30));
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn upstream_without_a_status_releases_latest_in_a_stall() {
-        assert!(has_caught_up_with(json!({"role": "relay"}), 2), "known issue");
+    fn relay_confirms_right_after_a_failed_status_request() {
+        let progress = Progress::new(1, Some(6), None, false);
+        let now = Instant::now() + Duration::from_secs(3600);
+        progress.record_report(0, Some(6));
+        progress.record_status(0, None, now);
+        let status = json!({"role": "relay", "final_height": 6, "confirmation_age_ms": 500});
+        progress.record_status(0, Some(UpstreamStatus::new(&status)), now);
+        assert!(progress.poll_catch_up());
     }
 
     #[test]
@@ -402,17 +398,15 @@ mod tests {
     }
 
     #[test]
-    fn new_height_confirms_only_through_a_relay_whose_status_has_no_age() {
-        for (status, expected) in
-            [(json!({"role": "relay"}), true), (json!({"role": "relay", "upstream_age_ms": null}), false)]
-        {
+    fn new_height_confirms_nothing() {
+        for status in [json!({"role": "relay"}), json!({"role": "relay", "upstream_age_ms": null})] {
             let (progress, now) = (Progress::new(2, Some(6), None, true), Instant::now());
             progress.record_failure(0, false);
             progress.record_report(1, Some(6));
             progress.record_delivery(1, Some(7), now);
             progress.record_stored_height(7);
             progress.record_status(1, Some(UpstreamStatus::new(&status)), now);
-            assert_eq!(progress.poll_catch_up(), expected, "{status}");
+            assert!(!progress.poll_catch_up(), "{status}");
         }
     }
 

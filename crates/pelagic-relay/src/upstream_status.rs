@@ -38,6 +38,8 @@ const FORWARDED_PROBLEMS: [&str; 6] =
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Problem {
     pub(crate) code: String,
+    /// Empty in `/v1/certificates/progress`.
+    #[serde(default)]
     pub(crate) message: String,
 }
 
@@ -50,8 +52,6 @@ pub(crate) struct UpstreamStatus {
     /// height does not renew it.
     pub(crate) confirmation_age: Option<Duration>,
     pub(crate) is_relay: bool,
-    /// Whether it is a relay of 0.1, which reports neither age.
-    pub(crate) lacks_ages: bool,
     /// Whether it is a validator without which the others may be finalizing.
     pub(crate) is_cut_off: bool,
     pub(crate) final_height: Option<u64>,
@@ -84,14 +84,12 @@ impl UpstreamStatus {
         let confirmation_age = document
             .get("confirmation_age_ms")
             .map_or(compute_age(&["active", "joining"]), |age| age.as_u64().map(Duration::from_millis));
-        let lacks_ages = is_relay && document.get("upstream_age_ms").is_none();
         let final_height = document["final_height"].as_u64();
         if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
             return Self {
                 upstream_age,
                 confirmation_age,
                 is_relay,
-                lacks_ages,
                 is_cut_off,
                 final_height,
                 ..Self::default()
@@ -103,7 +101,6 @@ impl UpstreamStatus {
             upstream_age,
             confirmation_age,
             is_relay,
-            lacks_ages,
             is_cut_off,
             final_height,
             forwarded_fields: FORWARDED_FIELDS.into_iter().filter_map(copy_field).collect(),

@@ -16,7 +16,7 @@ pub struct StaticHost;
 #[async_trait]
 impl Host for StaticHost {
     async fn get_status(&self) -> Value {
-        json!({"state": "active", "has_share": true, "round_interval_ms": 500})
+        json!({"state": "active", "final_height": null, "has_share": true, "round_interval_ms": 500})
     }
 
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {

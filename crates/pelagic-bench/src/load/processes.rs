@@ -28,7 +28,7 @@ pub fn start_server<T>(
     }
 }
 
-/// A `pelagic relay` process that has caught up.
+/// A `pelagic relay` process.
 pub struct RelayProcess {
     pub process: ChildProcess,
     pub url: String,
@@ -47,9 +47,23 @@ impl RelayProcess {
         command.args(["--listen", &format!("127.0.0.1:{port}")]);
         command.args(upstream_urls.iter().flat_map(|url| ["--upstream", url]));
         let (log_path, url) = (data_directory.with_extension("log"), format!("http://127.0.0.1:{port}"));
-        let (process, _) =
-            start_server(&mut command, &log_path, || fetch_json(&url, "/v1/certificates/latest").ok())?;
+        let (process, _) = start_server(&mut command, &log_path, || fetch_json(&url, "/v1/info").ok())?;
         Ok(Self { process, url })
+    }
+
+    /// Waits until the relay has caught up, which takes a new one at least 10 s.
+    pub fn wait_until_ready(&self) -> Result<()> {
+        self.wait_for_path("/v1/certificates/latest")
+    }
+
+    pub fn wait_for_path(&self, path: &str) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            match fetch_json(&self.url, path) {
+                Err(_) if start.elapsed() < START_TIMEOUT => std::thread::sleep(Duration::from_millis(50)),
+                result => return result.map(drop),
+            }
+        }
     }
 }
 

@@ -190,6 +190,7 @@ impl Worker {
     /// already are get a heartbeat.
     fn write_subscribers(&mut self, first_index: usize, sends_heartbeat: bool) {
         let is_host_unready = self.broadcaster.context.chain.is_host_unready.load(Ordering::Relaxed);
+        let now = Instant::now();
         let mut delivery_count = 0;
         let mut index = first_index;
         while let Some((subscriber, _)) = self.subscribers.get_mut(index) {
@@ -201,7 +202,10 @@ impl Worker {
                     write_bytes(subscriber, events, |unsent| self.batch.share_slice(unsent))
                 }
                 None if is_behind(subscriber) || !sends_heartbeat => Disposition::Keep,
-                None if (subscriber.requires_ready && is_host_unready) || has_peer_closed(subscriber) => {
+                None if (is_host_unready
+                    && subscriber.readiness_deadline.is_some_and(|time| time <= now))
+                    || has_peer_closed(subscriber) =>
+                {
                     Disposition::Disconnect
                 }
                 None => write_bytes(subscriber, HEARTBEAT, Bytes::copy_from_slice),

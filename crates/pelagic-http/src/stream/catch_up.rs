@@ -21,7 +21,7 @@ pub(super) async fn catch_up_subscriber(
     subscriber: Subscriber,
     unsent: Bytes,
 ) -> io::Result<Subscriber> {
-    let Subscriber { socket, mut next_height, requires_ready, permit } = subscriber;
+    let Subscriber { socket, mut next_height, readiness_deadline, permit } = subscriber;
     let mut socket = TcpStream::from_std(socket)?;
     write_bytes(context, &mut socket, &unsent).await?;
     drop(unsent);
@@ -34,7 +34,7 @@ pub(super) async fn catch_up_subscriber(
         // A fast reader of old heights would otherwise hold the thread for its whole time slice.
         tokio::task::yield_now().await;
     }
-    Ok(Subscriber { socket: socket.into_std()?, next_height, requires_ready, permit })
+    Ok(Subscriber { socket: socket.into_std()?, next_height, readiness_deadline, permit })
 }
 
 /// Returns the events from the final height `from`, and their count. If that is missing, it waits for backfill.

@@ -13,6 +13,7 @@ mod subscriber;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 pub(crate) use broadcast::Broadcaster;
 use hyper::header::HeaderValue;
@@ -57,13 +58,13 @@ pub(crate) fn start_stream(
     socket: tokio::net::TcpStream,
     permit: ConnectionPermit,
     next_height: u64,
-    requires_ready: bool,
+    readiness_deadline: Option<Instant>,
 ) -> io::Result<()> {
     SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_SIZE)?;
     let mut preamble = encode_closing_head(&build_stream_response());
     // Proxies and some clients deliver the headers only with the first bytes of the body.
     preamble.extend_from_slice(HEARTBEAT);
-    let subscriber = Subscriber { socket: socket.into_std()?, next_height, requires_ready, permit };
+    let subscriber = Subscriber { socket: socket.into_std()?, next_height, readiness_deadline, permit };
     tokio::spawn(broadcaster.serve_subscriber(subscriber, preamble.into()));
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! What the two states of a subscriber share.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use crate::ServerConfig;
 use crate::chain_view::ChainView;
@@ -17,8 +18,8 @@ pub(super) struct Subscriber {
     /// Non-blocking.
     pub(super) socket: std::net::TcpStream,
     pub(super) next_height: u64,
-    /// Whether it is disconnected instead of getting the heartbeat of an unready host.
-    pub(super) requires_ready: bool,
+    /// From this time on, it is disconnected instead of getting the heartbeat of an unready host.
+    pub(super) readiness_deadline: Option<Instant>,
     pub(super) permit: ConnectionPermit,
 }
 

@@ -303,7 +303,7 @@ fn start_epoch_upstream(members_seed: u8, root_seed: u8) -> MockServer {
             MockResponse::from_body(document.to_string())
         }
         _ if target.contains("stream") => MockResponse::from_events([]),
-        _ if target == "/v1/status" => MockResponse::from_body("{}"),
+        _ if target == "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 1}"#),
         _ => MockResponse::from_body(chain.sign_height(1).encode()),
     })
 }

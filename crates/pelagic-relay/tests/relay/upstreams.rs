@@ -16,7 +16,9 @@ struct Validator(Mutex<Value>);
 #[async_trait]
 impl Host for Validator {
     async fn get_status(&self) -> Value {
-        self.0.lock().unwrap().clone()
+        let mut status = self.0.lock().unwrap().clone();
+        status.as_object_mut().unwrap().entry("final_height").or_insert(Value::Null);
+        status
     }
 
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
@@ -91,7 +93,9 @@ fn status_polls_do_not_stay_in_phase_with_a_balancer() {
             let last_time = last_poll_time.lock().unwrap().replace(std::time::Instant::now());
             let is_early = last_time.is_some_and(|time| time.elapsed() < Duration::from_millis(500));
             let age_ms = if is_early { 0 } else { 3_600_000 };
-            MockResponse::from_body(json!({"role": "relay", "upstream_age_ms": age_ms}).to_string())
+            MockResponse::from_body(
+                json!({"role": "relay", "final_height": 3, "upstream_age_ms": age_ms}).to_string(),
+            )
         }
         _ if target.contains("stream") => MockResponse::from_events([]),
         _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
@@ -100,33 +104,101 @@ fn status_polls_do_not_stay_in_phase_with_a_balancer() {
     assert_eq!(relay.fetch_path("/v1/certificates/latest").status, 200);
 }
 
-#[test]
-fn upstream_without_a_status_releases_latest_only_by_new_heights() {
-    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
-    let (url, poll_count) = (origin.url.clone(), Arc::new(AtomicUsize::new(0)));
-    let counter = Arc::clone(&poll_count);
-    let proxy = MockServer::start(move |target| match target {
-        "/v1/status" => {
-            counter.fetch_add(1, Ordering::Relaxed);
-            MockResponse::from_body("maintenance")
-        }
+/// Starts a proxy of the server at `get_url()`, which answers `/v1/status` itself, with `status_code` and `body`.
+fn start_status_hiding_proxy(
+    status_code: u16,
+    body: &'static str,
+    get_url: impl Fn() -> String + Send + Sync + 'static,
+) -> MockServer {
+    MockServer::start(move |target| match target {
+        "/v1/status" => MockResponse::from_status(status_code, body.as_bytes()),
         // The end of each stream makes the relay request `latest` again.
         _ if target.contains("stream") => {
             MockResponse::from_body(b":\n\n".repeat(10)).send_in_parts(3, Duration::from_millis(100))
         }
-        _ => MockResponse::from_body(fetch_url(format!("{url}{target}")).body),
+        _ => MockResponse::from_body(fetch_url(format!("{}{target}", get_url())).body),
+    })
+}
+
+fn assert_latest_is_withheld(relays: &[RunningRelay], duration: Duration) {
+    let start = std::time::Instant::now();
+    while start.elapsed() < duration {
+        for relay in relays {
+            relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn stale_relays_behind_a_replaced_status_release_no_latest() {
+    let stale_status = json!({"role": "relay", "upstream_age_ms": 60_000, "confirmation_age_ms": 60_000});
+    let [stale, higher] = [(); 2].map(|()| start_validator(stale_status.clone()).0);
+    higher.publish_certificates(&CHAIN.sign_range(4..=6));
+    let (current, directory) = (start_origin(9), TempDir::new().unwrap());
+    let target_url = Arc::new(Mutex::new(stale.url.clone()));
+    let answers = [
+        (404, ""),
+        (200, "maintenance"),
+        (200, r#"{"message": "maintenance"}"#),
+        (200, r#"{"state": "active"}"#),
+    ];
+    let proxies = answers.map(|(status_code, body)| {
+        let target_url = Arc::clone(&target_url);
+        start_status_hiding_proxy(status_code, body, move || target_url.lock().unwrap().clone())
     });
-    let relay = RunningRelay::start(&directory, &[&proxy.url]);
-    wait_until(|| {
-        relay.fetch_path("/v1/certificates/3").status == 200 && poll_count.load(Ordering::Relaxed) > 3
+    let relays: [_; 4] = std::array::from_fn(|index| {
+        RunningRelay::start(directory.path().join(index.to_string()), &[&proxies[index].url])
     });
-    assert_eq!(relay.fetch_path("/v1/certificates/latest").status, 503);
-    let has_released = (4..100).any(|height| {
-        origin.publish_certificates(&CHAIN.sign_range(height..=height));
-        std::thread::sleep(Duration::from_secs(1));
-        relay.fetch_path("/v1/certificates/latest").status == 200
+    assert_latest_is_withheld(&relays, Duration::from_secs(11));
+    *target_url.lock().unwrap() = higher.url.clone();
+    wait_until(|| relays.iter().all(|relay| relay.fetch_path("/v1/certificates/6").status == 200));
+    assert_latest_is_withheld(&relays, Duration::from_secs(2));
+    *target_url.lock().unwrap() = current.url.clone();
+    wait_until(|| relays.iter().all(|relay| relay.fetch_latest_height() == 9));
+}
+
+#[test]
+fn every_tier_becomes_ready_in_a_stall_although_proxies_hide_the_status() {
+    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
+    let start_tier = |name, status_code, url: String| {
+        let proxy = start_status_hiding_proxy(status_code, "", move || url.clone());
+        (RunningRelay::start(directory.path().join(name), &[&proxy.url]), proxy)
+    };
+    let (upper, _upper_proxy) = start_tier("upper", 404, origin.url.clone());
+    let (lower, _lower_proxy) = start_tier("lower", 401, upper.url.clone());
+    wait_until(|| lower.fetch_path("/readyz").status == 200);
+    assert_eq!(lower.fetch_latest_height(), 3);
+}
+
+/// The validator needs up to 10 s to notice that it trails, and a balancer may have used another one before.
+#[test]
+fn empty_relay_waits_although_its_only_upstream_claims_to_be_current() {
+    let (trailing, directory) = (start_origin(3), TempDir::new().unwrap());
+    let (start, relay) = (std::time::Instant::now(), RunningRelay::start(&directory, &[&trailing.url]));
+    wait_until(|| relay.fetch_latest_height() == 3);
+    assert!(start.elapsed().as_secs() >= 10, "{:?}", start.elapsed());
+}
+
+#[test]
+fn fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server() {
+    let ((origin, validator), directory) =
+        (start_validator(json!({"state": "active"})), TempDir::new().unwrap());
+    let (url, stream_count) = (origin.url.clone(), Arc::new(AtomicUsize::new(0)));
+    let counter = Arc::clone(&stream_count);
+    let balancer = MockServer::start(move |target| {
+        if !target.contains("stream") {
+            return MockResponse::from_body(fetch_url(format!("{url}{target}")).body);
+        }
+        counter.fetch_add(1, Ordering::Relaxed);
+        MockResponse::from_body(b":\n\n".repeat(1000)).send_in_parts(3, Duration::from_millis(100))
     });
-    assert!(has_released);
+    let relay = RunningRelay::start(&directory, &[&balancer.url]);
+    wait_until(|| stream_count.load(Ordering::Relaxed) > 0);
+    origin.publish_certificates(&CHAIN.sign_range(4..=6));
+    *validator.0.lock().unwrap() = json!({"state": "active", "final_height": 6});
+    wait_until(|| relay.fetch_path("/v1/certificates/6").status == 200);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == 0);
 }
 
 #[test]
@@ -149,6 +221,25 @@ fn stays_ready_through_a_stall_and_forwards_its_cause() {
     assert_eq!(lower.fetch_path("/readyz").status, 200);
     assert_eq!(lower.fetch_path("/v1/members").parse_json()["members"][0]["address"], "active");
     assert_eq!(fetch_metric(&upper.url, "pelagic_relay_live_upstreams"), 1);
+}
+
+#[test]
+fn forwards_the_problem_of_one_upstream_only_in_a_stall() {
+    let problems = json!([{"code": "no_blocks", "message": "its own chain node is down"}]);
+    let (unfed, _) = start_validator(json!({"state": "active", "problems": problems}));
+    let (healthy, directory) = (start_origin(3), TempDir::new().unwrap());
+    let relay = RunningRelay::start_ready(&directory, &[&unfed.url, &healthy.url]);
+    let (fetch_problems, mut height) =
+        (|| relay.fetch_path("/v1/status").parse_json()["problems"].clone(), 3);
+    wait_until(|| {
+        height += 1;
+        [&unfed, &healthy]
+            .iter()
+            .for_each(|origin| origin.publish_certificates(&[CHAIN.sign_height(height)]));
+        std::thread::sleep(Duration::from_millis(200));
+        fetch_problems() == json!([])
+    });
+    wait_until(|| fetch_problems() == problems);
 }
 
 #[test]
@@ -254,9 +345,9 @@ fn deliveries_of_a_trailing_validator_release_latest_in_no_tier() {
     // These are what snapshots of the volumes restore.
     let paths = ["direct", "lower"].map(|name| directory.path().join(name));
     paths.iter().for_each(|path| drop(RunningRelay::start_ready(path, &[&origin.url])));
+    let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
     *validator.0.lock().unwrap() =
         json!({"state": "active", "problems": [{"code": "behind", "message": ""}]});
-    let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
     let relays = [(&paths[0], &origin.url), (&paths[1], &upper.url)]
         .map(|(path, url)| RunningRelay::start(path, &[&stopped.url, url]));
     let mut height = 3;
@@ -353,7 +444,7 @@ fn start_trickling_proxy(upstream: &MockServer, padding_count: usize) -> MockSer
 
 fn start_live_denying_proxy(upstream: &MockServer) -> MockServer {
     start_document_proxy(upstream, |target| match target {
-        "/v1/status" => Some(MockResponse::from_body(r#"{"state": "active"}"#)),
+        "/v1/status" => Some(MockResponse::from_body(r#"{"state": "active", "final_height": 1}"#)),
         _ => {
             target.contains("epochs").then(|| MockResponse::from_error(404, json!({"code": "unknown_epoch"})))
         }

@@ -11,10 +11,10 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 use crate::support::network::{CHAIN_ID, Network, derive_child, derive_main_block};
-use crate::support::node::fetch_chain;
+use crate::support::node::{fetch_chain, fetch_json};
 use crate::support::oracle::Oracle;
 use crate::support::process::Workspace;
-use crate::support::{PortBlock, TIMEOUT};
+use crate::support::{PortBlock, TIMEOUT, wait_until};
 
 const MEMBER_COUNT: usize = 4;
 const OLD_FINAL_HEIGHT: u64 = 5;
@@ -111,6 +111,9 @@ impl Deployment {
         let first = &fetch_chain(&relay_url, &oracle, next_block.height..=next_block.height)[0];
         assert_eq!((first.block_hash, first.parent_hash), (next_block.block_hash, next_block.parent_hash));
 
+        wait_until("the relay serves latest", TIMEOUT, || {
+            fetch_json(&format!("{relay_url}/v1/certificates/latest"))
+        });
         // The client's high-water mark of the old anchor does not apply to the new one.
         let latest =
             workspace.expect_success(&format!("get --anchor validator-0/anchor.json --url {relay_url}"));

@@ -1,6 +1,6 @@
 //! A server stops at a signal, whatever its threads wait for.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ fn relay_stops_while_the_read_of_a_request_hangs() {
     restart_with_library(&mut network, 0..0, "tests/processes/hung_open.c");
     let (workspace, address) = (&network.workspace, format!("127.0.0.1:{}", ports.base_port));
     let mut command = workspace.build_command(&format!(
-        "relay --anchor validator-0/anchor.json --data-directory relay --listen {address} --upstream {}",
+        "relay --threads 1 --anchor validator-0/anchor.json --data-directory relay --listen {address} --upstream {}",
         network.nodes[0].client_url
     ));
     command.env("LD_PRELOAD", workspace.join("faults.so"));
@@ -36,6 +36,15 @@ fn relay_stops_while_the_read_of_a_request_hangs() {
         connection.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
         connection.peek(&mut [0]).is_err().then_some(connection)
     });
+    wait_until("/readyz names the hung disk", TIMEOUT, || {
+        let (mut connection, mut response) = (TcpStream::connect(&address).unwrap(), String::new());
+        connection.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").unwrap();
+        connection.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+        connection.read_to_string(&mut response).ok()?;
+        (response.contains(" 503 ") && response.contains("disk_stalled")).then_some(())
+    });
+    let status = wait_until("the status", TIMEOUT, || fetch_json(&format!("http://{address}/v1/status")));
+    assert_eq!(status["problems"][0]["code"], "disk_stalled");
     send_signal(relay.get_pid(), Signal::TERM);
     assert!(relay.wait_for_exit().success());
 }

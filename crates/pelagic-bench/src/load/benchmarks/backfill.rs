@@ -46,6 +46,7 @@ pub fn run_benchmark(options: &BackfillOptions) -> Result<()> {
         options.port,
         &upstream_urls,
     )?;
+    relay.wait_for_path(&format!("/v1/certificates/{}", options.heights))?;
     while fetch_metric(&relay.url, "pelagic_http_missing_heights") > 0 {
         ensure!(start.elapsed() < TIMEOUT, "backfill did not finish within {TIMEOUT:?}");
         std::thread::sleep(Duration::from_millis(20));

@@ -69,6 +69,7 @@ pub fn run_benchmark(options: &ReadsOptions) -> Result<()> {
         options.base_port,
         &upstream_urls,
     )?;
+    relay.wait_until_ready()?;
     let _nginx = start_nginx(pin_command(), root, nginx_port)?;
 
     for (index, workload) in

@@ -73,7 +73,9 @@ pub fn run_benchmark(options: &TreeOptions) -> Result<()> {
                 upstream_urls,
             )
         };
-        indices.map(start_relay).collect()
+        let relays = indices.map(start_relay).collect::<Result<Vec<_>>>()?;
+        relays.iter().try_for_each(RelayProcess::wait_until_ready)?;
+        Ok(relays)
     };
     let list_urls =
         |relays: &[RelayProcess]| relays.iter().map(|relay| relay.url.clone()).collect::<Vec<_>>();

@@ -1,0 +1,36 @@
+# When a relay without its history serves `latest`
+
+## Problem
+
+Such a relay cannot know what it served before. Four fixes tried to let it start at once if every upstream had answered, and testers
+[broke each](bug-new-wiped-relay-behind-balancer.md). All assumed that an upstream's answer bounds what that upstream delivered earlier. A URL is not
+one server, and the list of URLs can change too.
+
+## Decision
+
+It serves `latest` once it holds the final height that a current validator reported at least 10 s after the relay's start. Nothing else counts: no report,
+new height, failed request or unknown document. A validator notices a lag within 10 s, so that height covers everything that was final at the start.
+
+With a hidden status, a stalled chain and a cut-off upstream look the same, so no rule alone can be right in both. The few fields that tell them apart are
+therefore also at `/v1/certificates/progress`.
+
+| Option, each by reasoning | Why not |
+| --- | --- |
+| Require `state` in a status | Closes one of the four cases |
+| Start at once if every upstream claims to be current | A balancer can switch to a validator that has not yet noticed its partition |
+| Wait for every upstream | One dead or retired upstream keeps a new relay out of service |
+| Accept a round that was due after the start | The schedule is an upstream's claim too, and a stall has no such round |
+| A response header on `latest` | A cache ages it, and some proxies drop it |
+| The same rule at every start | Covers volume snapshots, but each plain restart would lose `latest` for 10 s, and for good while no validator is current |
+
+## Cost
+
+- A new relay answers 503 for `latest` and `/readyz` during its first 10 s, instead of 0.2 to 0.7 s. So does one after its upgrade from a build without
+  `origin-v1.json`, and possibly after a power loss. Stored heights and streams with `from` are served at once. Tiers that start together wait together.
+- It stays unready while no upstream leads to a current validator, or if all are relays of 0.1, or earlier builds behind a hidden status.
+- One more route.
+
+## What remains
+
+An upstream that lies in its status, while no truthful one is reachable, and a volume snapshot. [Bug 21](bug-021-relay-latest-decreases.md) shows that
+neither can be told from a start that must succeed.
