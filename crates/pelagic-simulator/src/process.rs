@@ -10,6 +10,16 @@ use pelagic_protocol::{
 use crate::parameters::Parameters;
 use crate::scheduler::{ProcessEvent, ProcessId, Scheduler};
 
+/// Bounds the receipts that a process may have signed before a fault corrupted one of its records.
+pub(crate) struct Damage {
+    /// The last of the consecutive heights, from that record on, that were durable or queued for the journal.
+    pub durable_height: u64,
+    /// The highest height that was certified at the fault.
+    pub certified_height: u64,
+    /// How many more journal writes can contain records that were queued at the fault.
+    pub write_count: usize,
+}
+
 /// The state that a crash discards.
 pub(crate) struct Process {
     /// The peers that it can dial.
@@ -19,8 +29,8 @@ pub(crate) struct Process {
     pub crash_countdown: Option<u32>,
     /// The height that it serves to clients.
     pub published_height: Option<u64>,
-    /// Each height whose synced record a fault has corrupted and that is not repaired, and the highest certified height then.
-    pub damaged_heights: BTreeMap<u64, u64>,
+    /// Each height whose synced record a fault has corrupted and that is not repaired.
+    pub damaged_heights: BTreeMap<u64, Damage>,
     id: ProcessId,
     validator: Box<dyn StateMachine>,
     started_at: Duration,
@@ -119,6 +129,10 @@ impl Process {
         if self.journal_writes.len() == 1 {
             self.schedule_disk_event(scheduler, parameters, ProcessEvent::CompleteJournalWrite);
         }
+    }
+
+    pub fn count_journal_writes(&self) -> usize {
+        self.journal_writes.len()
     }
 
     /// Returns the write in progress, and starts the next.

@@ -321,6 +321,11 @@ impl Ledger {
         height <= self.final_height && !self.missing.contains(&height.0)
     }
 
+    /// Returns whether the history has been given the final height, and has not lost it.
+    pub fn is_final_height_in_history(&self) -> bool {
+        self.is_stored(self.final_height) && self.unstored.is_empty()
+    }
+
     /// Returns the ranges that the history lacks, ascending.
     pub fn iterate_missing(&self) -> impl DoubleEndedIterator<Item = &RangeInclusive<u64>> {
         self.missing.iter()

@@ -216,8 +216,11 @@ impl CatchUp {
         context.trigger_timer(Timer::Agreement);
     }
 
-    /// Tells the driver the highest height to serve.
+    /// Tells the driver the highest height to serve. One whose record is corrupt waits for its repair.
     pub fn publish_height(&mut self, context: &mut RootContext, replica: &Replica) {
+        if !replica.get_ledger().is_final_height_in_history() {
+            return;
+        }
         let final_height = replica.get_ledger().get_final_height();
         let height = replica.get_ledger().find_final(final_height).map(|_| final_height);
         let is_first = match self.publication {

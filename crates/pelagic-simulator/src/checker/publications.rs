@@ -18,9 +18,7 @@ impl Publications {
     }
 
     pub fn check_height(&mut self, cluster: Cluster<'_>, index: usize, height: u64) {
-        let node = &cluster.nodes[index];
-        let is_stored = node.disk.lock_contents().history.contains_key(&height)
-            || node.find_damage_height(height).is_some();
+        let is_stored = cluster.nodes[index].disk.lock_contents().history.contains_key(&height);
         assert!(is_stored, "P4: node {index} published height {height} without its final certificate");
         let minimum = self.minimum_heights.insert(index, height).unwrap_or(0);
         assert!(height >= minimum, "P5: node {index} published height {height} after {minimum} was served");
