@@ -21,9 +21,14 @@ pub(crate) fn add_joiner(scheduler: &mut Scheduler, nodes: &mut Nodes, anchor: O
 /// Signs another identity for `node`, which is valid in `epoch` at least, and may have another address. The node reads
 /// its initial key at its next start, which is at once unless a fault keeps it down.
 pub(crate) fn renew_identity(scheduler: &mut Scheduler, node: &mut Node, epoch: u64) {
+    renew_identity_from(scheduler, node, 0, epoch);
+}
+
+/// Like [`renew_identity`], with a range that starts no earlier than `min_first_epoch`.
+pub(crate) fn renew_identity_from(scheduler: &mut Scheduler, node: &mut Node, min_first_epoch: u64, epoch: u64) {
     let rng = &mut scheduler.rng;
     let epochs =
-        choose_item(rng, &[0, epoch])..=choose_item(rng, &[epoch, epoch + 1, Validity::MAX_EPOCH_COUNT - 1]);
+        choose_item(rng, &[min_first_epoch, epoch])..=choose_item(rng, &[epoch, epoch + 1, Validity::MAX_EPOCH_COUNT - 1]);
     if rng.bool() {
         node.identity.address = format!("node-{}.invalid:{}", node.id.index, rng.u16(1..));
     }

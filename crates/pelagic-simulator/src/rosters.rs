@@ -9,7 +9,7 @@ use pelagic_protocol::{Committee, IdentityKeys, PublicIdentity, State, Validity,
 
 use crate::checker::ControlLog;
 use crate::node::{Node, Nodes};
-use crate::operators::{add_joiner, recommission_node, renew_identity};
+use crate::operators::{add_joiner, recommission_node, renew_identity_from};
 use crate::parameters::Parameters;
 use crate::scheduler::Scheduler;
 
@@ -94,7 +94,7 @@ fn draw_joiner_identity(
     let mut identities = list_admissible_identities(node, log);
     identities.retain(|identity| can_be_faulty || !is_lost(identity));
     let Some(identity) = scheduler.rng.choice(identities) else {
-        renew_identity(scheduler, node, log.get_newest_log());
+        renew_identity_from(scheduler, node, find_departure_epoch(node, log), log.get_newest_log());
         return node.identity.clone();
     };
     if is_lost(&identity) {
@@ -134,7 +134,7 @@ pub(crate) fn draw_invalid_roster(
             let member = &mut members[member_index.unwrap_or(0)];
             let is_invalid = |identity: &&PublicIdentity| {
                 identity.address != member.address
-                    && (!is_in_range(identity, log) || has_taken_effect(identity, log))
+                    && (!is_in_range(identity, node, log) || has_taken_effect(identity, log))
             };
             *member = rng.choice(Vec::from_iter(node.identities.iter().filter(is_invalid)))?.clone();
         }
@@ -151,16 +151,23 @@ fn list_admissible_identities(node: &Node, log: &ControlLog) -> Vec<PublicIdenti
         .iter()
         .rev()
         .take_while(is_unsealed)
-        .filter(|identity| is_in_range(identity, log))
+        .filter(|identity| is_in_range(identity, node, log))
         .cloned()
         .collect()
 }
 
-/// Returns whether the range of `identity` has the first unsealed epoch.
-fn is_in_range(identity: &PublicIdentity, log: &ControlLog) -> bool {
-    identity
-        .validity
-        .is_some_and(|validity| (validity.first_epoch..=validity.last_epoch).contains(&log.get_newest_log()))
+/// Returns whether the range of `identity` has the first unsealed epoch, and follows every departure of its `owner`.
+fn is_in_range(identity: &PublicIdentity, owner: &Node, log: &ControlLog) -> bool {
+    identity.validity.is_some_and(|Validity { first_epoch, last_epoch, .. }| {
+        (first_epoch..=last_epoch).contains(&log.get_newest_log()) && first_epoch >= find_departure_epoch(owner, log)
+    })
+}
+
+/// Returns the last epoch whose committee has dropped `node`, or 0.
+fn find_departure_epoch(node: &Node, log: &ControlLog) -> u64 {
+    let is_listed = |committee: &Committee| committee.find_index(&node.get_peer()).is_some();
+    let index = log.get_committees().windows(2).rposition(|pair| is_listed(&pair[0]) && !is_listed(&pair[1]));
+    index.map_or(0, |index| index as u64 + 1)
 }
 
 /// Returns whether `identity` has made its owner a member, or has changed its address.

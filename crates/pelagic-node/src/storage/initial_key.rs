@@ -2,12 +2,14 @@
 //!
 //! The node then moves each key into its data directory, where it is erased like any other secret.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::log_file::LogFile;
+use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{
     Bytes, IdentityKeys, PublicIdentity, SecretName, SecretStore, Validity, sign_identity,
 };
@@ -73,8 +75,29 @@ fn write_key(identity_path: &Path, key: &DecryptionKey, validity: Validity) -> R
 
 /// Returns the newest sealed epoch in `data_directory`, at which the range of a new key starts. Its node may be running.
 pub fn find_sealed_epoch(data_directory: &Path) -> Result<Option<u64>, FileError> {
-    let names = allow_missing(BlobDirectory::new(data_directory.join("blobs")).list_blobs(""))?;
-    Ok(names.iter().flatten().filter_map(|name| LogFile::parse_blob_name(name)?.get_epoch()).max())
+    Ok(list_logs(&BlobDirectory::new(data_directory.join("blobs")))?.into_keys().next_back())
+}
+
+/// Returns the newest epoch in `data_directory` whose committee lists `keys`, if that directory still holds a share.
+pub fn find_member_epoch(data_directory: &Path, keys: &IdentityKeys) -> Result<Option<u64>, FileError> {
+    let shares = allow_missing(BlobDirectory::new(data_directory.join("secrets")).list_blobs("share-"))?;
+    if shares.is_none_or(|names| names.is_empty()) {
+        return Ok(None);
+    }
+    let (blobs, public_keys) = (BlobDirectory::new(data_directory.join("blobs")), keys.derive_public_keys());
+    let find_member = |log_name: &str| {
+        let log: LogFile = borsh::from_slice(&blobs.read_blob(log_name).ok()??).ok()?;
+        let committee = blobs.read_blob(&ObjectId::Committee(log.committee).get_blob_name()).ok()??;
+        let members: Vec<PublicIdentity> = borsh::from_slice(&committee).ok()?;
+        members.into_iter().find(|member| member.get_keys() == public_keys)
+    };
+    Ok(list_logs(&blobs)?.into_iter().rev().find_map(|(epoch, name)| find_member(&name).map(|_| epoch)))
+}
+
+/// Returns the blob name of each epoch's control log.
+fn list_logs(blobs: &BlobDirectory) -> Result<BTreeMap<u64, String>, FileError> {
+    let names = allow_missing(blobs.list_blobs(""))?.into_iter().flatten();
+    Ok(names.filter_map(|name| Some((LogFile::parse_blob_name(&name)?.get_epoch()?, name))).collect())
 }
 
 /// Moves the initial keys beside `identity_path` into `store`.

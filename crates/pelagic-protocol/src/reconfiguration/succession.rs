@@ -106,10 +106,16 @@ impl Succession {
 
     pub fn set_sealed_table(&mut self, sealed: Arc<IdentityTable>) {
         let successor = HashedTable::new(Arc::new(match &self.roster {
-            Some(roster) => sealed.derive_handoff_successor(&self.genesis_hash, roster, self.next_epoch),
+            Some(roster) => self.derive_roster_table(&sealed, roster),
             None => sealed.derive_default_successor(&self.committee, self.next_epoch),
         }));
         self.tables = Some(Tables { sealed: HashedTable::new(sealed), successor });
+    }
+
+    /// Returns the table that follows `sealed` in a handoff to `roster`.
+    fn derive_roster_table(&self, sealed: &IdentityTable, roster: &Committee) -> IdentityTable {
+        let table = sealed.add_departures(&self.committee, roster, self.next_epoch);
+        table.derive_handoff_successor(&self.genesis_hash, roster, self.next_epoch)
     }
 
     /// Checks `roster` against the sealed state, and replaces the previous one. Returns whether its root is new.
@@ -145,8 +151,10 @@ impl Succession {
         let (epoch, Some(opened_hash)) = (self.next_epoch, header.identity_table) else { return Ok(()) };
         let sealed = self.get_sealed_table().ok_or(RosterError::IdentityTableLoading { epoch })?;
         sealed.check_roster(&self.genesis_hash, &self.committee, roster, epoch)?;
-        let hash = sealed.derive_handoff_successor(&self.genesis_hash, roster, epoch).compute_hash();
-        if hash == opened_hash { Ok(()) } else { Err(RosterError::AlreadyFixed { epoch }) }
+        // An Open of wire version 4 or 5 records no departure.
+        let legacy_table = sealed.derive_handoff_successor(&self.genesis_hash, roster, epoch);
+        let hashes = [self.derive_roster_table(sealed, roster), legacy_table].map(|table| table.compute_hash());
+        if hashes.contains(&opened_hash) { Ok(()) } else { Err(RosterError::AlreadyFixed { epoch }) }
     }
 
     /// Checks that `roster`, which has the root of the newest committee, has the identities with which that committee

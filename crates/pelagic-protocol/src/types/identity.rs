@@ -118,6 +118,10 @@ pub enum IdentityError {
     )]
     Expired { last_epoch: u64, min_last_epoch: u64, epoch: u64 },
     #[error(
+        "the identity has expired: its owner has left the committee since first_epoch {first_epoch}, and signs a new one with `pelagic keygen --reuse-keys` and the current epoch as --first-epoch"
+    )]
+    PrecedesDeparture { first_epoch: u64 },
+    #[error(
         "initial_key was used in an earlier epoch; its owner makes a new one with `pelagic keygen --reuse-keys`"
     )]
     InitialKeyUsed,
@@ -182,7 +186,7 @@ impl IdentityError {
             Self::Unsigned => "unsigned",
             Self::WrongChain { .. } => "wrong_chain",
             Self::NotYetValid { .. } => "not_yet_valid",
-            Self::Expired { .. } => "expired",
+            Self::Expired { .. } | Self::PrecedesDeparture { .. } => "expired",
             Self::InitialKeyUsed => "initial_key_used",
             Self::StaleSequence { .. } | Self::PrecedesGenesis { .. } => "stale_sequence",
             Self::PartialKeyMatch { .. } => "partial_key_match",

@@ -34,7 +34,11 @@ pub enum RosterRole {
 /// A digest of [`PublicKeys`].
 type Fingerprint = Bytes<16>;
 
-/// A signed identity that a sealed roster has listed.
+/// The `initial_key_prefix` of a departure. No compressed point starts with a zero byte.
+const DEPARTURE_PREFIX: Bytes<8> = Bytes([0; 8]);
+
+/// A signed identity that a sealed roster has listed, or a departure. The `last_epoch` of a departure ends the longest
+/// range that starts in the leaver's last epoch, so it lasts as long as every identity that it excludes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct Record {
     owner: Fingerprint,
@@ -44,8 +48,8 @@ struct Record {
     initial_key_prefix: Bytes<8>,
 }
 
-/// The unexpired identities that have been sealed, and each member's newest one. It is empty before the genesis, and
-/// for a sharing of version 0.1 or 0.2.
+/// The unexpired identities and departures that have been sealed, and each member's newest identity. It is empty before
+/// the genesis, and for a sharing of version 0.1 or 0.2.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IdentityTable {
     /// An identity with a lower `last_epoch` has expired. It is the table's epoch unless the table has overflowed.
@@ -121,11 +125,28 @@ impl IdentityTable {
                 .find_member(&member.get_keys())
                 .map(|index| &predecessor.get_members()[usize::from(index)]);
             previous.is_some_and(|previous| previous.address == member.address)
-                || self.find_records(compute_fingerprint(&member.get_keys())).last().is_some_and(|record| {
+                || self.iterate_identities(compute_fingerprint(&member.get_keys())).last().is_some_and(|record| {
                     member.initial_key.map(|key| key.get_prefix()) == Some(record.initial_key_prefix)
                 })
         };
         *self == Self::default() || roster.get_members().iter().all(is_admitted)
+    }
+
+    /// Returns this table with a departure for each member of `sealed` that the `roster` of `epoch` omits.
+    ///
+    /// A member is restored (S15) without the initial keys of its unused identities, which no disk need show. So none
+    /// of those may seat it again.
+    pub fn add_departures(&self, sealed: &Committee, roster: &Committee, epoch: u64) -> Self {
+        let keys = sealed.get_members().iter().map(PublicIdentity::get_keys);
+        let departures = keys.filter(|keys| roster.find_member(keys).is_none()).map(|keys| Record {
+            owner: compute_fingerprint(&keys),
+            sequence: 0,
+            last_epoch: Validity::new(0, epoch - 1).last_epoch,
+            initial_key_prefix: DEPARTURE_PREFIX,
+        });
+        let mut records = Vec::from_iter(self.records.iter().copied().chain(departures));
+        records.sort();
+        Self { records, ..*self }
     }
 
     /// Returns the table of `epoch`, whose committee is the valid `roster`, whichever chain its identities name.
@@ -181,18 +202,20 @@ impl IdentityTable {
 
     /// Returns whether no later roster can add the identity of `owner` that has `validity`, or that is unsigned.
     pub fn is_spent(&self, owner: &PublicKeys, validity: Option<Validity>) -> bool {
-        let Some(Validity { sequence, last_epoch, .. }) = validity else { return true };
+        let Some(Validity { sequence, first_epoch, last_epoch }) = validity else { return true };
+        let owner = compute_fingerprint(owner);
         // The record must last as long as the identity that it excludes.
         let excludes_identity =
             |record: &Record| record.sequence >= sequence && record.last_epoch >= last_epoch;
         last_epoch < self.min_last_epoch
-            || self.find_records(compute_fingerprint(owner)).iter().any(excludes_identity)
+            || self.iterate_identities(owner).any(excludes_identity)
+            || self.has_left_since(owner, first_epoch)
     }
 
     /// Returns the index of `identity`, whose signature is valid, among its owner's records, oldest first.
     pub fn find_record_index(&self, identity: &PublicIdentity) -> Option<usize> {
         let (initial_key, validity) = identity.initial_key.zip(identity.validity)?;
-        self.find_records(compute_fingerprint(&identity.get_keys())).iter().position(|record| {
+        self.iterate_identities(compute_fingerprint(&identity.get_keys())).position(|record| {
             (record.sequence, record.initial_key_prefix) == (validity.sequence, initial_key.get_prefix())
         })
     }
@@ -210,16 +233,28 @@ impl IdentityTable {
         }
         let (owner, initial_key_prefix) =
             (compute_fingerprint(&identity.get_keys()), initial_key.get_prefix());
-        let records = self.find_records(owner);
-        if records.iter().any(|record| record.initial_key_prefix == initial_key_prefix) {
+        if self.iterate_identities(owner).any(|record| record.initial_key_prefix == initial_key_prefix) {
             return Err(IdentityError::InitialKeyUsed);
         }
-        match records.last() {
+        match self.iterate_identities(owner).last() {
             Some(newest) if sequence <= newest.sequence => {
                 Err(IdentityError::StaleSequence { sequence, sealed_sequence: newest.sequence })
             }
+            _ if self.has_left_since(owner, first_epoch) => Err(IdentityError::PrecedesDeparture { first_epoch }),
             _ => Ok(Record { owner, sequence, last_epoch, initial_key_prefix }),
         }
+    }
+
+    /// Returns whether `owner` has left a committee of `first_epoch` or later.
+    fn has_left_since(&self, owner: Fingerprint, first_epoch: u64) -> bool {
+        let last_epoch = Validity::new(0, first_epoch).last_epoch;
+        let mut records = self.find_records(owner).iter();
+        records.any(|record| record.initial_key_prefix == DEPARTURE_PREFIX && record.last_epoch >= last_epoch)
+    }
+
+    /// Like [`Self::find_records`], without the departures.
+    fn iterate_identities(&self, owner: Fingerprint) -> impl Iterator<Item = &Record> {
+        self.find_records(owner).iter().filter(|record| record.initial_key_prefix != DEPARTURE_PREFIX)
     }
 
     /// Returns the records of `owner`, ascending by sequence.

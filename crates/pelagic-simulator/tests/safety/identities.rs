@@ -272,7 +272,8 @@ fn refresh_after_delayed_tables(corrupts_table: bool) {
     simulation.wipe_disk(0);
     if corrupts_table {
         let table = (0..2).fold(IdentityTable::default(), |table, epoch| {
-            table.derive_successor(simulation.get_committee(epoch).unwrap(), epoch)
+            let committee = simulation.get_committee(epoch).unwrap();
+            table.add_departures(&simulation.genesis.committee, committee, epoch).derive_successor(committee, epoch)
         });
         simulation.corrupt_blob(ENDORSER, &ObjectId::IdentityTable(table.compute_hash()).get_blob_name());
     }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{Message, Request};
 use pelagic_protocol::types::object::ObjectId;
-use pelagic_protocol::{Deficit, State, Validity};
+use pelagic_protocol::{CommitteeError, Deficit, IdentityError, State, Validity};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
     TIMEOUT, create_simulation, get_first_position, is_activate_candidate, is_restored, list_deficits,
     list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner,
-    stop_chain_at,
+    stop_chain_at, submit_replacement, wait_for_progress,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -40,7 +40,7 @@ fn prepare_return() -> (Simulation, usize) {
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     wait_until_retired(&mut simulation);
     simulation.crash_node(LEAVER);
-    renew_identity(&mut simulation, LEAVER, Validity::new(2, 0));
+    renew_identity(&mut simulation, LEAVER, Validity::new(2, 1));
     (simulation, joiner)
 }
 
@@ -66,13 +66,34 @@ fn lose_key_before_leaving() -> Simulation {
     simulation
 }
 
-/// Expected to fail: nothing on its disk shows that identity, and it must stay ready while it signs.
+/// The leaver is restored, and is down from its last height on. Member 0 is then the only faulty one.
 #[test]
-#[should_panic(expected = "S15")]
-fn member_that_has_lost_a_new_identity_is_not_restored_before_it_leaves() {
+fn identity_that_a_restored_member_has_lost_cannot_seat_it_again() {
     let mut simulation = lose_key_before_leaving();
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 1);
-    assert!(!is_restored(&simulation, LEAVER), "S15: a roster can name the leaver's lost key");
+    assert!(is_restored(&simulation, LEAVER));
+    simulation.crash_node(LEAVER);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    let (identity, successor) = (simulation.nodes[LEAVER].identity.clone(), simulation.nodes.len() - 1);
+    let result = submit_replacement(&mut simulation, 2, successor, &identity);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    simulation.crash_node(0);
+    simulation.start_node(LEAVER);
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+    let cause = IdentityError::PrecedesDeparture { first_epoch: 0 };
+    assert_eq!(result, Err(CommitteeError::InvalidMember { index: LEAVER as u16, cause }.into()));
+}
+
+#[test]
+fn leaver_erases_the_key_of_an_identity_that_it_signed_as_a_member() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.crash_node(LEAVER);
+    renew_identity(&mut simulation, LEAVER, Validity::new(2, 0));
+    simulation.start_node(LEAVER);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    wait_until_retired(&mut simulation);
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn stop_after_retirement(simulation: &mut Simulation, deletes_data: bool) {
     if deletes_data {
         simulation.wipe_disk(RESTARTED);
     }
-    renew_identity(simulation, RESTARTED, Validity::new(9, 0));
+    renew_identity(simulation, RESTARTED, Validity::new(9, FINAL_HEIGHT / EPOCH_LENGTH));
 }
 
 fn assert_catch_up(simulation: &mut Simulation) {

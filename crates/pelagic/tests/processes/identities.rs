@@ -170,18 +170,22 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
 
 /// Follows "Leaving" in docs/membership.md.
 #[test]
-fn leaver_retires_once_it_has_erased_the_key_of_an_unused_identity() {
-    let network = Network::start(4);
-    network.renew_identity(LEAVER, "--staker 0xab");
-    let mut network = hand_off_to_absent_joiner(network);
+fn identity_that_a_member_signed_expires_when_it_leaves() {
+    let mut network = Network::start(4);
+    let unused = network.renew_identity(LEAVER, "--staker 0xab");
+    let command = format!("keygen --reuse-keys --directory {}", network.nodes[LEAVER].name);
+    network.workspace.expect_failure(&format!("{command} --first-epoch 1"), 2, "first_epoch 1 exceeds 0");
+    network.submit_roster();
+    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.workspace.expect_failure(&command, 2, "first_epoch 1 exceeds 0");
+    network.finalize_height(EPOCH_LENGTH + 1);
+    assert_eq!(check_candidates(&network, 2, &[&unused]), ["expired"]);
+
+    network.kill_nodes([LEAVER]);
     network.start_nodes([LEAVER, JOINER]);
     network.wait_for_shares([JOINER]);
     network.finalize_height(EPOCH_LENGTH + 2);
-    network.nodes[LEAVER].wait_for_status("is joining", TIMEOUT, |status| status["state"] == "joining");
-    network.kill_nodes([LEAVER]);
-    let key_paths = network.list_files(LEAVER, "secrets", "initial-");
-    assert!(!key_paths.is_empty());
-    key_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
-    network.start_nodes([LEAVER]);
     network.nodes[LEAVER].wait_for_status("is retired", TIMEOUT, |status| status["state"] == "retired");
+    assert_eq!(check_candidates(&network, 2, &[&network.renew_identity(LEAVER, "")]), ["joiner"]);
 }

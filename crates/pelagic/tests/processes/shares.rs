@@ -23,6 +23,9 @@ pub fn hand_off_to_absent_joiner(mut network: Network) -> Network {
     network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
     network.wait_for_seal(1);
     network.finalize_height(EPOCH_LENGTH + 1);
+    wait_until("member 0 has erased its share", TIMEOUT, || {
+        network.list_files(0, "secrets", "share-").is_empty().then_some(())
+    });
     network.kill_nodes([0]);
     network
 }
