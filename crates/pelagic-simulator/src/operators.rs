@@ -25,10 +25,15 @@ pub(crate) fn renew_identity(scheduler: &mut Scheduler, node: &mut Node, epoch: 
 }
 
 /// Like [`renew_identity`], with a range that starts no earlier than `min_first_epoch`.
-pub(crate) fn renew_identity_from(scheduler: &mut Scheduler, node: &mut Node, min_first_epoch: u64, epoch: u64) {
+pub(crate) fn renew_identity_from(
+    scheduler: &mut Scheduler,
+    node: &mut Node,
+    min_first_epoch: u64,
+    epoch: u64,
+) {
     let rng = &mut scheduler.rng;
-    let epochs =
-        choose_item(rng, &[min_first_epoch, epoch])..=choose_item(rng, &[epoch, epoch + 1, Validity::MAX_EPOCH_COUNT - 1]);
+    let epochs = choose_item(rng, &[min_first_epoch, epoch])
+        ..=choose_item(rng, &[epoch, epoch + 1, Validity::MAX_EPOCH_COUNT - 1]);
     if rng.bool() {
         node.identity.address = format!("node-{}.invalid:{}", node.id.index, rng.u16(1..));
     }

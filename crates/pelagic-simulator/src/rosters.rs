@@ -159,7 +159,8 @@ fn list_admissible_identities(node: &Node, log: &ControlLog) -> Vec<PublicIdenti
 /// Returns whether the range of `identity` has the first unsealed epoch, and follows every departure of its `owner`.
 fn is_in_range(identity: &PublicIdentity, owner: &Node, log: &ControlLog) -> bool {
     identity.validity.is_some_and(|Validity { first_epoch, last_epoch, .. }| {
-        (first_epoch..=last_epoch).contains(&log.get_newest_log()) && first_epoch >= find_departure_epoch(owner, log)
+        (first_epoch..=last_epoch).contains(&log.get_newest_log())
+            && first_epoch >= find_departure_epoch(owner, log)
     })
 }
 

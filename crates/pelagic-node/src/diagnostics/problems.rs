@@ -199,6 +199,15 @@ impl Observations {
         if needs_quorum && self.reachable_count < quorum {
             return Some(self.describe_reachability("reachable"));
         }
+        if self.status.symptoms.has_silent_streams
+            && matches!(self.status.state, State::Joining | State::Active)
+        {
+            return Some(
+                "no member has answered the last heartbeats over TCP, so this node can take part in no ceremony; check \
+                 that its peer port is open for TCP"
+                    .into(),
+            );
+        }
         (self.is_stalled() && margin < 0).then(|| {
             let holder_count = quorum as i32 + margin;
             format!(

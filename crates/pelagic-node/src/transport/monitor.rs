@@ -45,6 +45,7 @@ pub(crate) struct PeerMonitor {
     router: Arc<Router>,
     background: Arc<Router>,
     datagram_peers: Arc<PeerSet>,
+    responsive_peers: Arc<PeerSet>,
     address_overrides: BTreeMap<PeerId, String>,
     probe_permits: Semaphore,
     requested_probe_permits: Semaphore,
@@ -57,6 +58,7 @@ impl PeerMonitor {
         router: Arc<Router>,
         background: Arc<Router>,
         datagram_peers: Arc<PeerSet>,
+        responsive_peers: Arc<PeerSet>,
         address_overrides: BTreeMap<PeerId, String>,
         max_round_trip: Duration,
     ) -> Self {
@@ -64,6 +66,7 @@ impl PeerMonitor {
             router,
             background,
             datagram_peers,
+            responsive_peers,
             address_overrides,
             probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
             requested_probe_permits: Semaphore::new(MAX_CONCURRENT_PROBES),
@@ -113,6 +116,12 @@ impl PeerMonitor {
                 .map(|peers| peers.list_peers());
         let is_connected = |peer: &&PeerId| certification.contains(peer) || background.contains(peer);
         (certification.union(&background).count(), members.iter().filter(is_connected).count())
+    }
+
+    /// Returns how many of `peers` have no Certification connection, or have left a probe unanswered.
+    pub(crate) fn count_silent_peers(&self, peers: &[PeerId]) -> usize {
+        let responsive_peers = self.responsive_peers.list_peers();
+        peers.iter().filter(|peer| !responsive_peers.contains(peer)).count()
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.

@@ -1,13 +1,12 @@
 //! Fresh encryption keys for an Open at the head of the control log: this validator's own, and its peers' (K1).
 //!
 //! Any holder of a registration can name its key, even if the owner has lost it since. So unless the schedule calls
-//! for it, a registration leaves only once `q` members have stored a key for its position, which their answers to polls
-//! then report (S15). A member shows that it has by an *invitation*, which is a [`Request::Registration`], or by its own
-//! registration.
+//! for it, a registration leaves only once [`KeyHolders`] has found `q` members with a key for its position.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::key_holders::KeyHolders;
 use super::overdue::{MissingSenders, OverdueMessages};
 use super::window::{Timestamp, Window};
 use crate::context::Context;
@@ -19,7 +18,7 @@ use crate::timer::Timer;
 use crate::types::committee::Committee;
 use crate::types::entry::{KeyRegistration, Open, OpenHeader, ReceiverKey};
 use crate::types::identifiers::{Height, LogPosition, PeerId};
-use crate::types::message::{CeremonyMessage, Message, Request};
+use crate::types::message::{CeremonyMessage, Request};
 use crate::types::misbehavior::Misbehavior;
 use crate::types::report::CeremonyKind;
 
@@ -32,12 +31,11 @@ pub(super) struct Registry {
     verified: BTreeMap<PeerId, (VerifiedRegistration, Duration)>,
     is_verifying: bool,
     own: Option<KeyRegistration>,
-    /// The position of each member's newest invitation, which may be a later one.
+    /// The position of each member's newest request for a key, which may be a later one.
     invitations: BTreeMap<PeerId, LogPosition>,
     /// Whether the own registration needs `q` members with a key.
     pub needs_key_holders: bool,
-    /// Whether this validator has invited its peers.
-    has_invited: bool,
+    pub key_holders: KeyHolders,
     refresh_requested_at: Option<Duration>,
     /// Opens when a quorum of the receivers of this Open has registered.
     window: Option<(OpenHeader, Window)>,
@@ -45,7 +43,7 @@ pub(super) struct Registry {
     due_at: Option<(OpenHeader, Timestamp)>,
     first_draft_at: Option<Timestamp>,
     overdue: OverdueMessages,
-    /// When the own invitation, or the request for a refresh, is sent again.
+    /// When the request for a refresh is sent again.
     repeat_at: Duration,
 }
 
@@ -69,8 +67,9 @@ impl Registry {
         if position == self.position {
             return;
         }
-        let (inbox, invitations) = (std::mem::take(&mut self.inbox), std::mem::take(&mut self.invitations));
-        *self = Self { position, inbox, invitations, ..Self::default() };
+        let Self { inbox, invitations, key_holders, .. } = std::mem::take(self);
+        *self = Self { position, inbox, invitations, key_holders, ..Self::default() };
+        self.key_holders.set_position(position);
         self.inbox.retain(|_, (registered_for, _)| *registered_for >= position);
         self.invitations.retain(|_, invited_for| *invited_for >= position);
     }
@@ -97,20 +96,10 @@ impl Registry {
         self.invitations.values().any(|position| *position == self.position)
     }
 
-    /// Returns whether `q` of `members` have shown that they store a key for this position.
-    fn has_key_holders(&self, members: &Committee) -> bool {
-        let has_key = |peer: &PeerId| {
-            self.invitations.get(peer) == Some(&self.position)
-                || self.verified.contains_key(peer)
-                || self.inbox.get(peer).is_some_and(|(position, _)| *position == self.position)
-        };
-        members.iterate_peers().filter(has_key).count() >= members.get_quorum()
-    }
-
     /// Sends `peer` again the own registration or, until there is one, the invitation.
     pub fn repeat_messages(&self, context: &mut Context, peer: PeerId) {
-        if self.has_invited && self.own.is_none() {
-            context.send_paced([peer], Message::Request(Request::Registration(self.position)));
+        if self.own.is_none() {
+            self.key_holders.repeat_invitation(context, peer);
         }
         self.repeat_registration(context, [peer]);
     }
@@ -200,7 +189,7 @@ impl Registry {
     }
 
     /// K1: meets `demand` with a durable key, which it sends to `members`. Until `q` of them have a key too, it
-    /// invites them, and the joiners of `roster`, instead. A joiner's invitation only asks for existing registrations.
+    /// invites them, and the joiners of `roster`, instead. A joiner's invitation only asks about existing keys.
     pub fn register_key(
         &mut self,
         context: &mut Context,
@@ -209,6 +198,12 @@ impl Registry {
         roster: Option<&Committee>,
         demand: KeyDemand,
     ) {
+        let key = signer.get_keys().find_fresh_key(self.position);
+        if key.is_some() {
+            let is_member = members.find_member(&context.own_keys).is_some();
+            let is_inviting = self.needs_key_holders && self.own.is_none() && demand != KeyDemand::None;
+            self.key_holders.confirm_key(context, self.position, is_member, is_inviting);
+        }
         let needs_share = demand == KeyDemand::Refresh;
         let interval =
             context.get_phase_window() + context.get_repeat_interval() + context.get_broadcast_duration();
@@ -222,20 +217,18 @@ impl Registry {
         if demand == KeyDemand::None {
             return;
         }
-        let Some(key) = signer.get_keys().find_fresh_key(self.position) else {
+        let Some(key) = key else {
             return context.generate_secret(signer, SecretName::FreshKey(self.position));
         };
         self.invitations.insert(context.own_peer, self.position);
-        if !self.needs_key_holders || self.has_key_holders(members) {
+        let peers = members.iterate_peers().chain(roster.into_iter().flat_map(Committee::iterate_peers));
+        if !self.needs_key_holders
+            || self.key_holders.poll_quorum(context, self.position, members, peers, interval)
+        {
             let genesis_hash = context.genesis.hash;
             self.own = Some(key.create_registration(&genesis_hash, needs_share, context.get_rng()));
             self.repeat_at = context.now + interval;
             self.repeat_registration(context, members.iterate_peers());
-        } else if context.poll_interval(Timer::Control, &mut self.repeat_at, interval) {
-            self.has_invited = true;
-            let peers = members.iterate_peers().chain(roster.into_iter().flat_map(Committee::iterate_peers));
-            let recipients: BTreeSet<PeerId> = peers.filter(|peer| *peer != context.own_peer).collect();
-            context.send_paced(recipients, Message::Request(Request::Registration(self.position)));
         }
     }
 
@@ -253,7 +246,7 @@ impl Registry {
             (plan.receivers.get_members().len() - missing.len(), missing.len());
         let (request, interval) = (Request::Registration(self.position), context.get_repeat_interval());
         let missing = MissingSenders { present: missing, absent: Vec::new() };
-        // The request is an invitation, so it must follow the own key.
+        // Until the own registration, the invitations ask for the same.
         if self.own.is_some() || !self.needs_key_holders {
             self.overdue.require_messages(context, downloader, request, missing, interval);
         }

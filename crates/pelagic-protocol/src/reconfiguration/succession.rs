@@ -153,7 +153,8 @@ impl Succession {
         sealed.check_roster(&self.genesis_hash, &self.committee, roster, epoch)?;
         // An Open of wire version 4 or 5 records no departure.
         let legacy_table = sealed.derive_handoff_successor(&self.genesis_hash, roster, epoch);
-        let hashes = [self.derive_roster_table(sealed, roster), legacy_table].map(|table| table.compute_hash());
+        let hashes =
+            [self.derive_roster_table(sealed, roster), legacy_table].map(|table| table.compute_hash());
         if hashes.contains(&opened_hash) { Ok(()) } else { Err(RosterError::AlreadyFixed { epoch }) }
     }
 

@@ -125,9 +125,11 @@ impl IdentityTable {
                 .find_member(&member.get_keys())
                 .map(|index| &predecessor.get_members()[usize::from(index)]);
             previous.is_some_and(|previous| previous.address == member.address)
-                || self.iterate_identities(compute_fingerprint(&member.get_keys())).last().is_some_and(|record| {
-                    member.initial_key.map(|key| key.get_prefix()) == Some(record.initial_key_prefix)
-                })
+                || self.iterate_identities(compute_fingerprint(&member.get_keys())).last().is_some_and(
+                    |record| {
+                        member.initial_key.map(|key| key.get_prefix()) == Some(record.initial_key_prefix)
+                    },
+                )
         };
         *self == Self::default() || roster.get_members().iter().all(is_admitted)
     }
@@ -240,7 +242,9 @@ impl IdentityTable {
             Some(newest) if sequence <= newest.sequence => {
                 Err(IdentityError::StaleSequence { sequence, sealed_sequence: newest.sequence })
             }
-            _ if self.has_left_since(owner, first_epoch) => Err(IdentityError::PrecedesDeparture { first_epoch }),
+            _ if self.has_left_since(owner, first_epoch) => {
+                Err(IdentityError::PrecedesDeparture { first_epoch })
+            }
             _ => Ok(Record { owner, sequence, last_epoch, initial_key_prefix }),
         }
     }

@@ -285,6 +285,8 @@ pub struct Symptoms {
     pub is_excluded_from_genesis: bool,
     /// Whether it signs in the current epoch, while its recovery awaits the committee of the sealed one.
     pub awaits_next_committee: bool,
+    /// Whether no admitted peer has answered its recent heartbeats.
+    pub has_silent_streams: bool,
     /// See [`RosterMismatch`].
     pub roster_mismatch: Option<RosterMismatch>,
     /// What this validator's own link and host add to a round trip.

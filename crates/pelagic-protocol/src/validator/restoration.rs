@@ -199,9 +199,9 @@ impl Restoration {
         let missing_share = log.iterate_epochs().find(|(_, epoch)| {
             epoch.own_index.is_some() && !epoch.get_live_sharings().iter().all(|root| keys.has_share(root))
         });
-        let received = log.get_running().and_then(|running| {
+        let received_key = log.get_running().and_then(|running| {
             let index = running.receivers.find_member(&context.own_keys)?;
-            Some((running.open.header.ceremony, running.open.keys[usize::from(index)].get_encryption_key()))
+            Some(running.open.keys[usize::from(index)].get_encryption_key())
         });
         // A chain of version 0.2 may have no copy left, so the seal counts only if a correct member has one.
         let lacks_genesis_seal = !signer.has_genesis_seal
@@ -216,8 +216,8 @@ impl Restoration {
                 || current.lacks_final_sharing())
             .then_some(Deficit::OutdatedLog),
             missing_share.and_then(|(id, _)| Some(Deficit::MissingShare { epoch: id.get_epoch()? })),
-            received
-                .is_some_and(|(_, key)| !keys.has_receiver_key(key))
+            received_key
+                .is_some_and(|key| !keys.has_receiver_key(key))
                 .then_some(Deficit::MissingCeremonyKey),
             (keys.has_share(&newest_root) && ceremonies.holds_inherited_key(&newest_root) != Some(true))
                 .then_some(Deficit::MissingInheritedKey),
@@ -225,8 +225,12 @@ impl Restoration {
                 .then_some(Deficit::MissingInitialKey),
             signer.has_lost_registration(log.get_head()).then_some(Deficit::MissingRegisteredKey),
             (!self.has_settled_heights).then_some(Deficit::OpenInstances),
-            received
-                .is_some_and(|(ceremony, _)| self.settled_head.is_none_or(|head| ceremony < head))
+            // A receiver may have acknowledged a dealing, and a leaver may have endorsed the Activate.
+            log.get_running()
+                .filter(|_| received_key.is_some() || current.own_index.is_some())
+                .is_some_and(|running| {
+                    self.settled_head.is_none_or(|head| running.open.header.ceremony < head)
+                })
                 .then_some(Deficit::OpenCeremony),
             missing_heights.or((self.has_settled_heights && !signer.has_synced_complete_history(ledger))
                 .then_some(Deficit::UnsyncedHistory)),

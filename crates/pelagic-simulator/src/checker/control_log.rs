@@ -165,8 +165,9 @@ impl ControlLog {
             CeremonyKind::Handoff => table.derive_default_successor(sealed, epoch),
             CeremonyKind::Refresh => table.clone(),
         };
-        let rosters =
-            self.get_rosters(epoch).iter().map(|roster| (roster, table.add_departures(sealed, roster, epoch).derive_successor(roster, epoch)));
+        let rosters = self.get_rosters(epoch).iter().map(|roster| {
+            (roster, table.add_departures(sealed, roster, epoch).derive_successor(roster, epoch))
+        });
         [(sealed, default_table)].into_iter().chain(rosters).find(|(roster, table)| {
             roster.get_root() == header.receivers && header.identity_table == Some(table.compute_hash())
         })

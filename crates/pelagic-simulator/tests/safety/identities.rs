@@ -273,7 +273,9 @@ fn refresh_after_delayed_tables(corrupts_table: bool) {
     if corrupts_table {
         let table = (0..2).fold(IdentityTable::default(), |table, epoch| {
             let committee = simulation.get_committee(epoch).unwrap();
-            table.add_departures(&simulation.genesis.committee, committee, epoch).derive_successor(committee, epoch)
+            table
+                .add_departures(&simulation.genesis.committee, committee, epoch)
+                .derive_successor(committee, epoch)
         });
         simulation.corrupt_blob(ENDORSER, &ObjectId::IdentityTable(table.compute_hash()).get_blob_name());
     }

@@ -8,8 +8,9 @@ use pelagic_protocol::{Committee, Deficit, PublicIdentity};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_parameters, filter_messages, get_first_position, is_restored, list_deficits,
+    Inbox, TIMEOUT, create_parameters, filter_messages, get_first_position, is_restored, list_deficits,
     list_secrets, mark_dishonest, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
+    wait_until_restored,
 };
 
 /// The handoff's receivers register from height 28 on, and it opens at height 48.
@@ -24,8 +25,13 @@ fn is_candidate(envelope: &Envelope) -> bool {
 }
 
 fn is_delivered_before_open(envelope: &Envelope) -> bool {
-    let is_ceremony = matches!(Message::decode(&envelope.payload), Ok(Message::Ceremony(_)));
-    !is_ceremony || (envelope.recipient < 2 && !is_candidate(envelope))
+    match Message::decode(&envelope.payload).unwrap() {
+        Message::Ceremony(CeremonyMessage::Invitation { .. } | CeremonyMessage::KeyConfirmation { .. }) => {
+            true
+        }
+        Message::Ceremony(_) => envelope.recipient < 2 && !is_candidate(envelope),
+        _ => true,
+    }
 }
 
 /// Asserts that member 1 is not restored before the Open for which `start_registration` makes it register.
@@ -102,7 +108,10 @@ fn member_awaits_the_handoff_for_whose_roster_only_it_has_registered_during_the_
 fn member_awaits_an_upcoming_handoff_for_which_one_peer_has_a_roster() {
     let mut simulation = create_simulation();
     simulation.set_message_filter(|envelope| {
-        !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::Registration(_))))
+        !matches!(
+            Message::decode(&envelope.payload),
+            Ok(Message::Ceremony(CeremonyMessage::Invitation { .. }))
+        )
     });
     simulation.submit_roster(0, 1, simulation.genesis.committee.clone()).unwrap();
     stop_chain_at(&mut simulation, 30);
@@ -141,8 +150,8 @@ fn registration_leaves_only_once_a_quorum_has_keys() {
         1,
         Message::Request(Request::Registration(get_first_position(0))),
     );
-    // Member 0 gets no message, and member 2 is the third with a key.
-    let has_registered = [&[1][..], &[1, 2]].map(|recipients| {
+    // Member 0 gets no message, and member 3 is the third with a key.
+    let has_registered = [&[1, 2][..], &[1, 2, 3]].map(|recipients| {
         let inbox =
             filter_messages(&mut simulation, move |envelope| recipients.contains(&envelope.recipient));
         simulation.advance_time(Duration::from_secs(10));
@@ -191,4 +200,45 @@ fn member_awaits_no_handoff_before_its_deadline_while_nobody_has_a_roster() {
     simulation.start_node(1);
     stop_chain_at(&mut simulation, 50);
     assert_eq!(list_deficits(&simulation, 1), []);
+}
+
+/// Delivers ceremony messages only from and to the members of each of `paths`, and no answer to a poll from `silent`.
+fn restrict_ceremony(simulation: &mut Simulation, paths: &'static [(usize, usize)], silent: usize) -> Inbox {
+    filter_messages(simulation, move |envelope| match Message::decode(&envelope.payload).unwrap() {
+        Message::Ceremony(_) | Message::Request(Request::Registration(_)) => {
+            paths.contains(&(envelope.sender, envelope.recipient))
+        }
+        Message::Status(_) => envelope.sender != silent,
+        _ => true,
+    })
+}
+
+/// Member 2 invites member 1, is rolled back, and is restored. Only then does member 0 store a key.
+#[test]
+fn invitation_does_not_count_after_the_rollback_of_its_sender() {
+    let mut simulation = Simulation::new(create_parameters(400));
+    stop_chain_at(&mut simulation, 2);
+    let [receiver_backup, inviter_backup] = [1, 2].map(|index| simulation.copy_disk(index));
+    restrict_ceremony(&mut simulation, &[(0, 2), (2, 1)], 1);
+    send_dishonest_message(
+        &mut simulation,
+        2,
+        Message::Request(Request::Registration(get_first_position(0))),
+    );
+    simulation.advance_time(Duration::from_secs(1));
+    simulation.restore_disk(2, inviter_backup);
+    simulation.start_node(2);
+    wait_until_restored(&mut simulation, 2);
+
+    let inbox = restrict_ceremony(&mut simulation, &[(0, 1), (1, 0)], 0);
+    stop_chain_at(&mut simulation, 45);
+    assert!(list_secrets(&simulation, 0).contains(&"fresh-000000000001-0000".into()));
+    let is_registration =
+        |sent: &_| matches!(sent, (1, Message::Ceremony(CeremonyMessage::Registration { .. })));
+    let has_registered = inbox.take().iter().any(is_registration);
+    restrict_ceremony(&mut simulation, &[], 0);
+    simulation.restore_disk(1, receiver_backup);
+    simulation.start_node(1);
+    wait_until_restored(&mut simulation, 1);
+    assert!(!has_registered, "S15: member 1 is restored although an Open can name its lost key");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::LogPosition;
-use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
 use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{CommitteeError, Deficit, IdentityError, State, Validity};
 use pelagic_simulator::Simulation;
@@ -11,7 +11,7 @@ use pelagic_simulator::Simulation;
 use crate::support::{
     TIMEOUT, create_simulation, get_first_position, is_activate_candidate, is_restored, list_deficits,
     list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner,
-    stop_chain_at, submit_replacement, wait_for_progress,
+    stop_chain_at, submit_replacement, wait_for_progress, wait_until_repaired,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -237,4 +237,22 @@ fn leaver_without_a_journal_retires_after_a_complete_turnover() {
         State::Retired,
         "S12: node 4 has not retired"
     );
+}
+
+/// Its earlier process may have endorsed the Activate, which no other member need know.
+#[test]
+fn leaver_that_starts_during_its_handoff_awaits_the_end() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    simulation.set_message_filter(|envelope| {
+        !matches!(Message::decode(&envelope.payload), Ok(Message::Ceremony(CeremonyMessage::Contribution(_))))
+    });
+    stop_chain_at(&mut simulation, 14);
+    simulation.crash_node(LEAVER);
+    simulation.start_node(LEAVER);
+    simulation.advance_time(Duration::from_secs(10));
+    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::OpenCeremony, Deficit::UnseenVotes]);
+    simulation.set_message_filter(|_| true);
+    wait_until_repaired(&mut simulation, LEAVER);
 }

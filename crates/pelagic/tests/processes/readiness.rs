@@ -9,7 +9,8 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::diagnostics::{assert_problem, list_codes, wait_for_members};
-use crate::support::network::{Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
+use crate::support::firewall::Firewall;
+use crate::support::network::{CURRENT_BINARY, Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
 use crate::support::process::{Workspace, send_signal};
 use crate::support::{TIMEOUT, wait_until};
 
@@ -92,6 +93,33 @@ fn margin_excludes_a_stopped_member_before_its_claim_expires() {
     network.kill_nodes([3]);
     // The claim lasts 60 s.
     wait_for_margin(&network, 0, Duration::from_secs(30));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn margin_excludes_a_silent_member_without_a_request_for_the_members() {
+    let network = start_network();
+    wait_for_margin(&network, 1, TIMEOUT);
+    send_signal(network.processes[3].as_ref().unwrap().get_pid(), Signal::STOP);
+    // Its claim lasts 60 s, and its kernel keeps the Certification connection open.
+    wait_for_margin(&network, 0, Duration::from_secs(30));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn member_with_datagrams_but_no_streams_is_not_ready() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let firewall = Firewall::install(&network, |_| false);
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    firewall.set_rule(|packet| !packet.is_datagram && (packet.sender == 0 || packet.recipient == 0));
+    network.nodes[0].wait_for_status("reports its streams", TIMEOUT, |status| {
+        status["problems"].to_string().contains("open for TCP")
+    });
+    firewall.set_rule(|_| false);
+    wait_until("member 0 has a quorum again", TIMEOUT, || {
+        (!list_codes(&network.nodes[0]).contains(&"no_quorum".into())).then_some(())
+    });
 }
 
 fn wait_for_margin(network: &Network, expected: i32, timeout: Duration) -> Value {

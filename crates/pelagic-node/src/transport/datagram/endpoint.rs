@@ -18,6 +18,7 @@ use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
 use super::path::{COMPARISON_INTERVAL, Medium, Path};
+use super::responsiveness::Responsiveness;
 use super::sweep::Sweep;
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
@@ -52,6 +53,7 @@ pub(super) struct Output {
 
 pub(super) struct Endpoint {
     pub(super) output: Output,
+    pub(super) responsiveness: Responsiveness,
     /// The zero of the probes' timestamps.
     origin: Instant,
     links: HashMap<PeerId, Link>,
@@ -77,6 +79,7 @@ impl Endpoint {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             output: Output::default(),
+            responsiveness: Responsiveness::default(),
             origin: now,
             links: HashMap::default(),
             disconnected_paths: HashMap::default(),
@@ -117,6 +120,7 @@ impl Endpoint {
             StreamEvent::Opened { session_id, cipher, address } => {
                 let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
                 entry.insert(peer);
+                self.responsiveness.record_connection(peer, true);
                 let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
                 if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
@@ -136,6 +140,9 @@ impl Endpoint {
                     let link = entry.remove();
                     for session_id in link.iterate_session_ids() {
                         self.session_peers.remove(&session_id);
+                    }
+                    if self.responsiveness.record_connection(peer, false) {
+                        self.sweep.request_fast_cycle();
                     }
                     self.disconnected_paths.insert(peer, link.path);
                     self.disconnected_paths.retain(|_, path| path.is_suspended(now));
@@ -180,6 +187,7 @@ impl Endpoint {
                 }
             }
             Control::Answer { sent_at_us } => {
+                self.responsiveness.record_answer(peer);
                 let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
                 let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
                 let round_trip = link.path.record_answer(now, medium, round_trip);
@@ -212,6 +220,7 @@ impl Endpoint {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
         if link.path.record_probe(now, now < self.suspect_until) {
+            self.responsiveness.record_probe(now, peer, link.path.get_stream_round_trip());
             self.send_control(peer, Medium::Stream, probe);
         }
         self.send_control(peer, Medium::Datagram, probe);
@@ -290,6 +299,9 @@ impl Endpoint {
         else {
             return;
         };
+        if self.responsiveness.poll_timeouts(now) {
+            self.sweep.request_fast_cycle();
+        }
         for peer in std::mem::take(&mut self.probed_peers) {
             match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
                 Some(path) if path.has_probe_expired(now) => self.send_probe(now, peer),

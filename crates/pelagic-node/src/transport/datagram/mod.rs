@@ -11,6 +11,7 @@ mod loss;
 mod pacer;
 mod packet;
 mod path;
+mod responsiveness;
 mod socket;
 mod sweep;
 #[cfg(test)]
@@ -52,6 +53,7 @@ pub(super) struct Datagrams {
     endpoint: Endpoint,
     stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
     confirmed_peers: Arc<PeerSet>,
+    responsive_peers: Arc<PeerSet>,
     rejection_limiter: RateLimiter,
     polled_at: Instant,
     paused_until: Option<Instant>,
@@ -72,6 +74,7 @@ impl Datagrams {
             endpoint: Endpoint::new(now),
             stream_events,
             confirmed_peers: Arc::new(PeerSet::new(metrics.datagrams.confirmed_peers.clone())),
+            responsive_peers: Arc::new(PeerSet::new(Default::default())),
             rejection_limiter: RateLimiter::new(now),
             polled_at: now,
             paused_until: None,
@@ -83,6 +86,11 @@ impl Datagrams {
     /// Returns the peers whose datagrams work in both directions.
     pub(super) fn get_confirmed_peers(&self) -> &Arc<PeerSet> {
         &self.confirmed_peers
+    }
+
+    /// Returns the connected peers that have left no probe unanswered on both media.
+    pub(super) fn get_responsive_peers(&self) -> &Arc<PeerSet> {
+        &self.responsive_peers
     }
 
     /// Returns when [`Self::flush_messages`] must be called at the latest.
@@ -174,6 +182,9 @@ impl Datagrams {
         }
         for (peer, is_confirmed) in self.endpoint.output.path_changes.drain(..) {
             self.confirmed_peers.set_member(peer, is_confirmed);
+        }
+        for (peer, is_responsive) in self.endpoint.responsiveness.changes.drain(..) {
+            self.responsive_peers.set_member(peer, is_responsive);
         }
         std::mem::take(&mut self.endpoint.output.stream_messages)
     }

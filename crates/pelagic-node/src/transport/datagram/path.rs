@@ -56,6 +56,11 @@ impl Path {
         self.is_confirmed
     }
 
+    /// Returns the last round trip on the stream, or zero.
+    pub(super) fn get_stream_round_trip(&self) -> Duration {
+        self.stream_answer.map_or(Duration::ZERO, |(_, round_trip)| round_trip)
+    }
+
     pub(super) fn is_untested(&self) -> bool {
         self.probed_at.is_none()
     }

@@ -14,6 +14,10 @@ const MAX_DEMANDED_PROBES: usize = 4;
 const MAX_TICKS_PER_CYCLE: usize = 220;
 /// Paths tend to fail together, so each failure adds this many probes to the next tick.
 const PROBES_PER_FAILURE: usize = 8;
+/// Hosts do too, so a silent one causes a cycle of this many ticks, unless the link is congested.
+const TICKS_PER_FAST_CYCLE: usize = 16;
+/// The least time between the starts of two such cycles.
+const FAST_CYCLE_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(super) struct Sweep {
     /// The peers that the current cycle has yet to probe.
@@ -23,6 +27,10 @@ pub(super) struct Sweep {
     next_tick_at: Instant,
     background_message_count: usize,
     failure_count: usize,
+    is_fast_cycle_requested: bool,
+    next_fast_cycle_at: Instant,
+    /// The probes that remain of the fast cycle.
+    fast_probe_count: usize,
 }
 
 impl Sweep {
@@ -33,6 +41,9 @@ impl Sweep {
             next_tick_at: now,
             background_message_count: 0,
             failure_count: 0,
+            is_fast_cycle_requested: false,
+            next_fast_cycle_at: now,
+            fast_probe_count: 0,
         }
     }
 
@@ -48,6 +59,10 @@ impl Sweep {
         self.failure_count += 1;
     }
 
+    pub(super) fn request_fast_cycle(&mut self) {
+        self.is_fast_cycle_requested = true;
+    }
+
     /// Returns which of `peers` to probe, if a tick is due.
     pub(super) fn poll_tick(
         &mut self,
@@ -61,8 +76,13 @@ impl Sweep {
         self.next_tick_at = now + TICK_INTERVAL;
         let message_count = std::mem::take(&mut self.background_message_count);
         let demand = if is_congested { MAX_DEMANDED_PROBES } else { message_count.min(MAX_DEMANDED_PROBES) };
+        if self.is_fast_cycle_requested && !is_congested && now >= self.next_fast_cycle_at {
+            (self.is_fast_cycle_requested, self.fast_probe_count) = (false, peers.len());
+            self.next_fast_cycle_at = now + FAST_CYCLE_INTERVAL;
+        }
+        let tick_count = if self.fast_probe_count > 0 { TICKS_PER_FAST_CYCLE } else { MAX_TICKS_PER_CYCLE };
         let probe_count = demand
-            .max(peers.len().div_ceil(MAX_TICKS_PER_CYCLE))
+            .max(peers.len().div_ceil(tick_count))
             .max(MIN_PROBES_PER_TICK)
             .min(peers.len().div_ceil(2))
             + PROBES_PER_FAILURE * std::mem::take(&mut self.failure_count);
@@ -70,6 +90,8 @@ impl Sweep {
             self.remaining.extend(peers);
             self.remaining.sort_by_cached_key(|peer| self.order.hash_one(peer));
         }
-        Some(self.remaining.split_off(self.remaining.len().saturating_sub(probe_count)))
+        let sampled_peers = self.remaining.split_off(self.remaining.len().saturating_sub(probe_count));
+        self.fast_probe_count = self.fast_probe_count.saturating_sub(sampled_peers.len());
+        Some(sampled_peers)
     }
 }

@@ -371,3 +371,17 @@ fn sweep_probes_each_peer_once_per_cycle_and_accelerates_after_a_failure() {
     probed.sort();
     assert!(probed.into_iter().eq(peers) && tick_count <= 4, "{tick_count}");
 }
+
+#[test]
+fn silent_host_causes_one_probe_of_every_peer_within_five_seconds() {
+    let (origin, peers) = (Instant::now(), (0..=255).map(|byte| PeerId([byte; 32])));
+    let mut sweep = Sweep::new(origin);
+    let mut count_probed_peers = |ticks: std::ops::Range<u32>, is_congested| {
+        sweep.request_fast_cycle();
+        let probed =
+            ticks.flat_map(|tick| sweep.poll_tick(origin + SECOND / 4 * tick, peers.clone(), is_congested));
+        std::collections::BTreeSet::from_iter(probed.flatten()).len()
+    };
+    let counts = [(0..10, true), (10..30, false), (30..50, false)];
+    assert_eq!(counts.map(|(ticks, is_congested)| count_probed_peers(ticks, is_congested)), [40, 256, 40]);
+}

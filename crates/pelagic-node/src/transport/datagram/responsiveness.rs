@@ -1,0 +1,51 @@
+//! Which connected peers answer probes on either medium. A host that fails silently closes no connection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pelagic_protocol::PeerId;
+use tokio::time::Instant;
+
+/// By how much the answer to a probe on the stream may exceed twice the last round trip there.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Responsiveness {
+    deadlines: BTreeMap<PeerId, Instant>,
+    silent_peers: BTreeSet<PeerId>,
+    /// Whether each peer is now responsive. The endpoint's owner drains it.
+    pub(super) changes: Vec<(PeerId, bool)>,
+}
+
+impl Responsiveness {
+    /// Records a probe on the stream, which loses none, and whose last answer took `round_trip`.
+    pub(super) fn record_probe(&mut self, now: Instant, peer: PeerId, round_trip: Duration) {
+        if !self.silent_peers.contains(&peer) {
+            self.deadlines.entry(peer).or_insert(now + ANSWER_TIMEOUT + round_trip * 2);
+        }
+    }
+
+    pub(super) fn record_answer(&mut self, peer: PeerId) {
+        self.deadlines.remove(&peer);
+        if self.silent_peers.remove(&peer) {
+            self.changes.push((peer, true));
+        }
+    }
+
+    /// Records whether `peer` `is_connected`. Returns whether a probe was awaiting its answer.
+    pub(super) fn record_connection(&mut self, peer: PeerId, is_connected: bool) -> bool {
+        self.silent_peers.remove(&peer);
+        self.changes.push((peer, is_connected));
+        self.deadlines.remove(&peer).is_some()
+    }
+
+    /// Returns whether a further peer has become silent.
+    pub(super) fn poll_timeouts(&mut self, now: Instant) -> bool {
+        let previous_count = self.silent_peers.len();
+        for (peer, _) in self.deadlines.extract_if(.., |_, deadline| now >= *deadline) {
+            self.silent_peers.insert(peer);
+            self.changes.push((peer, false));
+        }
+        self.silent_peers.len() > previous_count
+    }
+}
