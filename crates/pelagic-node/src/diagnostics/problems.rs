@@ -159,11 +159,6 @@ impl Observations {
             );
         }
         let activity = match self.status.state {
-            State::Recovering if self.status.symptoms.is_excluded_from_genesis => {
-                "this node lacks the initial key that genesis_file lists, so it takes no part in the genesis; \
-                 for a new chain, put a new public identity of it in genesis_file; for a running one, add current \
-                 members to seeds"
-            }
             State::Recovering if self.status.sealed_epoch.is_none() => {
                 "this node awaits the state of a quorum; if the chain already runs, it needs anchor_file and current \
                  members in seeds"
@@ -208,7 +203,7 @@ impl Observations {
                     .into(),
             );
         }
-        (self.is_stalled() && margin < 0).then(|| {
+        ((self.is_stalled() || (needs_quorum && !self.is_certifying())) && margin < 0).then(|| {
             let holder_count = quorum as i32 + margin;
             format!(
                 "{holder_count} members report a share, and the quorum is {quorum}; delete no data directory"
@@ -269,6 +264,12 @@ impl Observations {
             Deficit::AwaitedHandoff => (
                 JOINING,
                 "this joiner has no share yet; keep it running until a handoff has given it one".into(),
+            ),
+            Deficit::UnreadRoster => (
+                RESTORING,
+                "this node has not read its stored roster, so it endorses no handoff; if the log shows read errors, \
+                 submit that roster again without If-None-Match, and replace the disk"
+                    .into(),
             ),
             Deficit::OpenRegistration => (
                 RESTORING,
@@ -483,6 +484,7 @@ mod tests {
             (Deficit::UnseenVotes, "restoring"),
             (Deficit::AwaitedHandoff, "joining"),
             (Deficit::OpenRegistration, "restoring"),
+            (Deficit::UnreadRoster, "restoring"),
             (Deficit::StalledStorage, "disk_stalled"),
             (Deficit::MissingHeights, "backfilling"),
             (Deficit::UnsyncedHistory, "restoring"),
@@ -526,6 +528,19 @@ mod tests {
                 (node.reachable_count, node.final_age) = (4, final_age);
             });
             assert_eq!(codes, expected, "{state:?}, final_age {final_age:?}");
+        }
+    }
+
+    #[test]
+    fn leaver_has_no_quorum_in_a_stall_for_want_of_share_holders() {
+        for (margin, final_age, expected) in
+            [(-1, TIMEOUT, &["no_quorum"][..]), (0, TIMEOUT, &[]), (-1, Duration::ZERO, &[])]
+        {
+            let codes = list_codes(|node| {
+                (node.status.member_index, node.status.share_holder_margin, node.final_age) =
+                    (None, margin, final_age);
+            });
+            assert_eq!(codes, expected, "margin {margin}, final_age {final_age:?}");
         }
     }
 

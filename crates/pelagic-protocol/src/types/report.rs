@@ -251,6 +251,8 @@ pub enum Deficit {
     DamagedBlobs,
     /// It is a joiner that no seal lists yet, and has no other deficit.
     AwaitedHandoff,
+    /// It has stored the next roster and not read it again, so it endorses no Open of that handoff.
+    UnreadRoster,
     /// An earlier process may have registered a key for the handoff, which has not opened.
     OpenRegistration,
     /// An earlier process may have voted at a height that is not final, although no peer has reported a vote there.
@@ -281,7 +283,7 @@ pub struct Symptoms {
     pub unrestored_holder_count: usize,
     /// Each margin of which `share_holder_margin` is the lowest, with the peers that it counts.
     pub margins: Vec<(i32, Vec<PeerId>)>,
-    /// Whether this validator has no anchor, and an identity that replaced its one in the genesis file.
+    /// Whether this validator has no anchor, and the genesis file does not list it with an initial key that it holds.
     pub is_excluded_from_genesis: bool,
     /// Whether it signs in the current epoch, while its recovery awaits the committee of the sealed one.
     pub awaits_next_committee: bool,

@@ -239,6 +239,11 @@ impl Restoration {
             (state != State::Retired && self.may_have_registered(replica))
                 .then_some(Deficit::OpenRegistration),
             (self.has_settled_heights && !self.has_settled_votes).then_some(Deficit::UnseenVotes),
+            (context.pending_roster_epochs.contains(&log.get_head().log.0)
+                && log.get_roster().is_none()
+                && current.own_index.is_some()
+                && log.get_running().is_none_or(|running| running.open.header.kind == CeremonyKind::Refresh))
+            .then_some(Deficit::UnreadRoster),
         ];
         let deficits: Vec<Deficit> = deficits.into_iter().flatten().collect();
         // Any later roster may name an identity whose initial key it has lost, which nothing here need show.

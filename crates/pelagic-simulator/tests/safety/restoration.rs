@@ -266,6 +266,7 @@ fn member_whose_log_lacks_the_final_epoch_is_not_restored() {
     simulation.advance_time(Duration::from_secs(10));
     let status = simulation.nodes[1].get_status().unwrap();
     assert_eq!((status.epoch, status.sealed_epoch, status.has_share), (1, Some(0), false));
+    assert_eq!(status.member_index, None);
     assert!(status.symptoms.deficits.contains(&Deficit::OutdatedLog));
 
     simulation.set_message_filter(|_| true);

@@ -276,6 +276,9 @@ fn default_roster_does_not_replace_one_that_is_unreadable_at_a_restart() {
     network.finalize_height(DEFAULT_HANDOFF_OFFSET);
     // A handoff to the default roster would open in this time.
     network.assert_stalled(Some(DEFAULT_HANDOFF_OFFSET));
+    network.nodes[0].wait_for_status("reports its roster", TIMEOUT, |status| {
+        status["problems"].to_string().contains("has not read its stored roster")
+    });
     paths.iter().for_each(|path| patch_file(path, &intact, 0));
     network.wait_for_seal(1);
     // Only the roster that was sealed is still accepted.

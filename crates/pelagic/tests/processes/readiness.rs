@@ -122,6 +122,16 @@ fn member_with_datagrams_but_no_streams_is_not_ready() {
     });
 }
 
+#[test]
+fn node_that_takes_no_part_in_the_genesis_does_not_start_without_an_anchor() {
+    let network = Network::create(CURRENT_BINARY, 4, None);
+    fs::remove_file(network.locate_file(0, "initial-key.json")).unwrap();
+    for index in [0, JOINER] {
+        let command = format!("node --config {}", network.locate_file(index, "node.toml").display());
+        network.workspace.expect_failure(&command, 1, "copy the trust anchor from a source that you trust");
+    }
+}
+
 fn wait_for_margin(network: &Network, expected: i32, timeout: Duration) -> Value {
     network.nodes[1].wait_for_status(&format!("has a margin of {expected}"), timeout, |status| {
         status["share_holder_margin"] == expected
