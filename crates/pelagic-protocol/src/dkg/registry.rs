@@ -96,6 +96,15 @@ impl Registry {
         self.invitations.values().any(|position| *position == self.position)
     }
 
+    /// Returns whether `f + 1` of `members` have registered. A correct one has then established all that S15 needs.
+    fn has_correct_registrant(&self, members: &Committee) -> bool {
+        let has_registered = |peer: &PeerId| {
+            self.verified.contains_key(peer)
+                || self.inbox.get(peer).is_some_and(|(position, _)| *position == self.position)
+        };
+        members.iterate_peers().filter(has_registered).count() >= members.get_weak_quorum()
+    }
+
     /// Sends `peer` again the own registration or, until there is one, the invitation.
     pub fn repeat_messages(&self, context: &mut Context, peer: PeerId) {
         if self.own.is_none() {
@@ -223,6 +232,7 @@ impl Registry {
         self.invitations.insert(context.own_peer, self.position);
         let peers = members.iterate_peers().chain(roster.into_iter().flat_map(Committee::iterate_peers));
         if !self.needs_key_holders
+            || self.has_correct_registrant(members)
             || self.key_holders.poll_quorum(context, self.position, members, peers, interval)
         {
             let genesis_hash = context.genesis.hash;
