@@ -12,4 +12,4 @@ epoch, and finality stopped for the whole observation of 60 s.
 **Test.** `repair_that_ends_a_stall_is_prompt_after_a_change_of_route`.
 
 **Still open.** Real processes take 3.8 s in one run, so `repair_after_a_change_of_route_keeps_finality_within_its_limit` is expected to fail.
-By reading, a refresh that a stall waits for is still braked after a change of route. Recognizing a route in a stall was not tried, since it could hide a real queue from C10.
+By reading, a refresh is still braked after a change of route, but no stall waits for it: its `q` dealers hold shares, and so can certify, and an absent member's bundle is not braked (B4). Only R7 makes finality wait, for at most 5 minutes. Recognizing a route in a stall was not tried, since it could hide a real queue from C10.

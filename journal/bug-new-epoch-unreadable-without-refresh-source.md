@@ -11,5 +11,10 @@ no member. [The earlier fixes](bug-051-carry-over-forgotten.md) removed that dep
 **No fix was built.** That sharing names the epoch's first ceremony, whose Open lists the absent members. By reading, an answer without it
 would omit the ceremony, and judge candidates as if no member had been absent. A refusal is better than a wrong answer.
 
+| option | why not |
+| --- | --- |
+| Take the absent members from the oldest sharing that is left | Validators keep different ones, so their adapters would compute different rosters. |
+| Report no absent member for every epoch that 0.2 sealed | All validators would agree. But the first roster after every upgrade from 0.2 could then exceed the limit on absence, which protects the key. |
+
 **Tests.** `epoch_is_readable_without_the_source_of_a_refreshed_sharing` is expected to fail. The control is
 `epoch_is_readable_with_the_source_of_a_refreshed_sharing`.

@@ -31,12 +31,10 @@ unspent one, in any later epoch, when the node is down. Nor does a disk show whi
 a disk lost after the seal, the chain stopped in 2 of 2 runs before this fix, and in 0 of 2 after it. The same held for a rolled-back candidate, and a disk
 that the operator wiped only if the margin allowed it. Each control without a lost key passed.
 
-**Still open.** A member that has lost the key of its return is ready until it has left, because its disk and messages equal those of a member that has lost none.
-If it is down from then through its return, only the margin shows that, and `f` accidental losses still lose the group key.
+A member that had lost the key of its return was [fixed later](bug-new-lost-key-of-return.md).
 
 **Cost.** Every retired node reports `no_key`. Every joiner fails `/readyz`, and logs `joining` each minute, until its handoff.
 
 **Tests.** In the simulator's `safety/`: `wiped_former_member_outside_every_roster_lacks_its_initial_key`, `member_that_has_lost_a_new_identity_lacks_its_initial_key_after_it_leaves`,
 `joiner_with_a_new_identity_is_restored_only_by_its_handoff`, `returning_member_is_joining_and_not_restored_without_the_sealed_table` and `margin_excludes_*`, of which
 `processes/readiness.rs` has one too. Also `joiner_that_is_rolled_back_to_its_first_identity_is_not_restored`.
-`member_that_has_lost_a_new_identity_is_not_restored_before_it_leaves` is expected to fail.

@@ -34,9 +34,7 @@ minutes. That left open a refresh, for which a member can register at any time, 
 | Invitations in carried-over epochs too | Built first. It adds a round on the links that are already too slow. Two tests with fixed seeds failed, although the rates did not differ: 11 of 30 seeds of `ceremonies_on_the_slowest_links_keep_finality_within_its_limit` against 10 of 30, and none of 200 overload seeds. |
 | Only members send invitations | A restarted joiner was connected to two of four members, and never replaced its lost registration. |
 
-**Limit.** As for [endorsements](restoration.md#what-the-predicate-cannot-see), an invitation outlives its sender's disk. If a member
-invites, loses its disk and is restored before it sees another invitation, one key fewer exists than the receiver counts. That is by
-reading. Among members of fb28473, only the first fix applies.
+An invitation could outlive its sender's disk, which needed [a further round](bug-new-stale-invitation.md).
 
 **Cost.** One more message between all pairs, and one message delay, before a requested refresh and before the early registration of a
 handoff. That was not measured at 400 members. A member that starts while keys exist for the head is now unready until that

@@ -53,8 +53,7 @@ None of these was measured at 400 members.
 
 A [registration that no answering peer holds](bug-new-unreported-registration.md) was such a case, and is fixed. These are by reading:
 
-- A refresh's Open that only dishonest members propose, to one member at a time, each of which loses its disk before the next
-  endorses it. Nobody then reports that position. It takes `f + 1` successive losses for the endorsements alone.
+- Endorsers or inviters that lose their disks one after another. That was [reproduced and fixed](bug-new-stale-invitation.md).
 - A later roster that adds a joiner with an older identity whose initial key it has lost. So [every joiner is unready](bug-new-moved-candidate-ready.md)
   until its handoff.
 
