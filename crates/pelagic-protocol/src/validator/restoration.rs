@@ -224,6 +224,11 @@ impl Restoration {
             (current.own_index.is_none() && self.lacks_initial_key(context, replica, is_candidate))
                 .then_some(Deficit::MissingInitialKey),
             signer.has_lost_registration(log.get_head()).then_some(Deficit::MissingRegisteredKey),
+            (context.pending_roster_epochs.contains(&log.get_head().log.0)
+                && log.get_roster().is_none()
+                && current.own_index.is_some()
+                && log.get_running().is_none_or(|running| running.open.header.kind == CeremonyKind::Refresh))
+            .then_some(Deficit::UnreadRoster),
             (!self.has_settled_heights).then_some(Deficit::OpenInstances),
             // A receiver may have acknowledged a dealing, and a leaver may have endorsed the Activate.
             log.get_running()
@@ -239,11 +244,6 @@ impl Restoration {
             (state != State::Retired && self.may_have_registered(replica))
                 .then_some(Deficit::OpenRegistration),
             (self.has_settled_heights && !self.has_settled_votes).then_some(Deficit::UnseenVotes),
-            (context.pending_roster_epochs.contains(&log.get_head().log.0)
-                && log.get_roster().is_none()
-                && current.own_index.is_some()
-                && log.get_running().is_none_or(|running| running.open.header.kind == CeremonyKind::Refresh))
-            .then_some(Deficit::UnreadRoster),
         ];
         let deficits: Vec<Deficit> = deficits.into_iter().flatten().collect();
         // Any later roster may name an identity whose initial key it has lost, which nothing here need show.
