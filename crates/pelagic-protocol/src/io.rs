@@ -63,6 +63,8 @@ pub enum Input {
     },
     /// Every [`JournalWrite`] up to this sequence number is durable.
     Persisted(u64),
+    /// The next [`JournalWrite`] may start before [`Input::Persisted`] has reported this sequence number. It is optional.
+    JournalWritten(u64),
     /// The result of [`Job::run`].
     JobCompleted(JobOutput),
     /// An encoded, unverified final certificate from a relay.
@@ -95,7 +97,8 @@ pub enum Effect {
         /// The encoded `Message`.
         payload: Arc<[u8]>,
     },
-    /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes the answer.
+    /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes that answer or
+    /// [`Input::JournalWritten`].
     WriteJournal(JournalWrite),
     /// Runs the job at low priority, then answers with [`Input::JobCompleted`].
     /// The jobs of one [`Job::get_queue`] run one at a time, in order.

@@ -7,8 +7,15 @@ use parking_lot::Mutex;
 use pelagic_protocol::JournalWrite;
 
 use crate::NodeError;
-use crate::storage::{DataDirectory, Journal};
+use crate::storage::{DataDirectory, Journal, PositionSync};
 use crate::telemetry::metrics::Metrics;
+
+/// A durable write.
+pub(crate) struct Commit {
+    pub(crate) sequence: u64,
+    /// What must still precede its signatures, if the disk is slow.
+    pub(crate) position_sync: Option<PositionSync>,
+}
 
 pub(crate) struct Committer {
     journal: Mutex<Journal>,
@@ -21,15 +28,15 @@ impl Committer {
         Self { journal: Mutex::new(journal), directory, metrics }
     }
 
-    /// Makes `write` durable, and returns its sequence number.
-    pub(crate) fn commit_write(&self, write: &JournalWrite) -> Result<u64, NodeError> {
+    /// Makes `write` durable.
+    pub(crate) fn commit_write(&self, write: &JournalWrite) -> Result<Commit, NodeError> {
         let start = Instant::now();
         if write.sync_history {
             self.sync_history()?;
         }
-        self.journal.lock().commit_records(&write.records, write.replace)?;
+        let position_sync = self.journal.lock().commit_records(&write.records, write.replace)?;
         self.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
-        Ok(write.sequence)
+        Ok(Commit { sequence: write.sequence, position_sync })
     }
 
     pub(crate) fn repair_journal(&self) -> Result<(), NodeError> {

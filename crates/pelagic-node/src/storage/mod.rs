@@ -38,7 +38,7 @@ pub use self::anchors::select_anchor;
 pub(crate) use self::blobs::BlobDirectory;
 pub(crate) use self::format::Owner;
 use self::format::{Format, get_format_path};
-pub(crate) use self::journal::Journal;
+pub(crate) use self::journal::{Journal, PositionSync};
 use self::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_file};
 pub use self::stopped_node::StoppedNode;
 pub(crate) use self::upgrade_record::UpgradeRecord;

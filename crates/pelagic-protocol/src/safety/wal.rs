@@ -12,6 +12,8 @@ pub(super) struct WriteAheadLog {
     records: Vec<Vec<u8>>,
     sync_history: bool,
     issued_sequence: u64,
+    /// The last write that the next one need not wait for.
+    written_sequence: u64,
     persisted_sequence: u64,
     /// Bytes appended since the journal was last replaced.
     appended_size: usize,
@@ -64,6 +66,11 @@ impl WriteAheadLog {
         self.persisted_sequence = self.persisted_sequence.max(sequence);
     }
 
+    /// Allows the next write, and releases no message.
+    pub fn handle_written(&mut self, sequence: u64) {
+        self.written_sequence = sequence;
+    }
+
     /// Returns whether [`Self::take_replacement`] is possible, and `size_limit` bytes have been appended.
     pub fn should_compact(&self, size_limit: usize) -> bool {
         self.is_idle() && self.appended_size >= size_limit
@@ -85,7 +92,7 @@ impl WriteAheadLog {
     }
 
     fn is_idle(&self) -> bool {
-        self.issued_sequence == self.persisted_sequence
+        self.issued_sequence == self.persisted_sequence.max(self.written_sequence)
     }
 
     fn has_unwritten_state(&self) -> bool {

@@ -24,6 +24,8 @@ use crate::support::{PortBlock, TIMEOUT, wait_until};
 const CERTIFICATE_SIZE: usize = compute_final_size(4);
 const RECORD_SIZE: usize = CERTIFICATE_SIZE + size_of::<u32>();
 const FINAL_HEIGHT: u64 = 5;
+/// That of `slow_sync.c`.
+const SYNC_DURATION: Duration = Duration::from_secs(4);
 const AUDIT: &str = "audit --data-directory validator-0/data";
 
 fn start_network() -> Network {
@@ -85,9 +87,31 @@ fn transient_read_error_on_every_validator_loses_no_height() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn each_signature_waits_for_the_end_position_on_a_slow_disk() {
+    let mut network = start_network();
+    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
+    network.kill_nodes([3]);
+    network.finalize_height(FINAL_HEIGHT + 1);
+    fs::write(&trigger_path, "").unwrap();
+    let start = Instant::now();
+    network.submit_block(&derive_main_block(FINAL_HEIGHT + 2));
+    // The vote, the signature and the receipt take two syncs each.
+    while start.elapsed() < 5 * SYNC_DURATION {
+        let status = network.nodes[1].wait_for_status("answers", TIMEOUT, |_| true);
+        let duration = start.elapsed();
+        assert!(
+            status["final_height"] != FINAL_HEIGHT + 2 || duration >= 6 * SYNC_DURATION,
+            "J3: final after {duration:?}"
+        );
+        std::thread::sleep(SYNC_DURATION / 20);
+    }
+    fs::remove_file(&trigger_path).unwrap();
+    network.finalize_height(FINAL_HEIGHT + 2);
+}
+
+#[test]
 fn journal_commit_and_history_read_each_wait_for_one_sync() {
-    // That of `slow_sync.c`.
-    const SYNC_DURATION: Duration = Duration::from_secs(4);
     let mut network = start_network();
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
     // Only a reader syncs the last of these heights.

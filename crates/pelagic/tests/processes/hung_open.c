@@ -29,9 +29,9 @@ int open64(const char *path, int flags, ...) {
     return (int)syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 
-// No read returns while the working directory has the file `hang-reads`.
+// No read returns while the working directory has the file `hang-reads`, or the link has that target.
 ssize_t pread64(int descriptor, void *buffer, size_t size, off64_t offset) {
-    while (access("hang-reads", F_OK) == 0) {
+    while (access("hang-reads", F_OK) == 0 || is_hung("hang-reads")) {
         usleep(POLL_INTERVAL_MICROSECONDS);
     }
     return syscall(SYS_pread64, descriptor, buffer, size, offset);

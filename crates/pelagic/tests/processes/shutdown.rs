@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::durability::restart_with_library;
-use crate::support::network::Network;
+use crate::support::network::{Network, derive_main_block};
 use crate::support::node::fetch_json;
 use crate::support::process::{Process, send_signal};
 use crate::support::{PortBlock, TIMEOUT, wait_until};
@@ -47,4 +47,22 @@ fn relay_stops_while_the_read_of_a_request_hangs() {
     assert_eq!(status["problems"][0]["code"], "disk_stalled");
     send_signal(relay.get_pid(), Signal::TERM);
     assert!(relay.wait_for_exit().success());
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn validator_stops_while_a_read_of_its_protocol_thread_hangs() {
+    let mut network = Network::start(4);
+    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_open.c");
+    network.finalize_height(2);
+    std::os::unix::fs::symlink("hang-reads", &trigger_path).unwrap();
+    // Storing the certificate reads the other records of its block.
+    network.nodes[1..4].iter().for_each(|node| node.submit_block(&derive_main_block(3)));
+    let process = network.processes[0].as_mut().unwrap();
+    process.wait_for_output("unresponsive");
+    send_signal(process.get_pid(), Signal::TERM);
+    assert!(process.wait_for_exit().success());
+    std::fs::remove_file(trigger_path).unwrap();
+    network.start_nodes([0]);
+    network.fetch_chain(0, 3);
 }

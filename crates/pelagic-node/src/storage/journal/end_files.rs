@@ -1,8 +1,8 @@
 //! The files `journal-copy-0` and `journal-copy-1`. Each holds an end position in its first block, and then a commit's copy.
 //!
 //! Commits alternate between them. A commit syncs its copy in one file, while the caller syncs the journal itself, and
-//! then writes its end position to the other file, and syncs that too. On a slow disk, where a second `fsync` would make
-//! finality fall behind, it leaves that sync to the next commit.
+//! then writes its end position to the other file, and syncs that too. On a slow disk, two syncs in sequence would make
+//! finality fall behind, so the caller runs that [`PositionSync`] beside the next commit.
 //!
 //! `journal-end` repeats the newest position through the page cache, and is never synced. It is the only one that the
 //! first builds of data directory version 4 write and read.
@@ -22,16 +22,31 @@ use crate::files::{BLOCK_SIZE, FileError, IoContext, allow_missing, check_link, 
 pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
 pub(super) const POSITION_FILE: &str = "journal-end";
 
-/// A commit whose first syncs take this long does not wait for that of its end position.
+/// After a commit whose first syncs take this long, the next one does not wait for the sync of its end position.
 /// Finality keeps its 2 s with commits of twice this duration (`journal/journal-copies.md`).
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
-/// Longer than the pause between 500 ms rounds, so that a running chain on a slow disk needs no third sync.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 type EndFile = Arc<(PathBuf, File)>;
 
+/// The sync of an end position. No signature may depend on a commit up to that position before it has run (J3).
+#[derive(Clone, Debug)]
+pub(crate) struct PositionSync {
+    file: EndFile,
+    sync: fn(&File) -> std::io::Result<()>,
+}
+
+impl PositionSync {
+    pub(crate) fn sync_position(&self) -> Result<(), FileError> {
+        sync_file(&self.file.1, &self.file.0, self.sync)
+    }
+}
+
 pub(super) struct EndFiles {
     files: [EndFile; 2],
+    /// Other handles of `files`, since the kernel reports a failed write-back only once to each handle.
+    position_handles: [EndFile; 2],
+    /// The sync that the last commit has left to its caller.
+    pub(super) pending_sync: Option<PositionSync>,
     position_file: EndFile,
     /// The file that receives the next copy.
     copy_index: usize,
@@ -98,6 +113,8 @@ impl EndFiles {
             write_durably(&file, &content, 0).map(|()| Arc::new(file))
         };
         let files = [open_file(END_FILES[0], BLOCK_SIZE)?, open_file(END_FILES[1], 2 * BLOCK_SIZE)?];
+        let open_handle = |name| open_for_writing(directory.join(name)).map(Arc::new);
+        let position_handles = [open_handle(END_FILES[0])?, open_handle(END_FILES[1])?];
         let path = directory.join(POSITION_FILE);
         let file = File::options()
             .write(true)
@@ -117,6 +134,8 @@ impl EndFiles {
             .add_context("start the thread that writes", &files[0].0)?;
         Ok(Self {
             files,
+            position_handles,
+            pending_sync: None,
             position_file,
             copy_index: 0,
             measure_duration: Instant::elapsed,
@@ -142,8 +161,10 @@ impl EndFiles {
         [&*self.files[self.copy_index], &*self.position_file]
             .into_iter()
             .try_for_each(|(path, file)| write_blocks(file, &position, 0).add_context("write", path))?;
-        let (path, file) = &*self.files[self.copy_index];
-        if is_slow { Ok(()) } else { sync_file(file, path, self.sync_position) }
+        let sync =
+            PositionSync { file: self.position_handles[self.copy_index].clone(), sync: self.sync_position };
+        self.pending_sync = if is_slow { Some(sync) } else { sync.sync_position().map(|()| None)? };
+        Ok(())
     }
 
     /// Returns whether each file still has its name.
@@ -152,26 +173,13 @@ impl EndFiles {
     }
 }
 
-/// Syncs each requested copy into its file. Without a request for [`IDLE_TIMEOUT`], it syncs the last end position.
+/// Syncs each requested copy into its file.
 fn serve_requests(
     files: &[EndFile; 2],
     copies: &mpsc::Receiver<(usize, Vec<u8>)>,
     results: &mpsc::Sender<Result<(), FileError>>,
 ) {
-    let (mut unsynced_index, mut idle_result) = (None::<usize>, Ok(()));
-    loop {
-        match copies.recv_timeout(IDLE_TIMEOUT) {
-            Ok((index, copy)) => {
-                let result = std::mem::replace(&mut idle_result, Ok(()));
-                let _ = results.send(result.and_then(|()| write_durably(&files[index], &copy, BLOCK_SIZE)));
-                unsynced_index = Some(index ^ 1);
-            }
-            Err(mpsc::RecvTimeoutError::Timeout) => {
-                if let Some((path, file)) = unsynced_index.take().map(|index| &*files[index]) {
-                    idle_result = sync_file(file, path, File::sync_data);
-                }
-            }
-            Err(mpsc::RecvTimeoutError::Disconnected) => return,
-        }
+    for (index, copy) in copies {
+        let _ = results.send(write_durably(&files[index], &copy, BLOCK_SIZE));
     }
 }

@@ -328,7 +328,13 @@ fn restores_a_damaged_commit_after_a_power_loss_during_the_next() {
 }
 
 /// Returns whether damage to both copies of a commit is reported after a power loss that directly follows it.
-fn is_double_damage_reported(measure_duration: MeasureDuration, replace: bool, commit_count: usize) -> bool {
+/// With `awaits_position`, it follows the commit's [`PositionSync`] too.
+fn is_double_damage_reported(
+    measure_duration: MeasureDuration,
+    awaits_position: bool,
+    replace: bool,
+    commit_count: usize,
+) -> bool {
     thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = RefCell::default());
     let (directory, mut journal) = create_journal(&COMMITS[..commit_count]);
     journal.end_files.measure_duration = measure_duration;
@@ -338,6 +344,10 @@ fn is_double_damage_reported(measure_duration: MeasureDuration, replace: bool, c
     let end_files = read_end_files(&directory);
     let [original, copy, (position_path, _)] =
         commit_and_locate_parts(&directory, &mut journal, b"last", replace);
+    if awaits_position {
+        // An empty commit must not overtake it.
+        journal.commit_records(&[], false).unwrap().unwrap().sync_position().unwrap();
+    }
     let is_synced = SYNCED_INODES.take().contains(&fs::metadata(&position_path).unwrap().ino());
     let durable_files = if is_synced { read_end_files(&directory) } else { end_files };
     restore_files(&Vec::from_iter(durable_files.into_iter().filter(|(path, _)| *path == position_path)));
@@ -348,15 +358,29 @@ fn is_double_damage_reported(measure_duration: MeasureDuration, replace: bool, c
 #[test]
 fn reports_damage_to_both_copies_after_a_power_loss_on_a_fast_disk() {
     for (replace, _, commit_count) in iterate_cases(1) {
-        assert!(is_double_damage_reported(FAST_DISK, replace, commit_count), "{replace}, {commit_count}");
+        assert!(
+            is_double_damage_reported(FAST_DISK, false, replace, commit_count),
+            "{replace}, {commit_count}"
+        );
     }
 }
 
 #[test]
+fn reports_damage_to_both_copies_after_the_position_sync_of_a_slow_disk() {
+    for (replace, _, commit_count) in iterate_cases(1) {
+        assert!(
+            is_double_damage_reported(SLOW_DISK, true, replace, commit_count),
+            "{replace}, {commit_count}"
+        );
+    }
+}
+
+/// Expected to fail: the reply to a submitted block does not await the [`PositionSync`].
+#[test]
 #[should_panic(expected = "known issue")]
 fn reports_damage_to_both_copies_after_a_power_loss_on_a_slow_disk() {
     assert!(
-        is_double_damage_reported(SLOW_DISK, false, COMMITS.len()),
+        is_double_damage_reported(SLOW_DISK, false, false, COMMITS.len()),
         "known issue: the commit passes for a torn one"
     );
 }
