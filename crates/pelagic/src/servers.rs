@@ -1,6 +1,8 @@
 //! `pelagic node` and `pelagic relay`.
 
 use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
@@ -12,6 +14,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::UsageContext;
 use crate::runtime::{listen_for_shutdown, run_future};
+
+/// How long a node may take to stop after SIGTERM or SIGINT.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+const STOP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -36,6 +42,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
+    thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
     // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let result =
@@ -47,6 +54,18 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         tracing::info!(upgrade_height = height, binary = %binary.display(), "switching to upgrade_binary");
     }
     Ok(result?)
+}
+
+/// Ends the process if a hung disk keeps the node from stopping. That loses nothing, like any crash.
+fn exit_after_stop_timeout() {
+    while !pelagic_node::is_stop_requested() {
+        thread::sleep(STOP_POLL_INTERVAL);
+    }
+    thread::sleep(STOP_TIMEOUT);
+    tracing::warn!(timeout = ?STOP_TIMEOUT, "the node has not stopped; exiting anyway. Check the disk");
+    // Another thread writes the log.
+    thread::sleep(STOP_POLL_INTERVAL);
+    std::process::exit(0);
 }
 
 pub fn run_relay(arguments: RelayArguments) -> Result<()> {
