@@ -14,3 +14,7 @@ They emulate syncs of 99 ms; the first used to replace the threshold, and so pas
 `reports_damage_to_both_copies_after_a_power_loss_on_a_slow_disk` is expected to fail.
 
 **Cost.** Three syncs per commit instead of two, and twice the wait.
+
+**Slow disks, later.** Every signature now waits for the end position on any disk, while the next commit runs beside that sync
+([the numbers](journal-copies.md#waiting-twice-on-a-slow-disk)). `each_signature_waits_for_the_end_position_on_a_slow_disk` failed without it:
+a height was final after three syncs. The reply to a submitted block still does not wait, which the expected failure now stands for.

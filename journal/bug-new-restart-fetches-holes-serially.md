@@ -1,4 +1,4 @@
-# After a restart, holes of the newest epoch are fetched one page at a time (open)
+# After a restart, holes of the newest epoch are fetched one page at a time
 
 **Found by** a model testing the concurrent repair of 753ec6a, on real processes.
 
@@ -8,10 +8,12 @@ their repair. Finality stops for 6.5 s in two runs of two, for 14.0 s on af20bb4
 **Cause.** A start lowers the final height below the lowest hole. `plan_repair` sees only holes below the final height, and
 `fetch_missing` requests one page at a time.
 
-**No fix was built.** By reading, concurrent requests alone gain nothing: the ledger drops a final certificate that is more than 32
-heights above the final height, unless it is the highest. A fix must retain or store those certificates, or keep the final height above
-the holes at a start. Either changes the state behind L1, L2 and S6, and no time was left to test that.
+**Fix.** The ledger lists the heights that it needs to pass the stored ones, and keeps their certificates until it reaches them. They are
+requested with the pages of a repair. The same case now takes 1.3 s.
 
-**Tests.** `twenty_distant_holes_are_repaired_in_four_round_trips_after_a_restart` is expected to fail: it reaches height 698 of 3,000.
-The controls have one hole (`one_hole_is_repaired_in_four_round_trips_after_a_restart`), or 20 holes and no restart
-(`holes_of_the_newest_epoch_are_repaired_in_four_round_trips_at_the_minimum_rate`).
+Keeping the final height above the holes was rejected: after a power loss a hole may exist on every disk, and the start would drop the
+journaled certificates whose receipts must be signed again.
+
+**Test.** `twenty_distant_holes_are_repaired_in_four_round_trips_after_a_restart`, which reached height 698 of 3,000.
+
+**Cost.** Up to about 1,000 more certificates in memory during such a repair.

@@ -28,7 +28,7 @@ Signing despite the holes would weaken S6.
 **Cost.** A repair adds up to 512 certificates in flight, or 64 on a congested link. The scrub passes damaged regions four times slower.
 
 **Still open.** The delay grows with the damage: one round trip per 32 distant holes, or per 512 heights. After a restart or a
-reopening, known holes lie above the final height, and are still [fetched one page at a time](bug-new-restart-fetches-holes-serially.md).
+reopening, known holes lie above the final height, and are [fetched the same way](bug-new-restart-fetches-holes-serially.md).
 
 **Tests.** `holes_of_the_newest_epoch_are_repaired_in_four_round_trips_at_the_minimum_rate` and
 `scrub_pauses_for_the_repair_of_a_corrupt_record`. `thousand_distant_holes_are_repaired_in_four_round_trips` is expected to fail.

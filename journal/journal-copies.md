@@ -92,3 +92,22 @@ new one with less optimization.
 | 200 ms | 1,180 and 1,560 ms | 1,193 and 1,645 ms | open |
 
 By the limit above, the last row has to choose between the gap and the 2 s. `PelagicFsyncSlow` fires on a disk that is that slow.
+
+## Waiting twice on a slow disk
+
+The first table rejected overlapping by calculation. Built, it costs less than that suggested. After a slow first round, the driver reports
+`Input::JournalWritten`, which lets the next commit start, and syncs the end position on another thread and handle. Only then does
+`Input::Persisted` release the signatures. The same testbed, with test builds on four shared cores; one run per cell, as p50 and p99 in ms:
+
+| delay per sync | no second wait | signatures and block replies wait | **only signatures wait** |
+| --- | --- | --- | --- |
+| 110 ms | | 865 and 969 | |
+| 150 ms | | 1,116 and 1,452 | |
+| 175 ms | | 1,716 and 1,931 | |
+| 200 ms | 1,187 and 1,621 | 2,125 and 2,985 | 1,764 and 2,154 |
+| 250 ms | 1,788 and 2,521 | | |
+
+With two waits, a reply can take longer than a round, so a chain node that submits one block at a time falls behind. The last column was chosen:
+a forgotten vote or lock can make a correct member sign twice, whereas a forgotten block is only submitted again.
+
+**Cost.** A quorum keeps the 2 s with syncs of up to about 185 ms instead of 220 ms, by interpolation.
