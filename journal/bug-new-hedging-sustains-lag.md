@@ -40,3 +40,6 @@ are 5% of the traffic. With 400 members they would send four times as many polls
 | --- | --- | --- | --- | --- | --- |
 | before | 601 | 24 | 1,550 | 331 | 7 |
 | after | 602 | 22 | 1,547 | 371 | 17 |
+
+Overload seeds 0 to 1,999 pass with both. With 49 processes on 4 cores and a tmpfs, a burst of 30 blocks took 871 to 1,114 ms at 68c4377,
+and 760 to 889 ms at c46e9f7. That is three alternating runs each, on a busy machine, and none had a variant.
