@@ -29,4 +29,8 @@ same in both cases, so no rule is right in both, and the present one errs toward
 | `keygen` signs "no staker" by default | A member's identity is also valid without its signed fields |
 | `ExampleStaking` refuses them | Changes no deployed contract, and breaks every program that registers a default identity |
 
+One rule was then built: the first account to register such keys owns them. The expected failure passed, and so did all 42 other tests of the election.
+But a stranger that registered first and withdrew voided the owner's stake, so it was undone. "keeps a member without a staker whose copier ..." now guards
+that case. Its registrations differ from the expected failure's only in the accounts' names.
+
 "counts no other account's copy after the owner of keys without a staker has left" shows it, as an expected failure.

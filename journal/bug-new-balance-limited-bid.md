@@ -25,3 +25,13 @@
 - **Cost.** A poor account reaches its priority limit after fewer timeouts. With an explicit limit, it needs funds or a new block for its last bid.
 - **Open.** If producers require exactly an explicit limit, a poor account must offer it. If they require more, that same bid stays pending, and no replacement
   is within the limit. Nothing tells the two apart before the offer. The bid is stuck if the base fee passes it before the requirement falls. The test is an expected failure.
+
+## Two more attempts at the open case
+
+| Attempt | Result |
+| --- | --- |
+| Under an explicit limit, never lower the last bid to the balance | The expected failure passes, and two tests fail: a poor account then relays nothing on a chain that requires exactly its limit |
+| Lower it only while the suggested priority fee is within the limit | The expected failure still fails, since a suggestion need not show the requirement. By reasoning, it also stalls that poor account wherever the suggestion exceeds the chain's minimum |
+
+Each trades a stall on a chain that the limit already excludes for one on a chain that it allows. Any replacement, even an empty transfer, must offer 110% of the
+explicit limit, which would break the promise that fees stay within it.

@@ -33,9 +33,11 @@ export class Operator {
   readonly #port: number;
 
   /** It uses `port` and the next two. */
-  constructor(scope: Scope, directory: string, port: number) {
+  constructor(scope: Scope, directory: string, port: number, keygenOptions: Options = {}) {
     [this.#scope, this.#directory, this.#port] = [scope, directory, port];
-    this.identity = JSON.parse(runPelagic("keygen", { directory, address: this.#getAddress(0) }));
+    this.identity = JSON.parse(
+      runPelagic("keygen", { directory, address: this.#getAddress(0), ...keygenOptions }),
+    );
     this.client = new ValidatorClient({
       clientUrl: new Endpoint(`http://${this.#getAddress(1)}`),
       chainUrl: new Endpoint(`http://${this.#getAddress(2)}`),
