@@ -8,7 +8,7 @@
 - **Fix.** The adapter ignores registrations that precede the new members'. For every chain node, validators refuse a joiner's identity that names
   no chain and is older than the genesis. [former-network-identities.md](former-network-identities.md) has both rules and the alternatives.
 - **Result.** No former key was seated in either run of the tester's script.
-- **Tests.** `ethereum/live-test/recovery.test.ts`; "seats no registration of a former network ..." and the next three, in
-  `ethereum/test/roster-submitter.test.ts`; `joiner_without_a_chain_must_be_as_new_as_all_but_f_genesis_members`.
-- **Cost.** On a chain whose `first_height` exceeds 1, a joiner whose keys are older than the genesis signs again. One that registered before late genesis
-  members registers again. The adapter also checks withdrawn registrations without a staker, at one request each.
+- **Tests.** `ethereum/live-test/recovery.test.ts`; "seats no registration of a former network ..." and the next four, in
+  `ethereum/test/roster-submitter.test.ts`; `joiner_without_a_chain_must_be_as_new_as_f_plus_1_genesis_members`.
+- **Cost.** On a chain whose `first_height` exceeds 1, a joiner whose keys are older than the genesis signs again. So does one that registered before late genesis
+  members. The adapter also checks withdrawn registrations without a staker, at one request each.

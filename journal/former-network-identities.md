@@ -11,12 +11,21 @@ Two facts separate the networks, and each is known to only one program.
 
 | Program | Fact | Rule | Does not cover |
 | --- | --- | --- | --- |
-| Validator | The new keys are younger | `keygen` signs the time as the first `sequence` too. With `first_height` above 1, the chain API refuses a joiner that names no chain and is older than all but `f` genesis members | An owner who signed a future time; new keys of which over `f` come from an earlier `keygen` |
-| Adapter | The new members register later | If other keys were registered below `first_height`, and `f + 1` genesis members were not, a joiner that names no chain counts only after `f + 1` of them | Other chain nodes; a recovery whose members registered before the last height |
+| Validator | The new keys are younger | `keygen` signs the time as the first `sequence` too. With `first_height` above 1, the chain API refuses a joiner that names no chain and is older than `f + 1` genesis members | An owner who signed a future time; a genesis with a quorum of old keys, or of keys from an earlier `keygen` |
+| Adapter | The new members register later | If four other validators were registered below `first_height`, and a quorum of genesis members was not, a joiner that names no chain counts only after that quorum | Other chain nodes; a quorum that registered before the last height; a former network with under four stakers |
 
-`f` members can move neither bound. The adapter's rule also keeps a minimum stake from taking 40 seats per epoch of the outage, in which the new members have none.
+`f` members can disable neither rule, and neither applies to a released chain, whose genesis has version 1. The adapter's rule also keeps a minimum stake from taking 40 seats per epoch of the outage, in which the new members have none.
 The validator's rule applies where a chain node submits, and not where a peer's entry is checked, so builds with and without it accept the same log.
 No file or message changes its format. Whoever holds an old key can still sign and stake again, exactly as with a new key.
+
+## The first thresholds were wrong
+
+A model testing the fix found one mistake in each direction.
+
+| First version | Result | Now |
+| --- | --- | --- |
+| One early registration showed a former network | With genesis members that never stake, no joiner of the documented procedure was seated in four epochs, in 3 of 3 runs. The log advised registering again, which did not help | It takes four, and the log says to sign with the genesis file. A first network with four early candidates and no genesis stake still looks like a recovery, so its joiners must do that |
+| `f + 1` old or early genesis members showed a first network | A recovery that promoted three waiting candidates into a genesis of seven seated three expelled keys, in 2 of 2 | It takes a quorum |
 
 ## Options that were rejected
 

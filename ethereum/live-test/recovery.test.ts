@@ -15,12 +15,13 @@ const directory = createTemporaryDirectory(createFileScope());
 const olderIdentity = JSON.parse(runPelagic("keygen", { directory, address: "localhost:9" }));
 const nextSecondMs = Date.now() + 1000;
 await waitUntil("the next second", async () => Date.now() >= nextSecondMs);
-const network = await createNetwork(5);
+const network = await createNetwork(8);
 const [member, former] = [network.getOperator(0), network.getOperator(4)];
 const identities = MEMBERS.map((index) => network.getOperator(index).identity);
 
 test("the adapter seats no former network's registration, whatever its sequence", async () => {
-  await network.registerIdentity(former.identity, 100n);
+  for (const index of [4, 5, 6, 7])
+    await network.registerIdentity(network.getOperator(index).identity, 100n);
   await network.mineThrough(2);
   await network.startMembers(MEMBERS.length);
   await network.restartAdapters(MEMBERS);

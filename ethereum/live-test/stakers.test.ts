@@ -1,6 +1,6 @@
 /** Four members whose unused keys have signed several identities, none of which names a chain. */
 import assert from "node:assert/strict";
-import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Address } from "viem";
 import { createNetwork } from "../test-support/network.ts";
@@ -41,7 +41,8 @@ test("another staker neither keeps a leaver nor moves a member of the genesis", 
   );
   await registerIdentity(formerIdentity, 100n, otherAccount);
   await registerIdentity(trialIdentity, 100n, otherAccount);
-  copyFileSync(member.getPath("genesis.json"), joiner.getPath("genesis.json"));
+  await joiner.installNetworkFiles(member);
+  joiner.renewIdentity();
   joiner.startValidator([member]);
   await registerIdentity(joiner.identity, 5n);
 

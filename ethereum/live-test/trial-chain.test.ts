@@ -1,6 +1,6 @@
 /** Four members and a joiner, of whose unused keys some have signed another staker for a trial chain. */
 import assert from "node:assert/strict";
-import { copyFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Address } from "viem";
 import { createNetwork } from "../test-support/network.ts";
@@ -35,7 +35,7 @@ test("a trial chain's staker keeps no leaver, moves no joiner and evicts no memb
       }),
     );
   }
-  copyFileSync(member.getPath("genesis.json"), joiner.getPath("genesis.json"));
+  await joiner.installNetworkFiles(member);
   joiner.startValidator([member]);
   await registerIdentity(joiner.identity, 5n);
 

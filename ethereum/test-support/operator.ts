@@ -1,6 +1,6 @@
 /** One operator's validator and adapter, set up as the deployment guide describes. */
 import { execFileSync } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
@@ -55,6 +55,15 @@ export class Operator {
 
   getPath(name: string): string {
     return join(this.#directory, name);
+  }
+
+  /** Copies the genesis file and the anchor of `member`, once its genesis ceremony has finished. */
+  async installNetworkFiles(member: Operator): Promise<void> {
+    await member.waitForValidator("the anchor", async () =>
+      existsSync(member.getPath("anchor.json")),
+    );
+    for (const name of ["genesis.json", "anchor.json"])
+      copyFileSync(member.getPath(name), this.getPath(name));
   }
 
   startValidator(seeds: readonly Operator[] = []): void {

@@ -159,39 +159,54 @@ test("restores a correction after the validator has reported an older epoch", as
 });
 
 /** The first height is 1. Only these identities have a verdict on the genesis. */
-const FORMER = createIdentity(5, { genesis_index: null });
+const FORMER_ROWS = [10, 11, 12, 13].map(
+  (number): Row => [createIdentity(number, { genesis_index: null })],
+);
 const NEWCOMER = createIdentity(6, { genesis_index: null });
+const NEWCOMER_ROW: Row = [NEWCOMER, "0xaa", false, 1];
 
 function createGenesisRow(index: number, joinHeight = 1, fields: PublicIdentity = {}): Row {
   return [createIdentity(index, { genesis_index: index, ...fields }), "0xaa", false, joinHeight];
 }
 
 test("seats no registration of a former network, or of the outage that followed it", async (context) => {
-  const rows: Row[] = [[FORMER], [NEWCOMER, "0xaa", false, 1]];
+  const rows: Row[] = [...FORMER_ROWS, NEWCOMER_ROW];
   assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
-  // Neither a repetition nor another account's copy is a second genesis member.
+  // Neither a repetition nor another account's copy is a third genesis member.
   const others = [
-    createGenesisRow(0),
-    createGenesisRow(0),
-    createGenesisRow(1, 1, { staker: "0xbb" }),
+    ...[0, 1, 1].map((index) => createGenesisRow(index)),
+    createGenesisRow(2, 1, { staker: "0xbb" }),
   ];
   assert.deepEqual(await electRoster(context, ...rows, ...others), MEMBERS);
 });
 
-test("seats only a later registration once f + 1 genesis members have followed a former network", async (context) => {
+test("seats only a later registration once a quorum of the genesis, with f + 1 former candidates, has registered", async (context) => {
   const leaver: Row = [createGenesisRow(3)[0], "0xaa", true, 1];
-  const rows: Row[] = [[FORMER], createGenesisRow(0), leaver, [NEWCOMER, "0xaa", false, 1]];
+  const rows = [
+    createGenesisRow(0, 0),
+    createGenesisRow(1, 0),
+    ...FORMER_ROWS,
+    leaver,
+    NEWCOMER_ROW,
+  ];
   assert.deepEqual(await electRoster(context, ...rows), MEMBERS.with(3, NEWCOMER));
 });
 
 test("seats an identity that names this chain although no genesis member has registered", async (context) => {
   const joiner = { ...NEWCOMER, genesis_hash: "01" };
-  assert.deepEqual(await electRoster(context, [FORMER], [joiner]), MEMBERS.with(3, joiner));
+  assert.deepEqual(await electRoster(context, ...FORMER_ROWS, [joiner]), MEMBERS.with(3, joiner));
 });
 
-test("seats the earliest registration if f + 1 genesis members also precede the first height", async (context) => {
-  const rows: Row[] = [[NEWCOMER], createGenesisRow(0, 0), createGenesisRow(1, 0)];
-  assert.deepEqual(await electRoster(context, ...rows), MEMBERS.with(3, NEWCOMER));
+test("seats the earliest registration if a quorum of the genesis also precedes the first height", async (context) => {
+  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
+  const roster = await electRoster(context, [NEWCOMER], ...FORMER_ROWS, ...genesisRows);
+  assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
+});
+
+test("seats a joiner beside genesis members without stake if too few keys for a committee precede them", async (context) => {
+  const earlyRows = FORMER_ROWS.slice(1);
+  const roster = await electRoster(context, NEWCOMER_ROW, ...earlyRows, ...earlyRows);
+  assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
 });
 
 for (const verdict of [

@@ -23,7 +23,7 @@ const ADMISSION_CODES = [
 const FORMER_NETWORK_REFUSAL = {
   code: "former_network",
   message:
-    "it names no chain, and precedes the registrations of f + 1 genesis members; its owner registers again after them",
+    "it names no chain, and no quorum of genesis members has registered before it; if the keys are unused, their owner installs this chain's genesis file, runs `pelagic keygen --reuse-keys` and registers again",
 };
 
 /** The operators' agreement to ignore a registration in the rosters from `firstEpoch` on. */

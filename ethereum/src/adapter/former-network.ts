@@ -4,20 +4,24 @@
  * After a disaster recovery, `first_height` precedes the outage. The first snapshots then have the
  * former network's keys, whose owners need not deregister, and no stake of the new members.
  */
-import { computeFaultBudget } from "./election.ts";
+import { computeFaultBudget, computeFingerprint } from "./election.ts";
+import type { PublicIdentity } from "./validator-client.ts";
+
+const MIN_COMMITTEE_SIZE = 4;
 
 export interface RegistrationOrigin {
   readonly id: number;
+  readonly identity: PublicIdentity;
   readonly joinHeight: number;
-  /** The index of its keys in the genesis, or null. Validators of earlier builds do not report it. */
+  /** The index of its keys in the genesis, or null. Undefined for a validator or genesis of an earlier build. */
   readonly genesisIndex: number | null | undefined;
 }
 
 /**
  * Returns the lowest id that is not a former network's, which may be `Infinity`.
  *
- * If other keys were registered below `firstHeight`, and `f + 1` genesis members were not, this
- * network's registrations start once `f + 1` have registered.
+ * If enough other keys for a committee were registered below `firstHeight`, and a quorum of genesis
+ * members was not, this network's registrations start once that quorum has registered.
  */
 export function findFirstRegistrationId(
   origins: readonly RegistrationOrigin[],
@@ -25,12 +29,14 @@ export function findFirstRegistrationId(
   memberCount: number,
 ): number {
   const isEarly = ({ joinHeight }: RegistrationOrigin): boolean => joinHeight < firstHeight;
-  if (!origins.some((origin) => isEarly(origin) && origin.genesisIndex === null)) return 0;
+  const others = origins.filter((origin) => isEarly(origin) && origin.genesisIndex === null);
+  const fingerprints = new Set(others.map(({ identity }) => computeFingerprint(identity)));
+  if (fingerprints.size < MIN_COMMITTEE_SIZE) return 0;
+  const quorum = memberCount - computeFaultBudget(memberCount);
   const genesisIndices = new Set<number>();
   for (const origin of origins.toSorted((left, right) => left.id - right.id)) {
     if (typeof origin.genesisIndex === "number") genesisIndices.add(origin.genesisIndex);
-    if (genesisIndices.size > computeFaultBudget(memberCount))
-      return isEarly(origin) ? 0 : origin.id;
+    if (genesisIndices.size === quorum) return isEarly(origin) ? 0 : origin.id;
   }
   return Infinity;
 }

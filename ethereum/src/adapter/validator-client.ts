@@ -38,7 +38,7 @@ export type Verdict = {
 interface CandidateReport {
   readonly results: readonly Verdict[];
   readonly absent_indices: readonly number[];
-  readonly genesis_indices?: readonly (number | null)[];
+  readonly genesis_indices?: readonly (number | null)[] | null;
 }
 
 export interface Schedule {

@@ -27,8 +27,6 @@ pub(super) struct Chain {
     genesis_hash: Hash,
     /// `None` if `genesis_hash` omits the members' signed fields, in which validators' files can then differ.
     genesis_committee: Option<Arc<Committee>>,
-    /// Only the keys of these members are the same on every validator.
-    genesis_members: Arc<Committee>,
     /// A joiner's identity that names no chain and has a lower `sequence` is older than the genesis.
     min_sequence: u64,
 }
@@ -40,7 +38,6 @@ impl Chain {
         Self {
             genesis_hash: genesis.hash,
             genesis_committee: covers_signed_fields.then(|| genesis.committee.clone()),
-            genesis_members: genesis.committee.clone(),
             min_sequence: match covers_signed_fields && can_have_predecessor {
                 true => compute_min_sequence(&genesis.committee),
                 false => 0,
@@ -54,8 +51,7 @@ impl Chain {
         let min_sequence = self.min_sequence;
         match (identity.genesis_hash, identity.validity) {
             (None, Some(Validity { sequence, .. }))
-                if sequence < min_sequence
-                    && self.genesis_members.find_member(&identity.get_keys()).is_none() =>
+                if sequence < min_sequence && find_genesis_identity(self, identity).is_none() =>
             {
                 Err(IdentityError::PrecedesGenesis { sequence, min_sequence })
             }
@@ -64,11 +60,11 @@ impl Chain {
     }
 }
 
-/// Returns the lowest `sequence` of all but `f` members, who therefore cannot move it with wrong clocks.
+/// Returns the highest `sequence` that `f + 1` members reach. So `f` cannot raise it, and only a quorum can lower it.
 fn compute_min_sequence(committee: &Committee) -> u64 {
     let get_sequence = |member: &PublicIdentity| member.validity.map_or(0, |validity| validity.sequence);
     let mut sequences = Vec::from_iter(committee.get_members().iter().map(get_sequence));
-    *sequences.select_nth_unstable(committee.get_weak_quorum() - 1).1
+    *sequences.select_nth_unstable(usize::from(committee.get_size()) - committee.get_weak_quorum()).1
 }
 
 /// Returns the response to the request `body`. `sealed` are the identities of the epoch before `epoch`.
@@ -106,10 +102,14 @@ pub(super) fn check_candidates(
                 result["genesis_sequence"] = validity.sequence.into();
             }
         }
-        (result, chain.genesis_members.find_member(&identity.get_keys()))
+        (
+            result,
+            chain.genesis_committee.as_ref().and_then(|genesis| genesis.find_member(&identity.get_keys())),
+        )
     };
     let (results, genesis_indices): (Vec<Value>, Vec<Option<u16>>) =
         candidates.into_iter().map(describe_candidate).collect();
+    let genesis_indices = chain.genesis_committee.is_some().then_some(genesis_indices);
     Ok(
         json!({"epoch": epoch, "absent_indices": sealed.absent_indices, "genesis_indices": genesis_indices, "results": results}),
     )
@@ -189,24 +189,18 @@ mod tests {
     }
 
     fn create_chain(genesis_hash: Hash, committee: Arc<Committee>) -> Chain {
-        Chain {
-            genesis_hash,
-            genesis_committee: Some(committee.clone()),
-            genesis_members: committee,
-            min_sequence: 0,
-        }
+        Chain { genesis_hash, genesis_committee: Some(committee), min_sequence: 0 }
     }
 
     #[test]
-    fn joiner_without_a_chain_must_be_as_new_as_all_but_f_genesis_members() {
+    fn joiner_without_a_chain_must_be_as_new_as_f_plus_1_genesis_members() {
         let sign_at = |seed, sequence, genesis_hash| {
             let rng = &mut RandomGenerator::from_seed([seed; 32]);
             let keys = IdentityKeys::generate(rng);
             let unsigned = PublicIdentity { genesis_hash, ..create_identity(seed, 1) };
             sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
         };
-        let members =
-            [(1, 1), (2, 100), (3, 101), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
+        let members = [(1, 1), (2, 1), (3, 100), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
         for (first_height, expected) in [(1, None), (2, Some("stale_sequence"))] {
             let genesis = Genesis::new(GenesisFile {
                 version: 2,
@@ -281,6 +275,8 @@ mod tests {
         let sealed =
             SealedIdentities { committee: agreed.committee.clone(), table, absent_indices: Vec::new() };
         for genesis in [&agreed, &other] {
+            let response = check_candidates(&Chain::new(genesis), &sealed, 1, br#"{"candidates": []}"#);
+            assert_eq!(response.unwrap()["genesis_indices"], Value::Null);
             assert_eq!(
                 [&members[3], &with_other_staker].map(|candidate| check_identity(
                     &Chain::new(genesis),

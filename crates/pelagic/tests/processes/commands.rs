@@ -117,8 +117,8 @@ fn keygen_writes_new_keys_only_to_the_given_identity_file() {
     workspace.write_file("node.toml", r#"identity_file = "custom/keys.json""#);
     let command = "keygen --directory . --address a:1 --identity-file identity.json";
     workspace.expect_success(command);
-    let paths = ["identity.json", "custom/initial-key.json", "custom/keys.json"];
-    assert_eq!(paths.map(|path| workspace.join(path).exists()), [true, true, false]);
+    let paths = ["identity.json", "custom/initial-key.json", "custom/keys.json", "chain-token"];
+    assert_eq!(paths.map(|path| workspace.join(path).exists()), [true, true, false, true]);
     workspace.expect_failure(command, 1, "identity.json exists");
     fs::rename(workspace.join(paths[0]), workspace.join(paths[2])).unwrap();
     workspace.expect_failure(command, 1, "keys.json exists");
