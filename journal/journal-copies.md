@@ -103,7 +103,7 @@ The first table rejected overlapping by calculation. Built, it costs less than t
 | --- | --- | --- | --- |
 | 110 ms | | 865 and 969 | |
 | 150 ms | | 1,116 and 1,452 | |
-| 175 ms | | 1,716 and 1,931 | |
+| 175 ms | | 1,716 and 1,931 | 1,386 and 1,763 |
 | 200 ms | 1,187 and 1,621 | 2,125 and 2,985 | 1,764 and 2,154 |
 | 250 ms | 1,788 and 2,521 | | |
 

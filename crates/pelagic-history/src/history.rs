@@ -19,6 +19,7 @@ use crate::error::IoContext;
 use crate::records::{Caller, Certificates, RecordFile, list_record_files};
 use crate::recovery::Recovery;
 use crate::snapshot::{CompletionWriter, Snapshot, SnapshotWriter};
+use crate::window::CopyWindow;
 
 /// A sync writes a checkpoint once this many heights are outside the last one.
 const CHECKPOINT_INTERVAL: u64 = 8192;
@@ -51,6 +52,10 @@ struct Index {
     acknowledged: RangeInclusiveSet<u64>,
     /// Corrupt heights whose removal no completed sync has recorded. Their neighbors may have no second copy.
     discarded: RangeInclusiveSet<u64>,
+    /// It changes only under `write_lock`.
+    window: CopyWindow,
+    /// Whether `window` has gained heights whose copies no sync has stored.
+    has_moved_window: bool,
     snapshot_sequence: u64,
     heights_since_checkpoint: u64,
     corrupt_record_count: u64,
@@ -63,6 +68,11 @@ impl Index {
         self.heights_since_checkpoint += range.end() - range.start() + 1;
         self.stored.insert(range.clone());
         self.unsynced.insert(range);
+        self.limit_window();
+    }
+
+    fn limit_window(&mut self) {
+        self.window.limit_size(&self.stored);
     }
 }
 
@@ -88,6 +98,7 @@ impl History {
         let Recovery { records, digests, snapshot, scanned, .. } =
             Recovery::recover_files(directory, anchor, access)?;
         let mut index = Index {
+            window: CopyWindow::from_stored(&snapshot.durable),
             stored: snapshot.durable,
             acknowledged: snapshot.acknowledged,
             snapshot_sequence: snapshot.sequence,
@@ -138,10 +149,7 @@ impl History {
             let heights = run[0].body.height..=run[run.len() - 1].body.height;
             let gaps: Vec<_> = self.index.read().stored.gaps(&heights).collect();
             for gap in gaps {
-                if self.index.read().discarded.overlaps(&gap) {
-                    // H5
-                    self.sync_as(Caller::Writer)?;
-                }
+                self.store_copies(records, &gap)?;
                 let missing = run.iter().filter(|certificate| gap.contains(&certificate.body.height));
                 let missing = Vec::from_iter(missing.map(|certificate| certificate.encode()));
                 let is_written = records.write_records(*gap.start(), &missing)?;
@@ -151,8 +159,28 @@ impl History {
                     self.remove_corrupt_records(records, gap.clone(), &Certificates::new())?;
                 }
                 self.index.write().add_range(gap);
-                records.prune_copies(&self.index.read().stored);
+                let index = self.index.read();
+                records.prune_copies(&index.stored, &index.window);
             }
+        }
+        Ok(())
+    }
+
+    /// Syncs, unless the stored records in the blocks of `gap` have durable copies (H5). The caller holds `write_lock`.
+    fn store_copies(&self, records: &RecordFile, gap: &RangeInclusive<u64>) -> Result<(), HistoryError> {
+        // It rejects a height that has no block.
+        records.compute_offset(*gap.start())?;
+        let blocks = records.extend_to_blocks(gap.clone());
+        let mut index = self.index.write();
+        if index.stored.last().is_some_and(|highest| highest.end() > gap.end())
+            && !index.window.contains_heights(&blocks)
+        {
+            (index.window, index.has_moved_window) = (CopyWindow::from_center(&index.stored, &blocks), true);
+        }
+        if index.has_moved_window || index.discarded.overlaps(&blocks) {
+            drop(index);
+            self.sync_as(Caller::Writer)?;
+            self.index.write().has_moved_window = false;
         }
         Ok(())
     }
@@ -177,7 +205,7 @@ impl History {
         let has_discards = !self.index.read().discarded.is_empty();
         let checkpoint_guard = has_discards.then(|| self.checkpoint_lock.lock());
         let mut index = self.index.write();
-        if index.unsynced.is_empty() && index.discarded.is_empty() {
+        if index.unsynced.is_empty() && index.discarded.is_empty() && !index.has_moved_window {
             return Ok(());
         }
         let (covered_ranges, corrupt_record_count) = (index.unsynced.clone(), index.corrupt_record_count);
@@ -196,9 +224,10 @@ impl History {
         };
         let mut snapshot = Snapshot { acknowledged: index.acknowledged.clone(), ..completion.clone() };
         covered_ranges.iter().for_each(|range| snapshot.durable.remove(range.clone()));
+        let window = index.window.clone();
         drop(index);
         let result = monitor_access(|| {
-            self.sync_files(caller, &mut snapshot_writer, snapshot, &completion, has_discards)?;
+            self.sync_files(caller, &mut snapshot_writer, snapshot, &completion, &window, has_discards)?;
             if checkpoint_guard.is_some() {
                 write_checkpoint(&self.directory, &completion.durable)
             } else {
@@ -343,13 +372,14 @@ impl History {
         snapshot_writer: &mut SnapshotWriter,
         mut snapshot: Snapshot,
         completion: &Snapshot,
+        window: &CopyWindow,
         has_discards: bool,
     ) -> Result<(), HistoryError> {
         let (digests, records) =
             (self.get_digests()?, self.records.get().expect("heights imply a record file"));
         // Taken before the `fsync`, which does not cover one that is written meanwhile.
         snapshot.copies = records.get_deferred_records();
-        snapshot.copies.extend(records.read_boundaries(&completion.durable)?);
+        snapshot.copies.extend(records.read_boundaries(&completion.durable, window)?);
         std::thread::scope(|scope| {
             let snapshot_sync = std::thread::Builder::new()
                 .spawn_scoped(scope, || {

@@ -28,6 +28,7 @@ mod recovery;
 mod rounds;
 mod scrub;
 mod snapshot;
+mod window;
 
 pub use error::HistoryError;
 pub use history::History;

@@ -24,6 +24,7 @@ use self::copies::Copies;
 use crate::HistoryError;
 use crate::directory::{Access, open_file};
 use crate::error::IoContext;
+use crate::window::CopyWindow;
 
 const CHECKSUM_SIZE: usize = 4;
 /// The bytes of a certificate that hold its height.
@@ -182,25 +183,31 @@ impl RecordFile {
         Ok(certificates)
     }
 
-    /// Returns the certificates of `stored` that share a block with another height, whose insertion can tear them (H5).
+    /// Returns the certificates of `stored` that an insertion in `window`, or the write of a deferred record, can tear (H5).
     pub(crate) fn read_boundaries(
         &self,
         stored: &RangeInclusiveSet<u64>,
+        window: &CopyWindow,
     ) -> Result<Certificates, HistoryError> {
-        let certificates = self.read_certificates(self.list_boundaries(stored))?;
+        let certificates = self.read_certificates(self.list_boundaries(stored, window))?;
         self.add_copies(&certificates);
         Ok(certificates)
     }
 
-    fn list_boundaries(&self, stored: &RangeInclusiveSet<u64>) -> RangeInclusiveSet<u64> {
-        let mut ranges = Vec::new();
-        for (first, last) in stored.iter().cloned().map(RangeInclusive::into_inner) {
-            if first > self.first_height {
-                ranges.push(first..=last.min(*self.extend_to_blocks(first - 1..=first - 1).end()));
-            }
-            ranges.push(first.max(*self.extend_to_blocks(last + 1..=last + 1).start())..=last);
+    fn list_boundaries(
+        &self,
+        stored: &RangeInclusiveSet<u64>,
+        window: &CopyWindow,
+    ) -> RangeInclusiveSet<u64> {
+        let edges = window.iterate_edges(stored).filter(|height| *height >= self.first_height);
+        let deferred = self.copies.lock().deferred.clone();
+        let mut boundaries = RangeInclusiveSet::new();
+        for heights in edges.map(|height| height..=height).chain(deferred) {
+            let (first, last) = self.extend_to_blocks(heights).into_inner();
+            let ranges = stored.overlapping(first..=last);
+            boundaries.extend(ranges.map(|range| first.max(*range.start())..=last.min(*range.end())));
         }
-        ranges.into_iter().filter(|heights| !heights.is_empty()).collect()
+        boundaries
     }
 
     /// Returns the heights whose records share a block with one of `heights`.
@@ -294,7 +301,7 @@ impl RecordFile {
         self.certificate_size + CHECKSUM_SIZE
     }
 
-    fn compute_offset(&self, height: u64) -> Result<u64, HistoryError> {
+    pub(crate) fn compute_offset(&self, height: u64) -> Result<u64, HistoryError> {
         height
             .checked_sub(self.first_height)
             .and_then(|index| index.checked_mul(self.get_record_size() as u64))

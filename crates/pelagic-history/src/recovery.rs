@@ -12,6 +12,7 @@ use crate::digests::DigestFile;
 use crate::directory::{Access, bind_anchor};
 use crate::records::{Caller, Certificates, RecordFile};
 use crate::snapshot::Snapshot;
+use crate::window::CopyWindow;
 
 /// The most records that are held in memory at once.
 const BATCH_SIZE: usize = 16_384;
@@ -129,18 +130,19 @@ impl<'a> Recovery<'a> {
     /// Makes `stored` durable, with the copies that H5 requires before the next insertion.
     fn sync_records(&mut self, stored: RangeInclusiveSet<u64>) -> Result<(), HistoryError> {
         if let Some(records) = &self.records {
+            let window = CopyWindow::from_stored(&stored);
             // The previous process may have left these records in the page cache only. They are written again, because
             // after a failed `fsync`, Linux keeps the pages readable but marks them clean.
             let unsynced = self.scanned.iter().flat_map(|range| self.snapshot.durable.gaps(range));
             for batch in unsynced.flat_map(split_range) {
                 self.rewrite_records(records, &records.read_certificates([batch])?)?;
-                records.prune_copies(&stored);
+                records.prune_copies(&stored, &window);
             }
             // A killed process may have restored records without a sync. Their copies are dropped next.
             records.sync_data(Caller::Writer)?;
             self.snapshot.copies = records.get_deferred_records();
-            self.snapshot.copies.extend(records.read_boundaries(&stored)?);
-            records.prune_copies(&stored);
+            self.snapshot.copies.extend(records.read_boundaries(&stored, &window)?);
+            records.prune_copies(&stored, &window);
         }
         self.snapshot.sequence += 1;
         self.snapshot.acknowledged.extend(stored.iter().cloned());

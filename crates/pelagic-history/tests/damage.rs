@@ -293,3 +293,42 @@ fn power_loss_during_a_sync_makes_no_lost_height_count_as_damaged() {
     drop(history);
     fixture.assert_stored(&fixture.open_history(), 1..=20);
 }
+
+/// Stores and syncs `50 * gap_count` heights, of which one in 50 is missing.
+fn open_with_gaps(fixture: &Fixture, gap_count: u64) -> History {
+    let (history, mut certificates) =
+        (fixture.open_history(), fixture.chain.build_unsigned_range(1..=50 * gap_count));
+    certificates.retain(|certificate| certificate.body.height % 50 != 25);
+    history.insert(&certificates).unwrap();
+    history.sync().unwrap();
+    history
+}
+
+#[test]
+fn copies_in_a_snapshot_do_not_grow_with_the_number_of_gaps() {
+    let fixture = Fixture::new();
+    drop(open_with_gaps(&fixture, 1000));
+    drop(fixture.open_with_synced_heights(50_001..=50_001));
+    for index in 0..5 {
+        let size = fs::metadata(fixture.directory.path().join(format!("synced-{index}.bin"))).unwrap().len();
+        assert!(size < 1 << 20, "synced-{index}.bin has {size} bytes");
+    }
+}
+
+#[test]
+fn torn_insertion_among_many_gaps_loses_no_synced_height() {
+    for (height, is_reopened) in
+        [25, 7525, 14_975, 15_001].into_iter().flat_map(|height| [(height, false), (height, true)])
+    {
+        let fixture = Fixture::new();
+        let mut history = open_with_gaps(&fixture, 300);
+        if is_reopened {
+            drop(history);
+            history = fixture.open_history();
+        }
+        let expected = history.get_ranges();
+        fixture.tear_insertion(history, height);
+        let history = fixture.open_history();
+        expected.into_iter().for_each(|heights| fixture.assert_stored(&history, heights));
+    }
+}

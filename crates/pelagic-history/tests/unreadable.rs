@@ -161,3 +161,22 @@ fn unreadable_anchor_and_records_are_no_other_chain() {
     );
     fixture.assert_stored(&fixture.open_history(), 1..=20);
 }
+
+#[test]
+fn torn_write_of_a_deferred_record_loses_no_other_height() {
+    let Some(fixture) = Fixture::create_in_child() else { return };
+    let history = fixture.open_history();
+    fixture.store_heights(&history, 1..=60);
+    fixture.run_with_read_errors(|| {
+        assert_eq!(history.read_certificate(20).unwrap(), None);
+        fixture.store_heights(&history, 20..=20);
+    });
+    history.reread_missing_records().unwrap();
+    drop(history);
+    // A power loss destroys the block of height 20, which no sync has followed.
+    let path = fixture.directory.path().join("certificates-v1-305.bin");
+    let mut content = fs::read(&path).unwrap();
+    content[4096..8192].fill(0x5a);
+    fs::write(path, content).unwrap();
+    fixture.assert_stored(&fixture.open_history(), 1..=60);
+}

@@ -138,6 +138,7 @@ impl History {
             index.corrupt_record_count += heights.end() - heights.start() + 1;
             index.stored.remove(heights.clone());
             index.discarded.insert(heights);
+            index.limit_window();
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use rangemap::RangeInclusiveSet;
 use super::{Certificates, RecordFile};
 use crate::HistoryError;
 use crate::error::IoContext;
+use crate::window::CopyWindow;
 
 #[derive(Default)]
 pub(super) struct Copies {
@@ -30,9 +31,9 @@ impl RecordFile {
         }
     }
 
-    /// Drops the copies that no insertion beside the `stored` heights needs.
-    pub(crate) fn prune_copies(&self, stored: &RangeInclusiveSet<u64>) {
-        let boundaries = self.list_boundaries(stored);
+    /// Drops the copies that no insertion beside the `stored` heights of `window` needs.
+    pub(crate) fn prune_copies(&self, stored: &RangeInclusiveSet<u64>, window: &CopyWindow) {
+        let boundaries = self.list_boundaries(stored, window);
         let Copies { certificates, deferred } = &mut *self.copies.lock();
         certificates.retain(|height, _| boundaries.contains(height) || deferred.contains(height));
     }
