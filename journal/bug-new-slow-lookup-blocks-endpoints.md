@@ -10,7 +10,10 @@
 - **Result.** In the same scripts, 72 of 72 calls succeeded, and the relayer's lag was at most 12 heights.
 - **Tests.** `clients/typescript/test/lookup.test.ts`.
 - **Cost.** A name that recovers waits for the lookups of the other failing names.
-- **Open.** If two names stop resolving together, their first lookups hold both threads for one timeout of the resolver. That test is a `todo`.
+- **Two names.** Another tester made two names resolve in 4 s, and every call that needed a connection took that long. A lookup that is unanswered after 250 ms,
+  beside others, now also runs `getent ahosts`, which asks the same resolver without a thread. That costs at most one child process per name at a time.
+  Letting slow names take turns too was rejected, since two of 4 s would then exceed the request timeout.
+- **Open.** Without `getent`, as on macOS and Windows, that remains. If two names stop resolving together, their first lookups hold both threads for one timeout of the resolver. That test is a `todo`.
 - **Rejected.** `dns.Resolver` needs no thread, but ignores `/etc/hosts` and the search domains, so it can give another address than the system
   does. Using a name's last addresses can send credentials to a reassigned one. Worker threads share libuv's pool.
 

@@ -150,7 +150,8 @@ function listProblems({ state, problems = [] }: Status): Problem[] {
     return [{ code: "retired", message: "it has left the committee, and can be shut down" }];
   if (state === "stopping")
     return [{ code: "stopping", message: "it no longer follows the chain" }];
-  return [...problems];
+  // It only keeps a healthy joiner unready.
+  return problems.filter(({ code }) => code !== "joining");
 }
 
 /** Returns how many members a validator reaches, with itself if it is one. */

@@ -342,6 +342,14 @@ test("waits for the members while a proxy leaves a hung relay", async (context) 
   await waitForText(await server.openPage(context), "#members", "host-399");
 });
 
+test("reports no problem for a joiner that only awaits its handoff", async (context) => {
+  const problems = [{ code: "joining", message: "this joiner has no share yet" }];
+  const status = { state: "joining", member_index: null, problems };
+  const page = await new PageServer({ status }).openPage(context);
+  await waitForText(page, "#connection", "Live");
+  assert.equal(await page.isHidden("#notice"), true);
+});
+
 test("does not count a joiner among the members that it reaches", async (context) => {
   const status = { state: "joining", member_index: null, connected_peers: 266 };
   const page = await new PageServer({ ageMs: 60_000, status }).openPage(context);

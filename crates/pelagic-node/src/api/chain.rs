@@ -289,7 +289,7 @@ impl ChainApi {
             reply["final_block_height"] = final_height.into();
             reply["final_block_hash"] = json!(final_block_hash);
         } else {
-            self.chain_clock.observe_round(block.round, arrival);
+            self.chain_clock.observe_round(block.height, block.round, arrival);
         }
         Ok(reply)
     }

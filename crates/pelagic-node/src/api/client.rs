@@ -90,7 +90,10 @@ impl Host for ClientApiHost {
             status["max_block_interval_ms"] = json!(diagnosis.max_block_interval.as_millis());
         }
         status["round_interval_ms"] = json!(self.genesis.schedule.round_interval.as_millis());
-        if let Some(genesis_time_ms) = self.chain_clock.estimate_genesis_time_ms() {
+        if let Some(genesis_time_ms) = self
+            .chain_clock
+            .estimate_genesis_time_ms(status["final_height"].as_u64(), std::time::SystemTime::now())
+        {
             status["genesis_time_ms"] = genesis_time_ms.into();
         }
         status
