@@ -9,6 +9,7 @@ and 0 only after 55 s. One wipe in that time lost the group key.
 
 **Fix.** The margin counts only the peers with a Certification connection that have left no probe unanswered on both media. A cycle of probes
 takes 50 s at 400 members, so the first silent peer starts one of 4 s. By calculation, `k` of 400 failures are all noticed in about `50 / k + 11` s.
+In the same case with 31 processes, every margin was 0 after 10 s, in one run.
 
 | other option | why not |
 | --- | --- |

@@ -168,7 +168,8 @@ fn is_in_range(identity: &PublicIdentity, owner: &Node, log: &ControlLog) -> boo
 fn find_departure_epoch(node: &Node, log: &ControlLog) -> u64 {
     let is_listed = |committee: &Committee| committee.find_index(&node.get_peer()).is_some();
     let index = log.get_committees().windows(2).rposition(|pair| is_listed(&pair[0]) && !is_listed(&pair[1]));
-    index.map_or(0, |index| index as u64 + 1)
+    // The committee of the genesis log precedes that of epoch 0.
+    index.unwrap_or(0) as u64
 }
 
 /// Returns whether `identity` has made its owner a member, or has changed its address.
