@@ -6,3 +6,5 @@
 - **Fix.** Both hold as long as `f + 1` members have new keys. The procedure says that candidates create new keys too.
 - **Tests.** "seats only a later registration once a quorum ...", and `joiner_without_a_chain_must_be_as_new_as_f_plus_1_genesis_members`.
 - **Cost.** A joiner whose keys are older than a third of the genesis members', instead of two thirds, signs again.
+- **Open.** With a quorum of such members, the genesis and the registrations equal those of a first network with waiting candidates, who must be seated.
+  The test is an expected failure.

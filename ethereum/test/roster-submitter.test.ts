@@ -203,6 +203,13 @@ test("seats the earliest registration if a quorum of the genesis also precedes t
   assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
 });
 
+test("seats no former network's keys if its candidates are a quorum of the genesis", {
+  todo: "expected to fail: a first network with waiting candidates gives the same registrations",
+}, async (context) => {
+  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
+  assert.deepEqual(await electRoster(context, ...FORMER_ROWS, ...genesisRows), MEMBERS);
+});
+
 test("seats a joiner beside genesis members without stake if too few keys for a committee precede them", async (context) => {
   const earlyRows = FORMER_ROWS.slice(1);
   const roster = await electRoster(context, NEWCOMER_ROW, ...earlyRows, ...earlyRows);
