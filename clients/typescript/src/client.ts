@@ -290,7 +290,11 @@ export class PelagicClient {
     return this.#selectLatest(call, this.#freshness);
   }
 
-  async #selectLatest(call: Call, freshness: Freshness | undefined): Promise<FinalCertificate> {
+  async #selectLatest(
+    call: Call,
+    freshness: Freshness | undefined,
+    selectionCount = 1,
+  ): Promise<FinalCertificate> {
     const fetchAnswer = async (
       context: QueryContext,
       attempt = 1,
@@ -307,7 +311,9 @@ export class PelagicClient {
       const { gracePeriodMs } = this.#endpoints;
       return {
         rank: latest.height,
-        isConclusive: freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false,
+        // A second grace period could let the answer expire again.
+        isConclusive:
+          selectionCount > 1 || (freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false),
         verifyResult: async (isSuspect) => {
           if (isSuspect) await screenCertificate(this.anchor, latest);
           const verified = await verifySingle(this.anchor, latest);
@@ -321,7 +327,12 @@ export class PelagicClient {
     // This fails the call and not the endpoint: by a slow clock, a stale endpoint looks fresh.
     freshness?.requirePlausibleClock(this.#highestVerified);
     // A concurrent call may have returned a higher certificate in the meantime.
-    return this.#highestStored ?? certificate;
+    const highest = this.#highestStored ?? certificate;
+    const nowMs = Date.now();
+    if (freshness?.isTooOld(highest.round, nowMs) && selectionCount < MAX_LATEST_ATTEMPT_COUNT)
+      return this.#selectLatest(call, freshness, selectionCount + 1);
+    freshness?.requireFresh(highest, nowMs);
+    return highest;
   }
 
   /**

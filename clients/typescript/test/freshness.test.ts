@@ -204,3 +204,16 @@ test("fails with too_old if every answer expires during its request", async (con
   const { client } = await startClient(context, [delayAnswer], { freshness });
   await assert.rejects(client.getLatest(), { code: "too_old", message: /height 60 / });
 });
+
+test("asks again for an answer that has expired during the grace period", async (context) => {
+  let height = 5;
+  setClock(context, height, 2700);
+  const serveChain: Handler = (url, response) => {
+    createChainHandler(chain, height)(url, response);
+    if (height === 5) setTimeout(() => setClock(context, 20, 2700), 500);
+    height = 20;
+  };
+  const options = { freshness, gracePeriodMs: 2000 };
+  const { client } = await startClient(context, [serveChain, ignoreRequest], options);
+  assert.equal((await client.getLatest()).height, 20n);
+});

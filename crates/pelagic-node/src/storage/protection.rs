@@ -60,7 +60,8 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
 
 /// Makes the files durable that the next start needs, because the operator's tools do not sync them.
 fn sync_operator_files(config: &NodeConfig) {
-    let files = [&config.identity_file, &config.chain_token_file, &config.genesis_file, &config.anchor_file];
+    let [identity_path, token_path] = config.locate_credentials();
+    let files = [&identity_path, &token_path, &config.genesis_file, &config.anchor_file];
     let files = files.into_iter().chain(&config.source_file).filter(|path| path.is_file());
     for path in BTreeSet::from_iter(files.flat_map(|path| [path, get_parent_directory(path)])) {
         let file = File::open(path).add_context("open", path);

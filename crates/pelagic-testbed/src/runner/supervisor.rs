@@ -294,6 +294,11 @@ impl Supervisor {
         for (validator, is_retired) in self.retirement_polls.try_join_next().transpose()?.unwrap_or_default()
         {
             let member = self.members.get_mut(&validator).expect("members are never removed");
+            // A fault since the poll may have restored the secrets that the polled process had erased.
+            let polled_at_ms = self.next_retirement_poll_ms - RETIREMENT_POLL_INTERVAL_MS;
+            if !member.is_running() || member.running_since_ms > polled_at_ms {
+                continue;
+            }
             let is_overdue = now_ms > member.running_since_ms.max(self.sharing.1) + RETIREMENT_TIMEOUT_MS;
             if is_overdue && !is_retired && member.is_healthy() {
                 self.context
