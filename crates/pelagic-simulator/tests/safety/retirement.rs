@@ -5,13 +5,13 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
 use pelagic_protocol::types::object::ObjectId;
-use pelagic_protocol::{CommitteeError, Deficit, IdentityError, State, Validity};
+use pelagic_protocol::{CommitteeError, Deficit, IdentityError, RosterError, State, Validity};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
-    TIMEOUT, create_simulation, get_first_position, is_activate_candidate, is_restored, list_deficits,
-    list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner,
-    stop_chain_at, submit_replacement, wait_for_progress, wait_until_repaired,
+    TIMEOUT, create_parameters, create_simulation, get_first_position, is_activate_candidate, is_restored,
+    list_deficits, list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message,
+    start_joiner, stop_chain_at, submit_replacement, wait_for_progress, wait_until_repaired,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -54,10 +54,10 @@ fn wiped_former_member_outside_every_roster_lacks_its_initial_key() {
 }
 
 /// Returns a simulation in which the leaver has lost the initial key of its return, and the roster omits it.
-fn lose_key_before_leaving() -> Simulation {
+fn lose_key_before_leaving(first_epoch: u64) -> Simulation {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     simulation.crash_node(LEAVER);
-    renew_identity(&mut simulation, LEAVER, Validity::new(2, 0));
+    renew_identity(&mut simulation, LEAVER, Validity::new(2, first_epoch));
     simulation.wipe_disk(LEAVER);
     simulation.start_node(LEAVER);
     let joiner = start_joiner(&mut simulation);
@@ -67,9 +67,9 @@ fn lose_key_before_leaving() -> Simulation {
 }
 
 /// The leaver is restored, and is down from its last height on. Member 0 is then the only faulty one.
-#[test]
-fn identity_that_a_restored_member_has_lost_cannot_seat_it_again() {
-    let mut simulation = lose_key_before_leaving();
+/// Returns the verdict on the roster of its return.
+fn return_with_lost_key(first_epoch: u64) -> Result<(), RosterError> {
+    let mut simulation = lose_key_before_leaving(first_epoch);
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 1);
     assert!(is_restored(&simulation, LEAVER));
     simulation.crash_node(LEAVER);
@@ -80,6 +80,19 @@ fn identity_that_a_restored_member_has_lost_cannot_seat_it_again() {
     simulation.crash_node(0);
     simulation.start_node(LEAVER);
     assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+    result
+}
+
+/// Expected to fail: no validator can tell when an identity was signed.
+#[test]
+#[should_panic(expected = "P7")]
+fn lost_identity_with_a_future_first_epoch_cannot_seat_a_member_again() {
+    let _ = return_with_lost_key(1);
+}
+
+#[test]
+fn identity_that_a_restored_member_has_lost_cannot_seat_it_again() {
+    let result = return_with_lost_key(0);
     let cause = IdentityError::PrecedesDeparture { first_epoch: 0 };
     assert_eq!(result, Err(CommitteeError::InvalidMember { index: LEAVER as u16, cause }.into()));
 }
@@ -98,7 +111,7 @@ fn leaver_erases_the_key_of_an_identity_that_it_signed_as_a_member() {
 
 #[test]
 fn member_that_has_lost_a_new_identity_lacks_its_initial_key_after_it_leaves() {
-    let mut simulation = lose_key_before_leaving();
+    let mut simulation = lose_key_before_leaving(0);
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     wait_until_retired(&mut simulation);
     assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::MissingInitialKey]);
@@ -255,4 +268,30 @@ fn leaver_that_starts_during_its_handoff_awaits_the_end() {
     assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::OpenCeremony, Deficit::UnseenVotes]);
     simulation.set_message_filter(|_| true);
     wait_until_repaired(&mut simulation, LEAVER);
+}
+
+#[test]
+fn member_index_belongs_to_the_reported_epoch_at_the_genesis_and_during_a_repair() {
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    let get_epoch_index = |simulation: &Simulation| {
+        simulation.nodes[LEAVER].get_status().map(|status| (status.epoch, status.member_index))
+    };
+    assert!(simulation.run_until(TIMEOUT, |simulation| get_epoch_index(simulation).is_some()));
+    let genesis_index = get_epoch_index(&simulation);
+    stop_chain_at(&mut simulation, 2);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH);
+    // A recovery syncs the history.
+    simulation.crash_node(LEAVER);
+    simulation.start_node(LEAVER);
+    wait_until_repaired(&mut simulation, LEAVER);
+    simulation.set_message_filter(|_| false);
+    simulation.corrupt_history_record(LEAVER, EPOCH_LENGTH);
+    simulation.crash_node(LEAVER);
+    simulation.start_node(LEAVER);
+    assert_eq!(
+        [genesis_index, get_epoch_index(&simulation)],
+        [Some((0, Some(LEAVER as u16))), Some((1, None))]
+    );
 }
