@@ -6,4 +6,4 @@
 - **Fix.** The runbook has one: erase that key once nothing registers the identity. The node then retires by the usual rule.
 - **Rejected.** Erasing it automatically: a member that is evicted while it renews its identity could be elected again without its key, which counts as a
   fault. Reporting `retired` with the key: that state promises that no secret is left.
-- **Later.** Such an identity now [expires with the departure](bug-new-lost-key-of-return.md), so the node erases its key, and the runbook's step is gone.
+- **Later.** Such an identity now [expires with the departure](bug-new-lost-key-of-return.md), so the node erases its key itself.

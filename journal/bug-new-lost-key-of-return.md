@@ -28,3 +28,7 @@ while it changes its address must sign again.
 
 **Tests.** Without the rule, `identity_that_a_restored_member_has_lost_cannot_seat_it_again` fails P7, and
 `leaver_erases_the_key_of_an_identity_that_it_signed_as_a_member` fails too. `identity_that_a_member_signed_expires_when_it_leaves` runs real processes.
+`lost_identity_with_a_future_first_epoch_cannot_seat_a_member_again` is expected to fail.
+
+**A regression.** A model testing the fix deleted a leaver's data, and ran `keygen --reuse-keys`. It reused the former range, which had expired. It now
+needs `--first-epoch` there; `keygen_needs_the_epoch_for_keys_whose_data_is_deleted` shows it. The runbook keeps its manual erasure for a handoff that an earlier build opened.

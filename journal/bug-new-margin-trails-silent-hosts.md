@@ -19,3 +19,6 @@ In the same case with 31 processes, every margin was 0 after 10 s, in one run.
 **Cost.** One more cycle of probes after a failure, at most every 15 s. A congested node omits it, and needs 25 s for its usual cycle.
 
 **Tests.** `margin_excludes_a_silent_member_without_a_request_for_the_members` and `silent_host_causes_one_probe_of_every_peer_within_five_seconds`.
+
+**A regression.** A model testing the fix saw a margin of `-q` on a candidate, which is a guest and has no Certification connection. A node outside the committee
+now accepts a Background one. The test is `node_outside_every_roster_reports_the_margin_of_the_members`.

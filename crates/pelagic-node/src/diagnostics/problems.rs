@@ -198,7 +198,7 @@ impl Observations {
             && matches!(self.status.state, State::Joining | State::Active)
         {
             return Some(
-                "no member has answered the last heartbeats over TCP, so this node can take part in no ceremony; check \
+                "few members have answered the last heartbeats over TCP, so this node can take part in no ceremony; check \
                  that its peer port is open for TCP"
                     .into(),
             );

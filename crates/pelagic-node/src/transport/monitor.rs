@@ -118,10 +118,17 @@ impl PeerMonitor {
         (certification.union(&background).count(), members.iter().filter(is_connected).count())
     }
 
-    /// Returns how many of `peers` have no Certification connection, or have left a probe unanswered.
-    pub(crate) fn count_silent_peers(&self, peers: &[PeerId]) -> usize {
-        let responsive_peers = self.responsive_peers.list_peers();
-        peers.iter().filter(|peer| !responsive_peers.contains(peer)).count()
+    /// Returns how many of `peers` have no Certification connection, or have left a probe unanswered. If this node
+    /// `may_be_guest`, which gets none (T3), a Background connection suffices.
+    pub(crate) fn count_silent_peers(&self, peers: &[PeerId], may_be_guest: bool) -> usize {
+        let [responsive, certification, background] = [
+            &*self.responsive_peers,
+            &self.router.context.connected_peers,
+            &self.background.context.connected_peers,
+        ]
+        .map(|peers| peers.list_peers());
+        let is_host = |peer| may_be_guest && !certification.contains(peer) && background.contains(peer);
+        peers.iter().filter(|peer| !responsive.contains(peer) && !is_host(*peer)).count()
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.

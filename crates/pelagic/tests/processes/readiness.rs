@@ -132,6 +132,27 @@ fn node_that_takes_no_part_in_the_genesis_does_not_start_without_an_anchor() {
     }
 }
 
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn node_outside_every_roster_reports_the_margin_of_the_members() {
+    let mut network = start_network();
+    network.start_nodes([JOINER]);
+    network.nodes[JOINER]
+        .wait_for_status("has a margin of 1", TIMEOUT, |status| status["share_holder_margin"] == 1);
+}
+
+#[test]
+fn keygen_needs_the_epoch_for_keys_whose_data_is_deleted() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    network.kill_nodes([0]);
+    fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
+    let command = format!("keygen --reuse-keys --directory {}", network.nodes[0].name);
+    network.workspace.expect_failure(&command, 2, "--first-epoch must give the chain's current one");
+    network.workspace.expect_success(&format!("{command} --config-only"));
+    network.renew_identity(0, "--first-epoch 0");
+}
+
 fn wait_for_margin(network: &Network, expected: i32, timeout: Duration) -> Value {
     network.nodes[1].wait_for_status(&format!("has a margin of {expected}"), timeout, |status| {
         status["share_holder_margin"] == expected
