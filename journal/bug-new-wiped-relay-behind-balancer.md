@@ -34,3 +34,13 @@ Another model testing the last correction found these.
 In 3 of 6 runs, a relay also stayed at the stale height for 40 s. Behind the tester's proxy, which drops `Pelagic-Require-Ready`, each reopened stream could
 reach the stale relay again. A relay now requests `latest` each second while a status names a height that does not arrive. The test is
 `fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server`.
+
+## Three bugs of that change
+
+A model testing it found all. No fix has a cost.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After one status of another chain, a relay at the tip stayed unready | The oldest pending status was kept until its height arrived | A later status with no higher height replaces it | `status_with_an_unreachable_height_blocks_no_later_confirmation` |
+| Beside a hidden status, the relay lost another upstream's schedule and ceremonies | It forwarded the progress document as a status | It forwards nothing of it | `upstream_with_a_hidden_status_does_not_displace_the_status_of_another` |
+| For 5 s after a start, nginx gave 404 for the running epoch | `Pelagic-Require-Ready` omitted the catch-up for epochs | It checks all that `/readyz` does | `takes_epochs_and_stored_ranges_from_a_cut_off_relay_only_if_no_other_answers` |

@@ -85,7 +85,8 @@ pub(crate) async fn route_request(
 
 /// Unlike a 503, its error tells the balancer that a request without the header has an answer.
 async fn require_readiness(state: &State) -> Result<(), ApiError> {
-    state.host.check_readiness().await.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))
+    let readiness = state.host.check_readiness().await.and_then(|()| state.chain.check_ready());
+    readiness.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))
 }
 
 /// Returns whether a balancer expects a 502 if the server cannot give a current answer for `path`.

@@ -218,8 +218,10 @@ fn uses_a_relay_without_upstreams_only_if_no_other_answers() {
 fn takes_epochs_and_stored_ranges_from_a_cut_off_relay_only_if_no_other_answers() {
     let (cut_off, _) = start_cut_off_relay(&TestChain::new(1, 4));
     let healthy = MockServer::start(|_| MockResponse::from_body("current"));
-    let [nginx, alone] =
-        [&[&*cut_off.url, &healthy.url][..], &[&cut_off.url]].map(|urls| Proxy(Nginx::start(urls)));
+    let restarted = Origin::start(&TestChain::new(1, 4).anchor);
+    restarted.server.set_ready(false);
+    let [nginx, alone] = [&[&*cut_off.url, &restarted.url, &healthy.url][..], &[&cut_off.url]]
+        .map(|urls| Proxy(Nginx::start(urls)));
     for (path, own_status) in [("/v1/epochs/2", 404), ("/v1/history", 200)] {
         assert_eq!([(); 4].map(|()| nginx.fetch_path(path).body), [b"current"; 4], "{path}");
         assert_eq!(alone.fetch_path(path).status, own_status);

@@ -18,8 +18,8 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
     let mut was_live = false;
     loop {
         let request_time = Instant::now();
-        let document = fetch_status(endpoint).await;
-        progress.record_status(index, document.as_ref().map(UpstreamStatus::new), request_time);
+        let (status, document) = fetch_status(endpoint).await.unzip();
+        progress.record_status(index, status, request_time);
         let is_live = progress.get_snapshot().is_live(index, Instant::now());
         let has_stopped = was_live && !is_live;
         was_live = is_live;
@@ -31,11 +31,17 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
     }
 }
 
-/// Returns the status, or its part beside the certificates if a proxy hides or replaces it.
-async fn fetch_status(endpoint: &Endpoint) -> Option<Value> {
-    for path in ["/v1/status", "/v1/certificates/progress"] {
+/// Returns the status, or its part beside the certificates if a proxy hides or replaces it. That part is not forwarded.
+async fn fetch_status(endpoint: &Endpoint) -> Option<(UpstreamStatus, Value)> {
+    for (path, is_complete) in [("/v1/status", true), ("/v1/certificates/progress", false)] {
         match endpoint.fetch_json_with_limit(path, STATUS_TIMEOUT, MAX_STATUS_SIZE).await {
-            Ok(document) if document.get("final_height").is_some() => return Some(document),
+            Ok(document) if document.get("final_height").is_some() => {
+                let mut status = UpstreamStatus::new(&document);
+                if !is_complete {
+                    (status.forwarded_fields, status.forwarded_problems) = Default::default();
+                }
+                return Some((status, document));
+            }
             // A second request could hide that the upstream was paused.
             Err(EndpointError::Timeout { .. }) => break,
             Err(error) if error.is_overload() => break,

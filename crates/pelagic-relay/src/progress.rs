@@ -50,6 +50,7 @@ struct Upstream {
     /// The time at which it followed the chain according to `status`.
     status_time: Option<Instant>,
     /// The time and the final height of the oldest status that awaits that height to advance `confirmation_time`.
+    /// A later one replaces it only without a higher height, so that neither a constant lag nor a false height blocks that.
     pending_confirmation: Option<(Instant, Option<u64>)>,
     /// Whether the last status request failed.
     has_status_failed: bool,
@@ -182,8 +183,11 @@ impl Upstream {
         // The age that a relay reports includes its own pause.
         if let Some(status) = status.filter(|status| status.is_relay || !may_trail)
             && let Some(time) = status.confirmation_age.and_then(|age| request_time.checked_sub(age))
+            && self.pending_confirmation.is_none_or(|(pending_time, pending_height)| {
+                time >= pending_time && status.final_height <= pending_height
+            })
         {
-            self.pending_confirmation.get_or_insert((time, status.final_height));
+            self.pending_confirmation = Some((time, status.final_height));
         }
     }
 }
@@ -355,6 +359,17 @@ mod tests {
     #[test]
     fn failover_between_stale_relays_without_a_status_releases_no_latest() {
         assert!(!has_caught_up_with(json!({"role": "relay"}), 30));
+    }
+
+    #[test]
+    fn status_with_an_unreachable_height_blocks_no_later_confirmation() {
+        let (progress, start) = (Progress::new(1, Some(6), None, false), Instant::now());
+        progress.record_report(0, Some(6));
+        for (delay, height, expected) in [(11, 600, false), (12, 6, true)] {
+            let status = UpstreamStatus::new(&json!({"state": "active", "final_height": height}));
+            progress.record_status(0, Some(status), start + Duration::from_secs(delay));
+            assert_eq!(progress.poll_catch_up(), expected, "height {height}");
+        }
     }
 
     #[test]

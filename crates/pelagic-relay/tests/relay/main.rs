@@ -62,6 +62,11 @@ fn start_origin(last_height: u64) -> Origin {
     origin
 }
 
+/// Without these heartbeats, the relay would count the upstream as failed every 5 s.
+fn build_idle_stream() -> MockResponse {
+    MockResponse::from_body(b":\n\n".repeat(1000)).send_in_parts(3, std::time::Duration::from_millis(100))
+}
+
 #[test]
 fn limits_request_headers() {
     let (origin, directory) = (start_origin(1), TempDir::new().unwrap());
@@ -302,7 +307,7 @@ fn start_epoch_upstream(members_seed: u8, root_seed: u8) -> MockServer {
             document["members_verified"] = json!(true);
             MockResponse::from_body(document.to_string())
         }
-        _ if target.contains("stream") => MockResponse::from_events([]),
+        _ if target.contains("stream") => build_idle_stream(),
         _ if target == "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 1}"#),
         _ => MockResponse::from_body(chain.sign_height(1).encode()),
     })

@@ -171,6 +171,19 @@ fn every_tier_becomes_ready_in_a_stall_although_proxies_hide_the_status() {
     assert_eq!(lower.fetch_latest_height(), 3);
 }
 
+#[test]
+fn upstream_with_a_hidden_status_does_not_displace_the_status_of_another() {
+    let (origin, _) =
+        start_validator(json!({"state": "active", "committee_size": 4, "round_interval_ms": 500}));
+    let (url, directory) = (origin.url.clone(), TempDir::new().unwrap());
+    let proxy = start_status_hiding_proxy(404, "", move || url.clone());
+    let relay = RunningRelay::start(&directory, &[&proxy.url, &origin.url]);
+    for _ in 0..10 {
+        wait_until(|| fetch_metric(&relay.url, "pelagic_relay_live_upstreams") == 2);
+        assert_eq!(relay.fetch_path("/v1/status").parse_json()["round_interval_ms"], 500);
+    }
+}
+
 /// The validator needs up to 10 s to notice that it trails, and a balancer may have used another one before.
 #[test]
 fn empty_relay_waits_although_its_only_upstream_claims_to_be_current() {
@@ -191,7 +204,7 @@ fn fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server() {
             return MockResponse::from_body(fetch_url(format!("{url}{target}")).body);
         }
         counter.fetch_add(1, Ordering::Relaxed);
-        MockResponse::from_body(b":\n\n".repeat(1000)).send_in_parts(3, Duration::from_millis(100))
+        build_idle_stream()
     });
     let relay = RunningRelay::start(&directory, &[&balancer.url]);
     wait_until(|| stream_count.load(Ordering::Relaxed) > 0);
@@ -410,7 +423,7 @@ fn start_document_proxy(
     let url = upstream.url.clone();
     MockServer::start(move |target| match intercept(target) {
         Some(response) => response,
-        None if target.contains("stream") => MockResponse::from_events([]),
+        None if target.contains("stream") => build_idle_stream(),
         None => MockResponse::from_body(fetch_url(format!("{url}{target}")).body),
     })
 }
