@@ -96,7 +96,8 @@ impl MemberProber {
             let path = peer
                 .filter(|peer| peer.is_connected)
                 .map(|peer| if peer.uses_datagrams { "udp" } else { "tcp" });
-            report.reachable &= path.is_some();
+            report.reachable &=
+                path.is_some() || self.monitor.count_connected_peers(&[report.transport_key]).1 == 1;
             let announcement = peer.and_then(|peer| peer.announcement.as_ref());
             Member {
                 report,

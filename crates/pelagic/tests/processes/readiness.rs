@@ -142,6 +142,16 @@ fn node_outside_every_roster_reports_the_margin_of_the_members() {
 }
 
 #[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn node_outside_every_roster_reaches_the_members_with_its_probes() {
+    let mut network = start_network();
+    network.start_nodes([JOINER]);
+    wait_for_members(&network.nodes[JOINER], "every member is reachable", |members| {
+        members.iter().all(|member| member["reachable"] == true)
+    });
+}
+
+#[test]
 fn keygen_needs_the_epoch_for_keys_whose_data_is_deleted() {
     let mut network = Network::start(4);
     network.finalize_height(1);
