@@ -6,3 +6,5 @@
 - **Fix.** Another thread ends the process about 12 s after the signal, with a warning. That loses nothing, like any crash.
 - **Test.** `validator_stops_while_a_read_of_its_protocol_thread_hangs`.
 - **Cost.** One thread, which wakes once per second.
+- **A gap,** found by a model testing this fix: the signal is still blocked while `node.toml` is read. That thread now starts first, and also
+  looks for a pending signal (`validator_stops_while_the_read_of_its_configuration_hangs`).

@@ -134,8 +134,12 @@ impl<'a> Recovery<'a> {
             // The previous process may have left these records in the page cache only. They are written again, because
             // after a failed `fsync`, Linux keeps the pages readable but marks them clean.
             let unsynced = self.scanned.iter().flat_map(|range| self.snapshot.durable.gaps(range));
-            for batch in unsynced.flat_map(split_range) {
-                self.rewrite_records(records, &records.read_certificates([batch])?)?;
+            let mut heights = unsynced.flatten().peekable();
+            while heights.peek().is_some() {
+                let batch = RangeInclusiveSet::from_iter(
+                    heights.by_ref().take(BATCH_SIZE).map(|height| height..=height),
+                );
+                self.rewrite_records(records, &records.read_certificates(batch)?)?;
                 records.prune_copies(&stored, &window);
             }
             // A killed process may have restored records without a sync. Their copies are dropped next.

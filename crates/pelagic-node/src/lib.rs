@@ -28,7 +28,7 @@ pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
-pub use runtime::upgrade::{AcceptedConfig, block_node_signals, is_stop_requested};
+pub use runtime::upgrade::{AcceptedConfig, block_node_signals, is_stop_pending, is_stop_requested};
 pub use storage::{StoppedNode, files, identity_file, initial_key, select_anchor};
 pub use transport::Version;
 #[cfg(feature = "fuzzing")]

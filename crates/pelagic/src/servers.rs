@@ -39,10 +39,10 @@ pub struct RelayArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
+    thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
     let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
-    thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
     // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let result =
@@ -58,7 +58,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
 
 /// Ends the process if a hung disk keeps the node from stopping. That loses nothing, like any crash.
 fn exit_after_stop_timeout() {
-    while !pelagic_node::is_stop_requested() {
+    while !pelagic_node::is_stop_requested() && !pelagic_node::is_stop_pending() {
         thread::sleep(STOP_POLL_INTERVAL);
     }
     thread::sleep(STOP_TIMEOUT);

@@ -4,12 +4,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use rustix::fs::{Mode, OFlags};
 use rustix::process::Signal;
 
 use crate::durability::restart_with_library;
 use crate::support::network::{Network, derive_main_block};
 use crate::support::node::fetch_json;
-use crate::support::process::{Process, send_signal};
+use crate::support::process::{Process, Workspace, send_signal};
 use crate::support::{PortBlock, TIMEOUT, wait_until};
 
 #[test]
@@ -65,4 +66,18 @@ fn validator_stops_while_a_read_of_its_protocol_thread_hangs() {
     std::fs::remove_file(trigger_path).unwrap();
     network.start_nodes([0]);
     network.fetch_chain(0, 3);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn validator_stops_while_the_read_of_its_configuration_hangs() {
+    let workspace = Workspace::new();
+    let path = workspace.join("node.toml");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut process = workspace.spawn_command("node --config node.toml", "node.log");
+    let _writer = wait_until("the node opens node.toml", TIMEOUT, || {
+        rustix::fs::open(&path, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+    });
+    send_signal(process.get_pid(), Signal::TERM);
+    assert!(process.wait_for_exit().success());
 }

@@ -21,7 +21,7 @@ pub use self::accepted_config::AcceptedConfig;
 pub(crate) use self::confirmation::Confirmation;
 pub(crate) use self::membership::MembershipProver;
 pub(crate) use self::signals::SignalThread;
-pub use self::signals::{block_node_signals, is_stop_requested};
+pub use self::signals::{block_node_signals, is_stop_pending, is_stop_requested};
 pub(crate) use self::upgrader::{UpgradeProblems, Upgrader};
 use crate::storage::UpgradeRecord;
 use crate::transport::Version;

@@ -28,6 +28,14 @@ pub fn is_stop_requested() -> bool {
     IS_STOP_REQUESTED.load(Ordering::SeqCst)
 }
 
+/// Returns whether SIGTERM or SIGINT is blocked and pending, as it is before a node has installed its handlers.
+pub fn is_stop_pending() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| STOP_SIGNALS.into_iter().any(|signal| mask >> (signal as u32 - 1) & 1 == 1))
+}
+
 /// The thread on which the signal handlers run. After it is dropped, every handler has returned.
 pub(crate) struct SignalThread(Option<(mpsc::Sender<()>, JoinHandle<()>)>);
 

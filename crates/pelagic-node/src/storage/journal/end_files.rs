@@ -13,6 +13,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+
 use super::frames::{
     CommitCopy, TERMINATOR_GENERATION, decode_end_position, decode_frame, encode_end_position,
 };
@@ -31,20 +33,33 @@ type EndFile = Arc<(PathBuf, File)>;
 /// The sync of an end position. No signature may depend on a commit up to that position before it has run (J3).
 #[derive(Clone, Debug)]
 pub(crate) struct PositionSync {
-    file: EndFile,
+    handle: Arc<PositionHandle>,
     sync: fn(&File) -> std::io::Result<()>,
+}
+
+#[derive(Debug)]
+struct PositionHandle {
+    path: PathBuf,
+    file: File,
+    /// Whether a sync has failed. It serializes the syncs, since only one of them gets the kernel's error.
+    has_failed: Mutex<bool>,
 }
 
 impl PositionSync {
     pub(crate) fn sync_position(&self) -> Result<(), FileError> {
-        sync_file(&self.file.1, &self.file.0, self.sync)
+        let PositionHandle { path, file, has_failed } = &*self.handle;
+        let mut has_failed = has_failed.lock();
+        if *has_failed {
+            return Err(FileError::invalid(path, "an earlier fsync has failed"));
+        }
+        sync_file(file, path, self.sync).inspect_err(|_| *has_failed = true)
     }
 }
 
 pub(super) struct EndFiles {
     files: [EndFile; 2],
     /// Other handles of `files`, since the kernel reports a failed write-back only once to each handle.
-    position_handles: [EndFile; 2],
+    position_handles: [Arc<PositionHandle>; 2],
     /// The sync that the last commit has left to its caller.
     pub(super) pending_sync: Option<PositionSync>,
     position_file: EndFile,
@@ -113,7 +128,10 @@ impl EndFiles {
             write_durably(&file, &content, 0).map(|()| Arc::new(file))
         };
         let files = [open_file(END_FILES[0], BLOCK_SIZE)?, open_file(END_FILES[1], 2 * BLOCK_SIZE)?];
-        let open_handle = |name| open_for_writing(directory.join(name)).map(Arc::new);
+        let open_handle = |name| {
+            open_for_writing(directory.join(name))
+                .map(|(path, file)| Arc::new(PositionHandle { path, file, has_failed: false.into() }))
+        };
         let position_handles = [open_handle(END_FILES[0])?, open_handle(END_FILES[1])?];
         let path = directory.join(POSITION_FILE);
         let file = File::options()
@@ -162,7 +180,7 @@ impl EndFiles {
             .into_iter()
             .try_for_each(|(path, file)| write_blocks(file, &position, 0).add_context("write", path))?;
         let sync =
-            PositionSync { file: self.position_handles[self.copy_index].clone(), sync: self.sync_position };
+            PositionSync { handle: self.position_handles[self.copy_index].clone(), sync: self.sync_position };
         self.pending_sync = if is_slow { Some(sync) } else { sync.sync_position().map(|()| None)? };
         Ok(())
     }

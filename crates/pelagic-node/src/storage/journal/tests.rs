@@ -496,3 +496,14 @@ fn repair_rewrites_only_a_damaged_journal() {
         assert!(Journal::read_records(directory.path()).unwrap() == expected);
     }
 }
+
+#[test]
+fn position_sync_fails_after_another_has_consumed_the_error_of_its_handle() {
+    thread_local!(static HAS_FAILED: RefCell<bool> = RefCell::default());
+    let (_directory, mut journal) = create_journal(&[]);
+    journal.end_files.measure_duration = SLOW_DISK;
+    journal.end_files.sync_position =
+        |_| if HAS_FAILED.replace(true) { Ok(()) } else { Err(rustix::io::Errno::IO.into()) };
+    let syncs = [&[b"vote".to_vec()][..], &[]].map(|records| journal.commit_records(records, false).unwrap());
+    assert_eq!(syncs.map(|sync| sync.unwrap().sync_position().is_ok()), [false; 2]);
+}
