@@ -32,7 +32,7 @@ pub struct Startup {
     pub anchor: Option<TrustAnchor>,
     /// The durable journal records, in order.
     pub journal_records: Vec<Vec<u8>>,
-    /// The heights that the history holds, ascending.
+    /// The heights that the history holds, ascending. Their records may be corrupt.
     pub history_ranges: Vec<RangeInclusive<u64>>,
     /// Whether to keep every dealing of recent ceremonies. Some members do so regardless.
     pub retain_transcripts: bool,

@@ -108,3 +108,26 @@ fn node_recovers_everything_or_names_the_damaged_file() {
         network.kill_nodes([0]);
     }
 }
+
+#[test]
+fn final_height_does_not_fall_at_a_start_without_the_newest_records() {
+    const HEIGHT: u64 = 40;
+    let mut network = Network::start(4);
+    (1..=HEIGHT).for_each(|height| network.finalize_height(height));
+    network.fetch_chain(0, HEIGHT);
+    network.kill_nodes(0..4);
+    let anchor = pelagic_node::files::read_anchor_file(&network.locate_file(0, "anchor.json")).unwrap();
+    let history = pelagic_history::History::open(network.locate_file(0, "data/history"), &anchor).unwrap();
+    let path = network.locate_file(0, "data/history/certificates-v1-256.bin");
+    let lower = [1, 2, 3, 4].map(|height| history.read_certificate(height).unwrap().unwrap());
+    fs::write(&path, vec![0x5a; fs::read(&path).unwrap().len()]).unwrap();
+    assert!(history.read_range(1, HEIGHT as usize).unwrap().is_empty());
+    // These syncs of a partial repair overwrite every copy of the newest records.
+    for (index, certificate) in lower.chunks(1).enumerate() {
+        history.insert(certificate).unwrap();
+        if index < 2 { history.sync() } else { history.sync_as_writer() }.unwrap();
+    }
+    drop(history);
+    network.start_nodes([0]);
+    assert_eq!(network.nodes[0].wait_for_status("answers", TIMEOUT, |_| true)["final_height"], HEIGHT);
+}
