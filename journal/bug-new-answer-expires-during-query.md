@@ -11,4 +11,5 @@
 - **Tests.** `answer_that_expires_during_its_query_is_not_too_old`, "asks again for an answer that has expired during its request" and "fails with too_old if every answer expires during its request". Each failed without the fix.
 - **Follow-up.** A model that tested the fix found that TypeScript still returned an answer that expired in the grace period, 3,454 ms old under a limit of 3,000, as af20bb4 did.
   It now repeats that query too. "asks again for an answer that has expired during the grace period" failed without it.
+  That change counted the sync of the mark toward the age, as the next tester found. "does not count a slow store toward the age" covers the correction.
 - **Cost.** Up to two more queries before `too_old`. Three consecutive suspensions within requests still give it.

@@ -11,9 +11,6 @@ The genesis and the identity table record with which identity some keys entered 
 ranks the stakers by it ([the fix](bug-new-former-staker-keeps-leaver.md)). That settles every earlier identity, and protects the address and the
 seat of a member whose staker is registered.
 
-Later, `keygen` [stopped signing a second staker for every chain](bug-new-trial-chain-staker.md). The first two rows below, and the joiner's, now need an
-identity of an earlier build.
-
 ## Counterexamples for the rest
 
 In each row, two owners run the same commands, and the chain gets the same registrations. Released documents describe the left one.

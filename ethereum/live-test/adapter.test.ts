@@ -44,7 +44,6 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
   const adapter = await getOperator(0).restartAdapter(adapterOptions);
   await adapter.waitForProblem("validator_unavailable");
   await startMembers(4);
-  copyFileSync(getOperator(0).getPath("genesis.json"), getOperator(4).getPath("genesis.json"));
   getOperator(4).renewIdentity({ staker: chain.account.address });
   const { identity } = getOperator(4);
   await registerIdentity(`\ufeff${JSON.stringify(identity, null, 2)}\r\n`, 20n);

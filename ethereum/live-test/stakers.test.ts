@@ -4,33 +4,21 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Address } from "viem";
 import { createNetwork } from "../test-support/network.ts";
-import type { Operator } from "../test-support/operator.ts";
 
 const MEMBERS = [0, 1, 2, 3];
 
 const network = await createNetwork(5);
 const { chain, getOperator, registerIdentity, staking } = network;
 
-/** Changes the staker as earlier builds did, whose `keygen` did not compare it with the previous one. */
-function signWithoutChain(
-  operator: Operator,
-  options: { staker: Address; address?: string },
-): void {
-  const previous = { ...operator.identity, staker: options.staker };
-  writeFileSync(operator.getPath("public-identity.json"), JSON.stringify(previous));
-  operator.renewIdentity(options);
-  assert.equal(operator.identity.genesis_hash, undefined);
-}
-
 test("another staker neither keeps a leaver nor moves a member of the genesis", async () => {
   const [member, leaver, joiner] = [getOperator(2), getOperator(3), getOperator(4)];
   const otherAccount = (await chain.getAddresses())[0] as Address;
-  signWithoutChain(leaver, { staker: otherAccount });
+  leaver.renewIdentity({ staker: otherAccount });
   const formerIdentity = leaver.identity;
-  signWithoutChain(leaver, { staker: chain.account.address });
-  signWithoutChain(member, { staker: chain.account.address });
+  leaver.renewIdentity({ staker: chain.account.address });
+  member.renewIdentity({ staker: chain.account.address });
   const ownText = readFileSync(member.getPath("public-identity.json"), "utf8");
-  signWithoutChain(member, { staker: otherAccount, address: "localhost:9" });
+  member.renewIdentity({ staker: otherAccount, address: "localhost:9" });
   const trialIdentity = member.identity;
   member.identity = JSON.parse(ownText);
   writeFileSync(member.getPath("public-identity.json"), ownText);

@@ -16,11 +16,14 @@ export const EPOCH_LENGTH = 40;
 /** At this offset in an epoch, a handoff to the roster is valid, and the default one is not yet. */
 export const HANDOFF_OFFSET = 22;
 
-/** Everything ends with the test file. The operators at `stakerIndices` sign the default account as their staker. */
-export async function createNetwork(operatorCount: number, stakerIndices: readonly number[] = []) {
+/** Everything ends with the test file. */
+export async function createNetwork(operatorCount: number) {
   const scope = createFileScope();
   const directory = createTemporaryDirectory(scope);
   const basePort = await findFreePorts();
+  const operators = listIntegers(0, operatorCount).map(
+    (index) => new Operator(scope, join(directory, String(index)), basePort + 1 + 3 * index),
+  );
   const anvilOptions = { port: basePort, number: FIRST_HEIGHT - 30, timestamp: 1_700_000_000 };
   const {
     url,
@@ -28,10 +31,6 @@ export async function createNetwork(operatorCount: number, stakerIndices: readon
     child: anvil,
     waitForReceipt,
   } = await startAnvil(scope, anvilOptions);
-  const operators = listIntegers(0, operatorCount).map((index) => {
-    const options: Options = stakerIndices.includes(index) ? { staker: chain.account.address } : {};
-    return new Operator(scope, join(directory, String(index)), basePort + 1 + 3 * index, options);
-  });
   const deployment = await waitForReceipt(
     chain.deployContract({ ...ExampleStaking, args: [1n, 100n] }),
   );

@@ -33,11 +33,9 @@ export class Operator {
   readonly #port: number;
 
   /** It uses `port` and the next two. */
-  constructor(scope: Scope, directory: string, port: number, keygenOptions: Options = {}) {
+  constructor(scope: Scope, directory: string, port: number) {
     [this.#scope, this.#directory, this.#port] = [scope, directory, port];
-    this.identity = JSON.parse(
-      runPelagic("keygen", { directory, address: this.#getAddress(0), ...keygenOptions }),
-    );
+    this.identity = JSON.parse(runPelagic("keygen", { directory, address: this.#getAddress(0) }));
     this.client = new ValidatorClient({
       clientUrl: new Endpoint(`http://${this.#getAddress(1)}`),
       chainUrl: new Endpoint(`http://${this.#getAddress(2)}`),

@@ -280,24 +280,6 @@ test("counts no stake of a staker between two identities of the genesis staker",
   assert.deepEqual(roster, ROSTER_WITH_JOINER);
 });
 
-test("binds keys to the genesis staker by an earlier identity that only a genesis can list", async (context) => {
-  const earlier = { ...SEALED, genesis_hash: "00", verdict: "wrong_chain" };
-  const roster = await electRoster(context, [earlier, "0xbb", true], [EARLIER, "0xee"]);
-  assert.deepEqual(roster, ROSTER_WITH_JOINER);
-});
-
-test("keeps a member's address despite a trial chain's identity that names no chain", async (context) => {
-  const other = { ...LATER, address: "trial:1" };
-  assert.deepEqual(await electRoster(context, [SEALED, "0xbb"], [other, "0xee"]), MEMBERS);
-});
-
-test("follows an identity that names no chain once the sealed staker has withdrawn", async (context) => {
-  const moved = { ...LATER, address: "new:1" };
-  const roster = await electRoster(context, [SEALED, "0xbb", true], [moved, "0xee"]);
-  assert.deepEqual(roster, MEMBERS.with(3, moved));
-});
-
-// In the next three tests, the trial identity is from an earlier build's `keygen`.
 test("replaces a leaver despite the stake on a trial chain's later identity", {
   todo: "expected to fail: the owner's move to another account gives the same registrations",
 }, async (context) => {

@@ -323,15 +323,18 @@ export class PelagicClient {
       };
     };
     const certificate = await this.#runQuery(call, fetchAnswer, undefined, { waitsForMark: true });
+    const selectedAtMs = Date.now();
     await this.#raiseHighWaterMark(certificate);
     // This fails the call and not the endpoint: by a slow clock, a stale endpoint looks fresh.
     freshness?.requirePlausibleClock(this.#highestVerified);
     // A concurrent call may have returned a higher certificate in the meantime.
     const highest = this.#highestStored ?? certificate;
-    const nowMs = Date.now();
-    if (freshness?.isTooOld(highest.round, nowMs) && selectionCount < MAX_LATEST_ATTEMPT_COUNT)
+    if (
+      freshness?.isTooOld(highest.round, selectedAtMs) &&
+      selectionCount < MAX_LATEST_ATTEMPT_COUNT
+    )
       return this.#selectLatest(call, freshness, selectionCount + 1);
-    freshness?.requireFresh(highest, nowMs);
+    freshness?.requireFresh(highest, selectedAtMs);
     return highest;
   }
 

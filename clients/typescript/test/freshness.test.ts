@@ -217,3 +217,16 @@ test("asks again for an answer that has expired during the grace period", async 
   const { client } = await startClient(context, [serveChain, ignoreRequest], options);
   assert.equal((await client.getLatest()).height, 20n);
 });
+
+test("does not count a slow store toward the age", async (context) => {
+  setClock(context, 5, 100);
+  const store = {
+    loadHeight: async () => undefined,
+    raiseHeight: async () => setClock(context, 5, 4000),
+  };
+  const { client } = await startClient(context, [createChainHandler(chain, 5)], {
+    freshness,
+    store,
+  });
+  assert.equal((await client.getLatest()).height, 5n);
+});

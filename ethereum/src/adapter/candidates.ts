@@ -158,7 +158,7 @@ function findStakers(registrations: readonly ValidRegistration[]): Map<string, S
   const stakers = new Map<string, Stakers>();
   for (const [fingerprint, group] of groups) {
     const bindings = group
-      .filter(({ hasFirstStaker, refusal }) => hasFirstStaker || refusal?.code !== "wrong_chain")
+      .filter(({ refusal }) => refusal?.code !== "wrong_chain")
       .filter(({ identity: { staker }, owner }) => staker && isSameAccount(staker, owner))
       .sort((left, right) => getSequence(left.identity) - getSequence(right.identity));
     const forThisChain = bindings.findLast(({ identity }) => identity.genesis_hash);

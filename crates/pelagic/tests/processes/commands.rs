@@ -170,8 +170,7 @@ fn keygen_as_root_gives_only_its_new_files_to_the_owner_of_the_directory() {
 #[test]
 fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     let workspace = Workspace::new();
-    let identity =
-        workspace.expect_success("keygen --directory keys --address example.org:7400 --staker 0xAb");
+    let identity = workspace.expect_success("keygen --directory keys --address example.org:7400");
     assert_eq!(fs::read_to_string(workspace.join("keys/public-identity.json")).unwrap(), identity);
     for name in ["keys/identity.json", "keys/initial-key.json", "keys/chain-token"] {
         assert_eq!(fs::metadata(workspace.join(name)).unwrap().permissions().mode() & 0o777, 0o600);
@@ -202,21 +201,6 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
         "other/identity.json",
     );
     assert!(!workspace.join("other").exists());
-}
-
-#[test]
-fn keygen_signs_only_one_staker_for_every_chain() {
-    for first_option in ["--staker 0xAb", "--no-staker"] {
-        let workspace = Workspace::new();
-        workspace.expect_success(&format!("keygen --directory keys --address a:1 {first_option}"));
-        for option in ["--staker 0xCd", "--address b:1"] {
-            let output = workspace.expect_success(&format!("keygen --directory keys --reuse-keys {option}"));
-            let identity: Value = serde_json::from_str(&output).unwrap();
-            assert_eq!(identity["genesis_hash"], "00".repeat(32));
-            assert_eq!(identity["staker"], "0xCd");
-            assert_eq!(identity["validity"]["last_epoch"], 1023);
-        }
-    }
 }
 
 #[test]

@@ -69,9 +69,9 @@ fn check_candidates(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec
 fn chain_api_reports_the_first_staker_only_for_an_unaltered_identity_that_entered_the_chain() {
     let mut network = Network::create(CURRENT_BINARY, 4, None);
     fs::remove_file(network.workspace.join("genesis.json")).unwrap();
-    let [leaver, member] = [LEAVER, 1].map(|index| network.renew_identity(index, "--staker 0xab"));
+    let [leaver, member, joiner] =
+        [LEAVER, 1, JOINER].map(|index| network.renew_identity(index, "--staker 0xab"));
     network.write_genesis();
-    let joiner = network.renew_identity(JOINER, "--staker 0xab");
     network.start_nodes(0..4);
     network.wait_for_shares(0..4);
     let network = hand_off_to_absent_joiner(network);
