@@ -63,7 +63,9 @@ fn sync_operator_files(config: &NodeConfig) {
     let [identity_path, token_path] = config.locate_credentials();
     let files = [&identity_path, &token_path, &config.genesis_file, &config.anchor_file];
     let files = files.into_iter().chain(&config.source_file).filter(|path| path.is_file());
-    for path in BTreeSet::from_iter(files.flat_map(|path| [path, get_parent_directory(path)])) {
+    // A symbolic link and its target each have a directory entry.
+    let files = Vec::from_iter(files.flat_map(|path| path.canonicalize().into_iter().chain([path.clone()])));
+    for path in BTreeSet::from_iter(files.iter().flat_map(|path| [path, get_parent_directory(path)])) {
         let file = File::open(path).add_context("open", path);
         // A read-only image has no `fsync`, and this user may only traverse a directory.
         if let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) {
