@@ -8,3 +8,5 @@
 - **Cost.** A joiner whose keys are older than a third of the genesis members', instead of two thirds, signs again.
 - **Open.** With a quorum of such members, the genesis and the registrations equal those of a first network with waiting candidates, who must be seated.
   The test is an expected failure.
+- **Also open.** The next tester assembled the genesis file with af20bb4, which writes version 1, and a former key evicted a member in 2 of 2 runs. The first fix had covered
+  that, but had also refused the joiners of released chains. No further fix was attempted. `version_1_genesis_refuses_an_identity_of_a_former_network` is expected to fail.

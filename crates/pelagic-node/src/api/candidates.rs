@@ -194,6 +194,17 @@ mod tests {
 
     #[test]
     fn joiner_without_a_chain_must_be_as_new_as_f_plus_1_genesis_members() {
+        check_earlier_joiner(2);
+    }
+
+    /// Expected to fail: the hash of version 1 does not cover the members' sequences, so validators could disagree.
+    #[test]
+    #[should_panic(expected = "stale_sequence")]
+    fn version_1_genesis_refuses_an_identity_of_a_former_network() {
+        check_earlier_joiner(1);
+    }
+
+    fn check_earlier_joiner(version: u32) {
         let sign_at = |seed, sequence, genesis_hash| {
             let rng = &mut RandomGenerator::from_seed([seed; 32]);
             let keys = IdentityKeys::generate(rng);
@@ -201,9 +212,9 @@ mod tests {
             sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
         };
         let members = [(1, 1), (2, 1), (3, 100), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
-        for (first_height, expected) in [(1, None), (2, Some("stale_sequence"))] {
+        for (first_height, expected) in [(2, Some("stale_sequence")), (1, None)] {
             let genesis = Genesis::new(GenesisFile {
-                version: 2,
+                version,
                 chain_id: "test".into(),
                 first_height,
                 epoch_length: 100,

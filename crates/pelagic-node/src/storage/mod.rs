@@ -52,11 +52,12 @@ const HISTORY_DIRECTORY: &str = "history";
 /// A locked data directory.
 pub(crate) struct DataDirectory {
     path: PathBuf,
-    lock: DirectoryLock,
     blobs: BlobDirectory,
     secrets: SecretDirectory,
     pub(crate) rosters: BlobDirectory,
     history: OnceLock<Arc<History>>,
+    /// It drops last, so that its next holder finds the history unlocked.
+    lock: DirectoryLock,
 }
 
 impl DataDirectory {
