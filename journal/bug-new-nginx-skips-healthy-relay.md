@@ -11,7 +11,9 @@
 
 - **Symptom.** That request still tried two relays, so two hung, trailing or cut-off ones hid a third that had the height.
 - **Cause.** nginx cannot tell a relay that waits for the height from a hung one, so each took 2 or 3 s.
-- **Fix.** It first asks every relay with `Prefer: wait=0`. Only if none has the height does it wait: as before, or for 1 s at each relay after a timeout.
+- **Fix.** It first asks every relay with `Prefer: wait=0`. Only if none has the height, and none hangs, does it wait as before.
   A server that is asked with `Pelagic-Require-Ready` does not wait while it is unready.
 - **Tests.** `serves_min_height_of_a_healthy_relay_behind_two_hung_or_trailing_ones` and `waits_for_a_min_height_that_no_relay_has`.
-- **Cost.** A long poll takes one more request per relay. Beside a hung relay, it waits 1 s instead of 2 s.
+- **Cost.** A long poll takes one more request per relay. Beside a hung relay, it asks each relay twice instead of waiting.
+- **Failed attempt.** Waiting 1 s at each relay after a timeout took a tester 7 s with six relays. The test is
+  `does_not_wait_for_min_height_at_every_relay_beside_a_hung_one`.

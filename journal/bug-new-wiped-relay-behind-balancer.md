@@ -44,3 +44,12 @@ A model testing it found all. No fix has a cost.
 | After one status of another chain, a relay at the tip stayed unready | The oldest pending status was kept until its height arrived | A later status with no higher height replaces it | `status_with_an_unreachable_height_blocks_no_later_confirmation` |
 | Beside a hidden status, the relay lost another upstream's schedule and ceremonies | It forwarded the progress document as a status | It forwards nothing of it | `upstream_with_a_hidden_status_does_not_displace_the_status_of_another` |
 | For 5 s after a start, nginx gave 404 for the running epoch | `Pelagic-Require-Ready` omitted the catch-up for epochs | It checks all that `/readyz` does | `takes_epochs_and_stored_ranges_from_a_cut_off_relay_only_if_no_other_answers` |
+
+## Two validators that trailed for over 10 s unnoticed
+
+The same model broke the rule's premise twice.
+
+| Symptom | Cause | Fix | Test | Cost |
+| --- | --- | --- | --- | --- |
+| `latest` fell from 29 to 25 through a validator that was partitioned with its chain node | A member probed only while a block waited, and its connections lasted 14 to 21 s | It probes from 2.5 s after the last final height | `member_without_a_pending_block_notices_silent_members_on_open_connections` | An idle member probes the committee every 4 s |
+| It fell from 106 to 27 after a relay and its validator were paused together | The change had exempted relays from the wait after a failed poll, and the paused one saw no failure | The exemption is gone, and a relay's own pause counts as a failure | `relay_confirms_nothing_right_after_a_failed_status_request`, `relay_is_not_confirmed_right_after_its_own_pause` | An upstream whose status fails every 10 s confirms nothing. The timeout is now 3 s, which allows for two hung relays behind nginx |

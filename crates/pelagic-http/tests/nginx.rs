@@ -280,6 +280,18 @@ fn serves_min_height_of_a_healthy_relay_behind_two_hung_or_trailing_ones() {
 
 #[test]
 #[ignore = "needs nginx, openssl and curl"]
+fn does_not_wait_for_min_height_at_every_relay_beside_a_hung_one() {
+    let chain = TestChain::new(1, 4);
+    let (healthy, hung) = (Origin::start(&chain.anchor), MockServer::start(|_| MockResponse::from_silence()));
+    healthy.publish_synced_certificates(&chain.sign_range(1..=3));
+    let nginx = Proxy(Nginx::start(&[&[&*hung.url][..], &[&*healthy.url; 7]].concat()));
+    let mut command = nginx.build_curl_command("/v1/certificates/latest?min_height=4");
+    let output = command.args(["--head", "--max-time", "5"]).output().unwrap();
+    assert!(output.stdout.starts_with(b"HTTP/2 503"), "{output:?}");
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
 fn waits_for_a_min_height_that_no_relay_has() {
     let chain = TestChain::new(1, 4);
     let (healthy, (cut_off, _)) = (Origin::start(&chain.anchor), start_cut_off_relay(&chain));

@@ -12,13 +12,19 @@ use crate::upstream_status::{MAX_STATUS_SIZE, UpstreamStatus};
 
 /// At a fixed interval, a round-robin balancer can give every poll to the same server.
 const POLL_INTERVAL_MS: Range<u64> = 250..750;
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The shipped nginx file takes 1 s to skip each hung relay.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A longer time between two results shows that this process was paused, perhaps together with the upstream.
+const MAX_POLL_DURATION: Duration = Duration::from_secs(4);
 
 pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint: &Endpoint) -> Infallible {
-    let mut was_live = false;
+    let (mut was_live, mut result_time) = (false, Instant::now());
     loop {
         let request_time = Instant::now();
         let (status, document) = fetch_status(endpoint).await.unzip();
+        if std::mem::replace(&mut result_time, Instant::now()).elapsed() > MAX_POLL_DURATION {
+            progress.record_status(index, None, request_time);
+        }
         progress.record_status(index, status, request_time);
         let is_live = progress.get_snapshot().is_live(index, Instant::now());
         let has_stopped = was_live && !is_live;

@@ -54,7 +54,7 @@ struct Upstream {
     pending_confirmation: Option<(Instant, Option<u64>)>,
     /// Whether the last status request failed.
     has_status_failed: bool,
-    /// When it last answered after such a failure. A validator may have been paused, and needs time to notice its lag.
+    /// When it last answered after such a failure. Its validator may have been paused, and needs time to notice its lag.
     resumption_time: Option<Instant>,
     /// Whether it has reported its latest height since the start.
     has_reported: bool,
@@ -180,8 +180,7 @@ impl Upstream {
             self.resumption_time = Some(request_time.max(Instant::now()));
         }
         let may_trail = self.resumption_time.is_some_and(|time| request_time < time + MAX_UNREPORTED_LAG);
-        // The age that a relay reports includes its own pause.
-        if let Some(status) = status.filter(|status| status.is_relay || !may_trail)
+        if let Some(status) = status.filter(|_| !may_trail)
             && let Some(time) = status.confirmation_age.and_then(|age| request_time.checked_sub(age))
             && self.pending_confirmation.is_none_or(|(pending_time, pending_height)| {
                 time >= pending_time && status.final_height <= pending_height
@@ -329,11 +328,14 @@ mod tests {
         assert!(!progress.poll_catch_up(), "before any status");
         progress.record_status(0, None, start);
         assert!(!progress.poll_catch_up(), "after a failed status request");
-        for (status_height, age_ms, stored_height, expected) in
-            [(2, 20_000, 2, false), (42, 0, 2, false), (42, 0, 42, true)]
-        {
+        for (delay, status_height, age_ms, stored_height, expected) in [
+            (600, 2, 620_000, 2, false),
+            (610, 2, 630_000, 2, false),
+            (611, 42, 0, 2, false),
+            (612, 42, 0, 42, true),
+        ] {
             let status = json!({"role": "relay", "final_height": status_height, "upstream_age_ms": age_ms});
-            progress.record_status(0, Some(UpstreamStatus::new(&status)), start + Duration::from_secs(11));
+            progress.record_status(0, Some(UpstreamStatus::new(&status)), start + Duration::from_secs(delay));
             progress.record_delivery(0, Some(stored_height), start);
             progress.record_stored_height(stored_height);
             assert_eq!(progress.poll_catch_up(), expected, "{status} at height {stored_height}");
@@ -373,14 +375,14 @@ mod tests {
     }
 
     #[test]
-    fn relay_confirms_right_after_a_failed_status_request() {
+    fn relay_confirms_nothing_right_after_a_failed_status_request() {
         let progress = Progress::new(1, Some(6), None, false);
         let now = Instant::now() + Duration::from_secs(3600);
         progress.record_report(0, Some(6));
         progress.record_status(0, None, now);
         let status = json!({"role": "relay", "final_height": 6, "confirmation_age_ms": 500});
         progress.record_status(0, Some(UpstreamStatus::new(&status)), now);
-        assert!(progress.poll_catch_up());
+        assert!(!progress.poll_catch_up());
     }
 
     #[test]

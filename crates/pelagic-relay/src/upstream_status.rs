@@ -51,7 +51,6 @@ pub(crate) struct UpstreamStatus {
     /// How long ago an active or joining validator that was not behind had at most `final_height`. Unlike `upstream_age`, a new
     /// height does not renew it.
     pub(crate) confirmation_age: Option<Duration>,
-    pub(crate) is_relay: bool,
     /// Whether it is a validator without which the others may be finalizing.
     pub(crate) is_cut_off: bool,
     pub(crate) final_height: Option<u64>,
@@ -86,21 +85,13 @@ impl UpstreamStatus {
             .map_or(compute_age(&["active", "joining"]), |age| age.as_u64().map(Duration::from_millis));
         let final_height = document["final_height"].as_u64();
         if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
-            return Self {
-                upstream_age,
-                confirmation_age,
-                is_relay,
-                is_cut_off,
-                final_height,
-                ..Self::default()
-            };
+            return Self { upstream_age, confirmation_age, is_cut_off, final_height, ..Self::default() };
         }
         problems.retain(|problem| !is_cut_off && FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
         let copy_field = |field: &str| Some((field.to_owned(), document.get(field)?.clone()));
         Self {
             upstream_age,
             confirmation_age,
-            is_relay,
             is_cut_off,
             final_height,
             forwarded_fields: FORWARDED_FIELDS.into_iter().filter_map(copy_field).collect(),

@@ -192,7 +192,11 @@ impl Observations {
             || (matches!(self.status.state, State::Joining | State::Active)
                 && self.final_age >= self.timeout);
         if needs_quorum && self.reachable_count < quorum {
-            return Some(self.describe_reachability("reachable"));
+            let advice = match self.status.symptoms.has_silent_streams {
+                true => "; if the others run, check that the peer port is open for TCP",
+                false => "",
+            };
+            return Some(self.describe_reachability("reachable") + advice);
         }
         if self.status.symptoms.has_silent_streams
             && matches!(self.status.state, State::Joining | State::Active)

@@ -184,6 +184,17 @@ fn upstream_with_a_hidden_status_does_not_displace_the_status_of_another() {
     }
 }
 
+/// Its validator may have been paused with it.
+#[test]
+fn relay_is_not_confirmed_right_after_its_own_pause() {
+    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
+    let relay = RunningRelay::start(&directory, &[&origin.url]);
+    let fetch_age_ms = || relay.fetch_path("/v1/status").parse_json()["confirmation_age_ms"].as_u64();
+    wait_until(|| fetch_age_ms().is_some());
+    relay._runtime.spawn(async { std::thread::sleep(Duration::from_secs(5)) });
+    wait_until(|| fetch_age_ms() >= Some(9000));
+}
+
 /// The validator needs up to 10 s to notice that it trails, and a balancer may have used another one before.
 #[test]
 fn empty_relay_waits_although_its_only_upstream_claims_to_be_current() {

@@ -409,3 +409,15 @@ fn alerts_fire_in_prometheus_for_exactly_the_faulty_validators() {
     let expected = [0, 1, 2, 3].map(|index| ("PelagicQuorumUnreachable", index));
     wait_until("the quorum alerts fire", TIMEOUT, || are_firing(&expected));
 }
+
+/// A relay relies on this count to tell a stall from a partition.
+#[test]
+fn member_without_a_pending_block_notices_silent_members_on_open_connections() {
+    let network = Network::start(4);
+    network.finalize_height(1);
+    let node = &network.nodes[0];
+    node.wait_for_status("reaches all", TIMEOUT, |status| status["reachable_members"] == 4);
+    network.processes[1..].iter().flatten().for_each(|process| send_signal(process.get_pid(), Signal::STOP));
+    let status = node.wait_for_status("reaches none", TIMEOUT, |status| status["reachable_members"] == 1);
+    assert_eq!(status["connected_peers"], 3);
+}
