@@ -27,9 +27,12 @@ pub struct ChildProcess {
 
 impl ChildProcess {
     /// Starts `command` with its output appended to `log_path`. Dropping the result sends it `SIGTERM`.
+    ///
+    /// The process holds a shared lock on `log_path` until it ends, for which a later supervisor can wait.
     pub fn spawn(command: &mut Command, log_path: &Path) -> Result<Self> {
         let log_file = OpenOptions::new().create(true).append(true).open(log_path);
         let log_file = log_file.with_context(|| format!("cannot open {}", log_path.display()))?;
+        log_file.lock_shared().with_context(|| format!("cannot lock {}", log_path.display()))?;
         let child = command.stdin(Stdio::piped()).stdout(log_file.try_clone()?).stderr(log_file).spawn();
         let child = child.with_context(|| format!("cannot start {}", command.get_program().display()))?;
         Ok(Self { child, drop_signal: Signal::TERM })

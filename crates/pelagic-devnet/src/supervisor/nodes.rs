@@ -14,7 +14,9 @@ use crate::deployment::{Deployment, list_listen_addresses};
 use crate::manifest::NodeEntry;
 use crate::process::{ChildProcess, stop_processes};
 
-/// The nodes of a supervisor that was just killed need a moment to release their ports and data directories.
+/// How long the nodes of a killed supervisor may take to end. A starting node first completes its syncs.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A process that ends may release its ports after its locks.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -80,13 +82,25 @@ impl NodeSet {
     }
 }
 
-/// Fails with the name of the first port or data directory that `validators` need and that stays in use.
+/// Waits for the previous processes of `validators` to end. Fails with the name of the first log file, data
+/// directory or port that stays in use.
 pub(super) async fn wait_for_resources(deployment: &Deployment, validators: &[u32]) -> Result<()> {
+    let exit_deadline = Instant::now() + EXIT_TIMEOUT;
+    for &validator in validators {
+        let entry = deployment.get_node_entry(validator)?;
+        // A supervised process locks `log_file` from its start. Any other node locks only `data_directory`.
+        for path in [&entry.log_file, &entry.data_directory] {
+            while File::open(path).is_ok_and(|file| file.try_lock().is_err()) {
+                ensure!(Instant::now() < exit_deadline, "{} is in use by another process", path.display());
+                tracing::debug!(path = %path.display(), "waiting for the lock");
+                sleep(RELEASE_POLL_INTERVAL).await;
+            }
+        }
+    }
     let deadline = Instant::now() + RELEASE_TIMEOUT;
     for &validator in validators {
         let path = deployment.get_config_path(validator);
-        let config = NodeConfig::load(&path)?;
-        for address in list_listen_addresses(&config) {
+        for address in list_listen_addresses(&NodeConfig::load(&path)?) {
             while let Err(error) = TcpListener::bind(address) {
                 if Instant::now() >= deadline {
                     return Err(error).with_context(|| {
@@ -95,15 +109,6 @@ pub(super) async fn wait_for_resources(deployment: &Deployment, validators: &[u3
                 }
                 sleep(RELEASE_POLL_INTERVAL).await;
             }
-        }
-        while File::open(&config.data_directory).is_ok_and(|directory| directory.try_lock().is_err()) {
-            ensure!(
-                Instant::now() < deadline,
-                "{} is in use by another process",
-                config.data_directory.display()
-            );
-            tracing::debug!(path = %config.data_directory.display(), "waiting for the lock of data_directory");
-            sleep(RELEASE_POLL_INTERVAL).await;
         }
     }
     Ok(())

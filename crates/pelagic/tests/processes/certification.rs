@@ -6,6 +6,7 @@ use pelagic_devnet::chain::{Block, derive_block};
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::durability::compile_library;
 use crate::support::devnet::{Devnet, format_audit_line};
 use crate::support::node::fetch_chain;
 use crate::support::process::{Process, Workspace, send_signal};
@@ -208,6 +209,41 @@ fn resumed_devnet_waits_for_a_node_that_has_closed_its_ports_but_not_its_data_di
     devnet.process.wait_for_output("waiting for the lock");
     drop(lock);
     node.wait_for_height(1);
+}
+
+/// Kills a devnet while its nodes start and are 5 s in a call of `function_name`, and resumes it at once.
+fn assert_devnet_waits_for_starting_nodes(function_name: &str) {
+    let mut devnet = Devnet::start(OPTIONS);
+    assert!(devnet.process.stop(Signal::INT).success());
+    let [library, trigger_path] = compile_library(&devnet.workspace, "tests/processes/slow_start.c");
+    let mut command = devnet.workspace.build_command("devnet");
+    command.env("LD_PRELOAD", library).env("FAULT_TRIGGER_PATH", &trigger_path);
+    command.env("DELAYED_FUNCTION", function_name);
+    devnet.process = Process::spawn(command, &devnet.workspace.join("delayed.log"));
+    let nodes = wait_until("the nodes start", TIMEOUT, || {
+        Some(devnet.list_nodes()).filter(|nodes| trigger_path.exists() && !nodes[0].exited)
+    });
+    devnet.process.stop(Signal::KILL);
+    devnet.resume();
+    for node in &nodes {
+        assert!(std::fs::read_link(format!("/proc/{}/exe", node.pid)).is_err(), "{} runs twice", node.name);
+    }
+    let height = nodes[0].wait_for_height(1);
+    for node in &nodes {
+        node.wait_for_height(height + 1);
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn resumed_devnet_waits_for_starting_nodes_that_listen() {
+    assert_devnet_waits_for_starting_nodes("listen");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn resumed_devnet_waits_for_starting_nodes_that_have_not_locked_their_data_directories() {
+    assert_devnet_waits_for_starting_nodes("flock");
 }
 
 #[test]

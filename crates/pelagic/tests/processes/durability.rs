@@ -44,7 +44,7 @@ fn patch_file(path: &Path, bytes: &[u8], offset: usize) {
 }
 
 /// Compiles the C library `source`. Returns its path, and the path whose existence enables its fault.
-fn compile_library(workspace: &Workspace, source: &str) -> [PathBuf; 2] {
+pub fn compile_library(workspace: &Workspace, source: &str) -> [PathBuf; 2] {
     let [library, trigger_path] = ["faults.so", "trigger"].map(|name| workspace.join(name));
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(source);
     let status = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
