@@ -7,11 +7,20 @@ use std::{
     fs,
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
     sync::{PoisonError, RwLock},
+    thread,
+    time::Duration,
 };
 
-use pelagic_testbed::{disk::damage::list_files, record::get_time_ms, scenario::Scenario};
+use pelagic_testbed::{
+    disk::{
+        damage::list_files,
+        shim::{Shim, ShimFaults},
+    },
+    record::get_time_ms,
+    scenario::Scenario,
+};
 use tempfile::TempDir;
 
 const SCALE: &str = "--validators 7 --round-interval-ms 100";
@@ -67,12 +76,13 @@ fn run_command(directory: &TempDir, arguments: &str) -> (bool, String) {
     (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
+fn format_run_arguments(loopback: u8) -> String {
+    format!("run test.toml --directory . --ignore-latency --loopback {loopback} {SCALE}")
+}
+
 fn run_scenario(directory: &TempDir) -> (bool, String) {
     let (loopback, _guard) = reserve_loopback();
-    run_command(
-        directory,
-        &format!("run test.toml --directory . --ignore-latency --loopback {loopback} {SCALE}"),
-    )
+    run_command(directory, &format_run_arguments(loopback))
 }
 
 fn assert_scenario_passes(name: &str) {
@@ -198,6 +208,32 @@ fn checker_catches_disks_that_ignore_syncs() {
         !passed && report.contains("P4 FAIL") && report.contains("height 20 on 0 of 7 disks"),
         "{report}"
     );
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn run_does_not_end_during_an_erasure() {
+    let _read_guard = SCENARIO_LOCK.read().unwrap_or_else(PoisonError::into_inner);
+    let directory = create_directory(
+        r#"description = "the last height supersedes the genesis sharing"
+        seed = 1
+        rounds = 161
+        committee = { epoch_length = 160, handoffs = 1 }"#,
+    );
+    let root = directory.path().canonicalize().unwrap();
+    // This key is erased before the share.
+    let key_prefix = root.join("test/host/validators/validator-0001/data/secrets/fresh-000000000000-");
+    let shim = Shim::install(&root.join("shim"), &key_prefix).unwrap();
+    let (loopback, _guard) = reserve_loopback();
+    let mut command = create_command(&directory, &format_run_arguments(loopback));
+    command.envs(shim.build_command_prefix("").iter().filter_map(|word| word.split_once('=')));
+    let mut runner = command.stdout(Stdio::piped()).spawn().unwrap();
+    while !root.join("test/host/anchor.json").exists() && runner.try_wait().unwrap().is_none() {
+        thread::sleep(Duration::from_millis(100));
+    }
+    shim.set_faults(ShimFaults { sync_delay_ms: 4_000, ..ShimFaults::default() }).unwrap();
+    let output = runner.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}; the logs are in {}", directory.keep().display());
 }
 
 /// Runs `scenario` at its own scale. Its network namespace keeps it apart from other tests.

@@ -55,6 +55,14 @@ impl SeenSecrets {
         };
         self.secrets.iter().copied().filter(is_superseded).collect()
     }
+
+    /// Returns whether a secret that `signing_root` supersedes still has its file, which an erasure first renames.
+    pub fn has_pending_erasure(&self, data_directory: &Path, signing_root: [u8; 32]) -> bool {
+        let superseded = self.list_superseded(data_directory, signing_root, false);
+        (list_files(&data_directory.join("secrets")).iter())
+            .filter_map(|path| SecretName::parse_name(path.file_stem()?.to_str()?))
+            .any(|stored| superseded.iter().any(|(name, _)| *name == stored))
+    }
 }
 
 /// Describes each file that contains one of the `superseded` secrets, as bytes or hex, or whose secret is the

@@ -54,6 +54,8 @@ const GENESIS_TIMEOUT: Duration = Duration::from_secs(300);
 const CHAIN_START_DELAY_MS: u64 = 2_000;
 /// How many of a host's newest members must serve the whole history at the end of a run on one machine.
 const FULL_HISTORY_SERVERS: usize = 8;
+/// On one machine, how long erasures may continue after the members have converged. The last height can start them.
+const ERASURE_TIMEOUT_MS: u64 = 10_000;
 const ANCHOR_FILE: &str = "anchor.json";
 const HANDOFF_COUNT_FILE: &str = "handoff-count.json";
 
@@ -127,6 +129,12 @@ pub async fn run_part(options: PartOptions) -> Result<()> {
             final_tasks.is_empty() && !part.supervisor.iter().any(Supervisor::has_pending_leavers);
         // The margin lets each final check record its own failure.
         (has_converged && !is_distributed) || get_time_ms() > deadline_ms + 3_000
+    })
+    .await?;
+    let erasure_deadline_ms = get_time_ms() + ERASURE_TIMEOUT_MS;
+    part.supervise_until(|part| {
+        let is_overdue = is_distributed || get_time_ms() > erasure_deadline_ms;
+        is_overdue || !part.supervisor.iter().any(Supervisor::has_pending_erasures)
     })
     .await?;
 

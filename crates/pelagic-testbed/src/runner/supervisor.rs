@@ -104,6 +104,12 @@ impl Supervisor {
         self.members.range(..first_member).any(|(_, member)| member.is_running() && member.is_healthy())
     }
 
+    /// Returns whether a running member without a fault has yet to erase a superseded secret.
+    pub fn has_pending_erasures(&self) -> bool {
+        (self.members.values().filter(|member| member.is_running() && member.is_healthy()))
+            .any(|member| member.secrets.has_pending_erasure(&member.entry.data_directory, self.sharing.0))
+    }
+
     /// Kills every validator, and records the final census and the search for forbidden secrets.
     pub fn stop_members(&mut self, group_public_key: &[u8]) -> Result<()> {
         self.share_polls.clear();
