@@ -306,7 +306,18 @@ impl Registry {
 mod tests {
     use super::*;
     use crate::reconfiguration::{SharingAge, poll_open_plan};
-    use crate::test_support::{Fixture, MemoryStore, create_fake_registration};
+    use crate::test_support::{Fixture, MemoryStore, create_fake_registration, create_position};
+
+    #[test]
+    fn correct_registrant_needs_more_than_f_members_at_the_current_position() {
+        let (fixture, mut registry) = (Fixture::new(7), Registry::default());
+        let [current, later] = [0, 1].map(|index| create_position(0, index));
+        let results = [(0, current), (1, current), (2, later), (3, current)].map(|(index, position)| {
+            registry.handle_registration(fixture.get_peer(index), position, create_fake_registration(false));
+            registry.has_correct_registrant(&fixture.genesis.committee)
+        });
+        assert_eq!(results, [false, false, false, true]);
+    }
 
     #[test]
     fn delays_but_never_refuses_an_open_that_omits_a_registration() {

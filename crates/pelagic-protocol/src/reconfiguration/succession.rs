@@ -184,3 +184,32 @@ impl Succession {
         Some(if kind == CeremonyKind::Handoff { &tables.successor } else { &tables.sealed })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pelagic_crypto::random::RandomGenerator;
+    use pelagic_dkg::DecryptionKey;
+
+    use super::*;
+    use crate::test_support::Fixture;
+    use crate::{IdentityKeys, Validity, sign_identity};
+
+    #[test]
+    fn opened_roster_matches_a_table_with_or_without_its_departures() {
+        let (fixture, rng) = (Fixture::new(4), &mut RandomGenerator::from_seed([77; 32]));
+        let (keys, initial_key) = (IdentityKeys::generate(rng), DecryptionKey::generate(rng));
+        let mut members = fixture.genesis.committee.get_members().to_vec();
+        let unsigned = keys.derive_public_identity("host:2".into());
+        members[3] = sign_identity(&keys, unsigned, &initial_key, Validity::new(1, 0));
+        let (roster, succession) = (Committee::new(members).unwrap(), Succession::new(&fixture.genesis));
+        let sealed = succession.get_sealed_table().unwrap();
+        let legacy_table = sealed.derive_handoff_successor(&fixture.genesis.hash, &roster, 1);
+        let results =
+            [&succession.derive_roster_table(sealed, &roster), &legacy_table, sealed].map(|table| {
+                let identity_table = Some(table.compute_hash());
+                let header = OpenHeader { identity_table, ..fixture.create_genesis_header() };
+                succession.check_opened_roster(&roster, &header).is_ok()
+            });
+        assert_eq!(results, [true, true, false]);
+    }
+}
