@@ -70,6 +70,10 @@ After the six outages of `handoff-kills`, the first certificate took 2.3 to 3.4 
 So the processors suffice for both, and the cause above was a wrong guess for them. The likely one is the disk that 400 validators shared,
 with nine syncs per height each. The builds differ too, so this is no controlled comparison.
 
+At 384ef21, `rolled-back-disks` ran once on each. The worst window's p99 was 477 ms on the tmpfs, and 7,937 ms on the disk, where a step took 161 to 201 ms.
+So the disk is the cause. That is also worse than at cdca1e5, perhaps because a signature now [waits twice on a slow disk](journal-copies.md#waiting-twice-on-a-slow-disk).
+`handoff-kills` passed on the tmpfs with 2 of 3 handoffs, which is what it requires. Whether the new confirmation round cost the third was not traced.
+
 Holding a refresh's registrations was not tried, since these runs keep the limit without it.
 
 **Test.** `burst_of_30_blocks_drains_within_the_latency_limit_on_shared_processors` is expected to fail. At 25% instead of 35%, it drains

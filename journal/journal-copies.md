@@ -111,3 +111,4 @@ With two waits, a reply can take longer than a round, so a chain node that submi
 a forgotten vote or lock can make a correct member sign twice, whereas a forgotten block is only submitted again.
 
 **Cost.** A quorum keeps the 2 s with syncs of up to about 185 ms instead of 220 ms, by interpolation.
+A recorded run with syncs of 65 to 195 ms, 80 ms between regions and forks had 4 of 101 heights above 2 s, up to 2.65 s. The preceding build passed it once.
