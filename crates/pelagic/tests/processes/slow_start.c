@@ -12,9 +12,14 @@
 
 static void delay_call(const char *function_name) {
     static int call_count;
-    if (!getenv("PELAGIC_SUPERVISED") || strcmp(function_name, getenv("DELAYED_FUNCTION")) || call_count++)
+    const char *delayed_function = getenv("DELAYED_FUNCTION");
+    const char *trigger_path = getenv("FAULT_TRIGGER_PATH");
+    if (!getenv("PELAGIC_SUPERVISED") || delayed_function == NULL || trigger_path == NULL ||
+        strcmp(function_name, delayed_function) != 0)
         return;
-    close(creat(getenv("FAULT_TRIGGER_PATH"), 0600));
+    if (call_count++ > 0)
+        return;
+    close(creat(trigger_path, 0600));
     struct timespec delay = {.tv_sec = 5};
     while (nanosleep(&delay, &delay) != 0)
         continue;
