@@ -15,3 +15,5 @@ It excused any receipt up to the height that the whole network had certified at 
 It now excuses only the consecutive heights that this node had made durable, or queued for its journal, by then. Those it may have signed before the fault.
 Counting only the durable ones failed in seeds 1001201 and 1001436, where the signature waited for a journal write. The rule of af20bb4, which
 had no corruption under a running node, would also fail each repeat of an earlier signature.
+
+That last claim was wrong, and [the exception is gone](bug-new-receipt-sent-after-known-loss.md).

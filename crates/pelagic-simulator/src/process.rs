@@ -7,18 +7,8 @@ use pelagic_protocol::{
     Effect, Input, Job, JobQueue, JournalWrite, NetworkConditions, PeerId, StateMachine, StatusReport,
 };
 
-use crate::parameters::Parameters;
+use crate::parameters::{Parameters, draw_duration};
 use crate::scheduler::{ProcessEvent, ProcessId, Scheduler};
-
-/// Bounds the receipts that a process may have signed before a fault corrupted one of its records.
-pub(crate) struct Damage {
-    /// The last of the consecutive heights, from that record on, that were durable or queued for the journal.
-    pub durable_height: u64,
-    /// The highest height that was certified at the fault.
-    pub certified_height: u64,
-    /// How many more journal writes can contain records that were queued at the fault.
-    pub write_count: usize,
-}
 
 /// The state that a crash discards.
 pub(crate) struct Process {
@@ -29,8 +19,6 @@ pub(crate) struct Process {
     pub crash_countdown: Option<u32>,
     /// The height that it serves to clients.
     pub published_height: Option<u64>,
-    /// Each height whose synced record a fault has corrupted and that is not repaired.
-    pub damaged_heights: BTreeMap<u64, Damage>,
     id: ProcessId,
     validator: Box<dyn StateMachine>,
     started_at: Duration,
@@ -48,7 +36,6 @@ impl Process {
             paused_until: Duration::ZERO,
             crash_countdown: None,
             published_height: None,
-            damaged_heights: BTreeMap::new(),
             id,
             validator,
             started_at,
@@ -125,14 +112,16 @@ impl Process {
         parameters: &Parameters,
         write: JournalWrite,
     ) {
+        // The write counts as durable only at its completion, so S5 fails if this input releases a signature.
+        if scheduler.draw_event(parameters.overlap_probability) {
+            let delay = draw_duration(&mut scheduler.rng, parameters.max_disk_latency / 2);
+            let event = ProcessEvent::Input(Input::JournalWritten(write.sequence));
+            scheduler.schedule_process_event(self.id, delay, event);
+        }
         self.journal_writes.push_back(write);
         if self.journal_writes.len() == 1 {
             self.schedule_disk_event(scheduler, parameters, ProcessEvent::CompleteJournalWrite);
         }
-    }
-
-    pub fn count_journal_writes(&self) -> usize {
-        self.journal_writes.len()
     }
 
     /// Returns the write in progress, and starts the next.
@@ -163,9 +152,9 @@ impl Process {
         job
     }
 
-    /// Returns the journal write and the jobs that a crash interrupts.
-    pub fn into_interrupted_work(mut self) -> (Option<JournalWrite>, Vec<Job>) {
-        (self.journal_writes.pop_front(), self.jobs.values_mut().filter_map(VecDeque::pop_front).collect())
+    /// Returns the journal writes and the jobs that a crash interrupts.
+    pub fn into_interrupted_work(mut self) -> (VecDeque<JournalWrite>, Vec<Job>) {
+        (self.journal_writes, self.jobs.values_mut().filter_map(VecDeque::pop_front).collect())
     }
 
     /// The clock's origin is the start of the process.

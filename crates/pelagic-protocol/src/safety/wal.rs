@@ -42,6 +42,13 @@ impl WriteAheadLog {
         }
     }
 
+    /// Drops the withheld messages for which `is_dropped` holds. Returns whether there was one.
+    pub fn drop_messages(&mut self, is_dropped: impl Fn(&Message) -> bool) -> bool {
+        let initial_count = self.withheld.len();
+        self.withheld.retain(|(.., message)| !is_dropped(message));
+        self.withheld.len() < initial_count
+    }
+
     /// Returns the next message whose records are durable.
     pub fn poll_message(&mut self) -> Option<(Vec<PeerId>, Message)> {
         let released = self.withheld.pop_front_if(|(sequence, ..)| *sequence <= self.persisted_sequence);
