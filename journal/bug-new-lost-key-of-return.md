@@ -24,7 +24,7 @@ changed. With 40 leavers in every epoch, the table is full after 300 epochs inst
 while it changes its address must sign again.
 
 **Limits.** Departures before the upgrade have no record. `keygen` cannot refuse a future `--first-epoch` without the member's data directory, so
-`security.md` assumes that away. A former member that signs after its retirement and then loses its disk still reports `retired`, but is unready with `no_key`.
+`security.md` assumed that away, until [a later fix](bug-new-future-first-epoch.md). A former member that signs after its retirement and then loses its disk still reports `retired`, but is unready with `no_key`.
 
 **Tests.** Without the rule, `identity_that_a_restored_member_has_lost_cannot_seat_it_again` fails P7, and
 `leaver_erases_the_key_of_an_identity_that_it_signed_as_a_member` fails too. `identity_that_a_member_signed_expires_when_it_leaves` runs real processes.

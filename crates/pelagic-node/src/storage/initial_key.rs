@@ -11,12 +11,13 @@ use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{
-    Bytes, IdentityKeys, PublicIdentity, SecretName, SecretStore, Validity, sign_identity,
+    Bytes, Hash, IdentityKeys, PublicIdentity, SecretName, SecretStore, Validity, sign_identity,
 };
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::blobs::BlobDirectory;
+use super::format::Format;
 use super::secrets::{erase_file, erase_temporary_file};
 use crate::NodeError;
 use crate::files::{
@@ -73,8 +74,11 @@ fn write_key(identity_path: &Path, key: &DecryptionKey, validity: Validity) -> R
     create_secret_file(&path, &content)
 }
 
-/// Returns the newest sealed epoch in `data_directory`, at which the range of a new key starts. Its node may be running.
-pub fn find_sealed_epoch(data_directory: &Path) -> Result<Option<u64>, FileError> {
+/// Returns the newest sealed epoch in `data_directory`, if that belongs to the chain `genesis_hash`. Its node may be running.
+pub fn find_sealed_epoch(data_directory: &Path, genesis_hash: Hash) -> Result<Option<u64>, FileError> {
+    if Format::read_from(data_directory)?.is_none_or(|format| format.owner.genesis_hash != genesis_hash) {
+        return Ok(None);
+    }
     Ok(list_logs(&BlobDirectory::new(data_directory.join("blobs")))?.into_keys().next_back())
 }
 

@@ -114,11 +114,11 @@ pub enum IdentityError {
     #[error("first_epoch {first_epoch} is after epoch {epoch}")]
     NotYetValid { first_epoch: u64, epoch: u64 },
     #[error(
-        "the identity has expired: last_epoch {last_epoch} is below {min_last_epoch}; its owner renews it with `pelagic keygen --reuse-keys --first-epoch {epoch}`"
+        "the identity has expired: last_epoch {last_epoch} is below {min_last_epoch}; for epoch {epoch}, its owner runs the node until it has caught up, and renews the identity with `pelagic keygen --reuse-keys`"
     )]
     Expired { last_epoch: u64, min_last_epoch: u64, epoch: u64 },
     #[error(
-        "the identity has expired: its owner has left the committee since first_epoch {first_epoch}, and signs a new one with `pelagic keygen --reuse-keys` and the current epoch as --first-epoch"
+        "the identity has expired: its owner has left the committee since first_epoch {first_epoch}, and signs a new one with `pelagic keygen --reuse-keys` once its node has caught up"
     )]
     PrecedesDeparture { first_epoch: u64 },
     #[error(

@@ -170,7 +170,8 @@ fn keygen_as_root_gives_only_its_new_files_to_the_owner_of_the_directory() {
 #[test]
 fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     let workspace = Workspace::new();
-    let identity = workspace.expect_success("keygen --directory keys --address example.org:7400");
+    let identity =
+        workspace.expect_success("keygen --directory keys --address example.org:7400 --first-epoch 7");
     assert_eq!(fs::read_to_string(workspace.join("keys/public-identity.json")).unwrap(), identity);
     for name in ["keys/identity.json", "keys/initial-key.json", "keys/chain-token"] {
         assert_eq!(fs::metadata(workspace.join(name)).unwrap().permissions().mode() & 0o777, 0o600);
@@ -188,7 +189,12 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
         assert_eq!(next["genesis_hash"], Value::Null, "no node has used the keys");
         assert!(next["validity"]["sequence"].as_u64() > previous["validity"]["sequence"].as_u64());
     }
-    assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1023, 1030]);
+    assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1030; 2]);
+    // One of two identities could make the keys a member, and the later one could seat them again.
+    for (first_epoch, message) in [(8, "has reached first_epoch 8"), (6, "has reached first_epoch 7")] {
+        let command = format!("keygen --directory keys --reuse-keys --first-epoch {first_epoch}");
+        workspace.expect_failure(&command, 2, message);
+    }
     assert_eq!(fs::read(workspace.join("keys/identity.json")).unwrap(), secret_keys);
 
     workspace.expect_failure("keygen --directory other --address example.org", 2, "expected HOST:PORT");
@@ -252,7 +258,7 @@ fn genesis_prints_its_durations_and_refuses_a_handoff_that_cannot_finish() {
     let message = "leave a handoff 9s, which must exceed 3 phase windows of 3s";
     workspace.expect_failure(&format_command("--epoch-length 40 --phase-window-ms 3000"), 2, message);
     workspace
-        .write_file("3.json", workspace.expect_success("keygen --directory 3 --reuse-keys --first-epoch 1"));
+        .write_file("3.json", workspace.expect_success("keygen --directory 4 --address a:4 --first-epoch 1"));
     workspace.expect_failure(
         &format_command(""),
         2,

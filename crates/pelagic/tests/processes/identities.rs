@@ -2,6 +2,11 @@
 
 use std::fs;
 
+use pelagic_node::create_random_generator;
+use pelagic_node::files::read_genesis_file;
+use pelagic_node::identity_file::read_identity_file;
+use pelagic_node::initial_key::create_signed_identity;
+use pelagic_protocol::{PublicIdentity, Validity};
 use serde_json::{Value, json};
 
 use crate::shares::{JOINER, hand_off_to_absent_joiner};
@@ -50,6 +55,16 @@ fn sign_foreign_identity(network: &Network, index: usize, has_genesis: bool) -> 
     serde_json::from_str(&network.run_binary(&command)).unwrap()
 }
 
+/// Returns an identity of validator `index` with `first_epoch` 3, as the `keygen` of an earlier build signed it in any epoch.
+fn sign_future_identity(network: &Network, index: usize) -> Value {
+    let key_path = network.locate_file(index, "identity.json");
+    let mut identity: PublicIdentity = serde_json::from_value(read_identity(network, index)).unwrap();
+    identity.genesis_hash = Some(read_genesis_file(&network.workspace.join("genesis.json")).unwrap().hash);
+    let validity = Validity::new(identity.validity.unwrap().sequence + 1, 3);
+    let (keys, mut rng) = (read_identity_file(&key_path).unwrap(), create_random_generator());
+    json!(create_signed_identity(Some(&key_path), &keys, identity, validity, &mut rng).unwrap())
+}
+
 fn fetch_results(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec<Value> {
     let (path, body) = (format!("/v1/rosters/{epoch}/candidates"), json!({"candidates": candidates}));
     let reply = wait_until("member 2 judges the candidates", TIMEOUT, || {
@@ -76,8 +91,7 @@ fn chain_api_reports_the_first_staker_only_for_an_unaltered_identity_that_entere
     network.wait_for_shares(0..4);
     let network = hand_off_to_absent_joiner(network);
     let copy = replace_field(&member, "address", "127.0.0.1:9".into());
-    let [later_leaver, later_joiner] =
-        [LEAVER, JOINER].map(|index| network.renew_identity(index, "--first-epoch 3 --staker 0xab"));
+    let [later_leaver, later_joiner] = [LEAVER, JOINER].map(|index| sign_future_identity(&network, index));
     let without_staker = read_identity(&network, 2);
     let results = fetch_results(
         &network,
@@ -103,7 +117,7 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
     let copy = replace_field(&read_identity(&network, 1), "address", "127.0.0.1:9".into());
     let partial_match =
         replace_field(&strip_signature(&used), "transport_key", members[0]["transport_key"].clone());
-    let premature = network.renew_identity(LEAVER, "--first-epoch 3");
+    let premature = sign_future_identity(&network, LEAVER);
     let [foreign_joiner, foreign_member, chainless_member] = [(LEAVER, true), (1, true), (1, false)]
         .map(|(index, has_genesis)| sign_foreign_identity(&network, index, has_genesis));
     assert!(premature["genesis_hash"].is_string());
@@ -187,5 +201,30 @@ fn identity_that_a_member_signed_expires_when_it_leaves() {
     network.wait_for_shares([JOINER]);
     network.finalize_height(EPOCH_LENGTH + 2);
     network.nodes[LEAVER].wait_for_status("is retired", TIMEOUT, |status| status["state"] == "retired");
+    assert_eq!(check_candidates(&network, 2, &[&network.renew_identity(LEAVER, "")]), ["joiner"]);
+}
+
+/// Follows "Returning" in docs/membership.md.
+#[test]
+fn keys_without_a_data_directory_get_an_identity_for_a_return_only_after_the_departure() {
+    let mut network = Network::start(4);
+    let command = format!("keygen --reuse-keys --first-epoch 1 --directory {}", network.nodes[LEAVER].name);
+    let (data_directory, moved_directory) =
+        (network.nodes[LEAVER].data_directory.clone(), network.locate_file(LEAVER, "moved"));
+    network.kill_nodes([LEAVER]);
+    fs::rename(&data_directory, &moved_directory).unwrap();
+    network.workspace.expect_failure(&command, 2, "has reached first_epoch 1");
+    assert!(!network.locate_file(LEAVER, "initial-key.json").exists());
+    fs::rename(&moved_directory, &data_directory).unwrap();
+    network.start_nodes([LEAVER]);
+    network.wait_for_shares([LEAVER]);
+
+    let mut network = hand_off_to_absent_joiner(network);
+    fs::remove_dir_all(&data_directory).unwrap();
+    network.workspace.expect_failure(&command, 2, "has reached first_epoch 1");
+    network.start_nodes([LEAVER, JOINER]);
+    network.nodes[LEAVER].wait_for_status("has caught up", TIMEOUT, |status| {
+        status["state"] == "joining" || status["state"] == "retired"
+    });
     assert_eq!(check_candidates(&network, 2, &[&network.renew_identity(LEAVER, "")]), ["joiner"]);
 }

@@ -158,7 +158,7 @@ fn keygen_needs_the_epoch_for_keys_whose_data_is_deleted() {
     network.kill_nodes([0]);
     fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
     let command = format!("keygen --reuse-keys --directory {}", network.nodes[0].name);
-    network.workspace.expect_failure(&command, 2, "--first-epoch must give the chain's current one");
+    network.workspace.expect_failure(&command, 2, "has no epoch of this chain");
     network.workspace.expect_success(&format!("{command} --config-only"));
     network.renew_identity(0, "--first-epoch 0");
 }
