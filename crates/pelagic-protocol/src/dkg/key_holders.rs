@@ -187,4 +187,38 @@ mod tests {
             assert_eq!(poll_quorum(&mut holders), expected, "member {index}, round {round}");
         }
     }
+
+    /// Member 2 answers no round, so each new holder of member 1 could complete the quorum.
+    #[test]
+    fn flood_of_new_holders_keeps_one_entry_per_sender_and_starts_one_round_per_interval() {
+        const MESSAGE_COUNT: u32 = 10_000;
+        let (fixture, position) = (Fixture::new(4), LogPosition::default());
+        let (mut context, mut holders) = (fixture.create_context(0), KeyHolders::default());
+        let create_holder = |index: u32| KeyHolder { position, id: Bytes(u128::from(index).to_le_bytes()) };
+        let (committee, flood_duration) = (&fixture.genesis.committee, Duration::from_secs(10));
+        holders.handle_invitation(fixture.get_peer(2), create_holder(0), 0);
+        for index in 0..MESSAGE_COUNT {
+            context.now += flood_duration / MESSAGE_COUNT;
+            holders.handle_invitation(fixture.get_peer(1), create_holder(2 * index), u32::MAX - index);
+            assert!(!holders.poll_quorum(&mut context, position, committee, [].into_iter(), flood_duration));
+            let (own, round) = holders.own.zip(holders.round).unwrap();
+            holders.handle_confirmation(fixture.get_peer(1), create_holder(2 * index + 1), own.id, round);
+            assert_eq!((holders.evidence.len(), holders.invitations.len()), (2, 2));
+        }
+        let round_count = holders.round.unwrap();
+        assert!(round_count > 1, "the flood has started no further round");
+        assert!(context.get_repeat_interval() * (round_count - 1) <= flood_duration, "{round_count} rounds");
+
+        // Later rounds do not void the late answers of correct members.
+        holders.handle_invitation(fixture.get_peer(3), create_holder(0), 0);
+        for index in 0..3 {
+            context.now += flood_duration;
+            holders.handle_invitation(fixture.get_peer(1), create_holder(index), 0);
+            assert!(!holders.poll_quorum(&mut context, position, committee, [].into_iter(), flood_duration));
+        }
+        for peer in [2, 3].map(|index| fixture.get_peer(index)) {
+            holders.handle_confirmation(peer, create_holder(0), holders.own.unwrap().id, round_count + 1);
+        }
+        assert!(holders.poll_quorum(&mut context, position, committee, [].into_iter(), flood_duration));
+    }
 }
