@@ -17,4 +17,4 @@ Skipping that epoch would not help if it is the node's own, and was not built.
 Reporting `retired` whenever a committee is unavailable was rejected by reasoning. A wiped joiner that was never a member has the same empty directory and
 gets the same answers, since a certificate has only the committee's root. After one complete turnover, every such joiner would be told that it has retired.
 Only keeping every past committee would tell the two apart, which is a new backfill. `joining` delays a deletion, and loses nothing.
-`leaver_without_a_journal_retires_after_a_complete_turnover` is expected to fail.
+`leaver_without_a_journal_retires_after_a_complete_turnover` failed until [the identity table counted](bug-new-wiped-leaver-stays-joining.md).

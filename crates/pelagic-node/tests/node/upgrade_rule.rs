@@ -105,3 +105,29 @@ fn each_member_path_yields_the_committee_root() {
         }
     }
 }
+
+/// Expected to fail: without the group key, the later committee's certificate and proofs cannot be verified.
+#[test]
+#[should_panic(expected = "OP15")]
+fn member_that_missed_the_genesis_follows_an_upgraded_later_committee() {
+    let ([genesis, later], mut chain) = ([(); 2].map(|()| create_committee()), TestChain::new(1, 4));
+    chain.committee_root = compute_committee_root(later.get_members()).0;
+    let certificate = chain.sign_height(SCHEDULE.height).encode();
+    let [control_result, result] = [Some(&chain.anchor), None].map(|anchor| {
+        let mut evidence = UpgradeEvidence::default();
+        if let Some(anchor) = anchor {
+            evidence.add_certificate(&certificate, anchor);
+        }
+        for peer in (0..4).map(|index| later.get_peer(index)) {
+            evidence.add_member(peer, &MembershipProof::new(later.get_members(), peer).unwrap());
+        }
+        let observations = UpgradeObservations {
+            has_anchor: anchor.is_some(),
+            final_height: None,
+            ..create_observations(&genesis, &[Upgraded], &evidence)
+        };
+        SCHEDULE.decide_switch(&genesis, &observations)
+    });
+    assert_eq!(control_result, Ok(true));
+    assert_eq!(result, Ok(true), "OP15: the member does not follow four upgraded members");
+}

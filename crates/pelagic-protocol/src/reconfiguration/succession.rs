@@ -194,14 +194,56 @@ mod tests {
     use crate::test_support::Fixture;
     use crate::{IdentityKeys, Validity, sign_identity};
 
-    #[test]
-    fn opened_roster_matches_a_table_with_or_without_its_departures() {
-        let (fixture, rng) = (Fixture::new(4), &mut RandomGenerator::from_seed([77; 32]));
+    /// Returns the genesis committee with a joiner in place of member 3.
+    fn create_roster(fixture: &Fixture) -> Committee {
+        let rng = &mut RandomGenerator::from_seed([77; 32]);
         let (keys, initial_key) = (IdentityKeys::generate(rng), DecryptionKey::generate(rng));
         let mut members = fixture.genesis.committee.get_members().to_vec();
         let unsigned = keys.derive_public_identity("host:2".into());
         members[3] = sign_identity(&keys, unsigned, &initial_key, Validity::new(1, 0));
-        let (roster, succession) = (Committee::new(members).unwrap(), Succession::new(&fixture.genesis));
+        Committee::new(members).unwrap()
+    }
+
+    /// Returns the table of `epoch`, with and without a record of the departure of member 3 after epoch 0.
+    fn derive_later_tables(fixture: &Fixture, epoch: u64) -> [Arc<IdentityTable>; 2] {
+        let (roster, mut succession) = (Arc::new(create_roster(fixture)), Succession::new(&fixture.genesis));
+        let sealed = succession.get_sealed_table().unwrap();
+        let legacy_table = sealed.derive_handoff_successor(&fixture.genesis.hash, &roster, 1);
+        [succession.derive_roster_table(sealed, &roster), legacy_table].map(|table| {
+            succession.start_log(ControlLogId::from_epoch(epoch - 1), roster.clone(), Hash::ZERO);
+            succession.set_sealed_table(Arc::new(table));
+            succession.find_table(CeremonyKind::Handoff).unwrap().table.clone()
+        })
+    }
+
+    /// Expected to fail: an Open of wire version 4 or 5 records no departure, and no later table adds it.
+    #[test]
+    #[should_panic(expected = "S12")]
+    fn identity_of_a_leaver_expires_after_a_handoff_that_an_earlier_build_opened() {
+        let fixture = Fixture::new(4);
+        let [is_control_spent, is_spent] = derive_later_tables(&fixture, 2)
+            .map(|table| table.is_spent(&fixture.keys[3].derive_public_keys(), Some(Validity::new(2, 0))));
+        assert!(is_control_spent);
+        assert!(is_spent, "S12: the leaver must keep the initial key, and so does not retire");
+    }
+
+    /// Expected to fail: a departure expires, and then only a stored committee shows the membership.
+    #[test]
+    #[should_panic(expected = "S12")]
+    fn table_shows_a_membership_after_any_number_of_epochs() {
+        let fixture = Fixture::new(4);
+        let [is_control_listed, is_listed] =
+            [Validity::MAX_EPOCH_COUNT - 1, Validity::MAX_EPOCH_COUNT].map(|epoch| {
+                derive_later_tables(&fixture, epoch)[0].has_listed(&fixture.keys[3].derive_public_keys())
+            });
+        assert!(is_control_listed);
+        assert!(is_listed, "S12: a leaver without its journal does not retire");
+    }
+
+    #[test]
+    fn opened_roster_matches_a_table_with_or_without_its_departures() {
+        let fixture = Fixture::new(4);
+        let (roster, succession) = (create_roster(&fixture), Succession::new(&fixture.genesis));
         let sealed = succession.get_sealed_table().unwrap();
         let legacy_table = sealed.derive_handoff_successor(&fixture.genesis.hash, &roster, 1);
         let results =

@@ -214,6 +214,11 @@ impl IdentityTable {
             || self.has_left_since(owner, first_epoch)
     }
 
+    /// Returns whether a record shows that a sealed committee has listed `owner`.
+    pub(crate) fn has_listed(&self, owner: &PublicKeys) -> bool {
+        !self.find_records(compute_fingerprint(owner)).is_empty()
+    }
+
     /// Returns the index of `identity`, whose signature is valid, among its owner's records, oldest first.
     pub fn find_record_index(&self, identity: &PublicIdentity) -> Option<usize> {
         let (initial_key, validity) = identity.initial_key.zip(identity.validity)?;

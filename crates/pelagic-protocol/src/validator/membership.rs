@@ -1,4 +1,4 @@
-//! Whether this validator has been a member. After the loss of its journal, the history tells.
+//! Whether this validator has been a member. After the loss of its journal, the identity table or the history tells.
 
 use std::time::Duration;
 
@@ -71,8 +71,15 @@ impl Membership {
 }
 
 impl MembershipSearch {
-    /// Returns whether a committee lists this validator.
+    /// Returns whether a committee has listed this validator.
     fn poll_membership(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
+        // No member need store the requested committee, but the table keeps a departure for 1,024 epochs.
+        if matches!(self, Self::Fetching { .. })
+            && let Some(table) = replica.get_log().succession.get_sealed_table()
+            && table.has_listed(&context.own_keys)
+        {
+            return true;
+        }
         let schedule = *replica.get_schedule();
         let ControlState { signer, ledger, objects, .. } = replica.borrow_control_state();
         let searched_epoch = match *self {

@@ -83,7 +83,7 @@ fn return_with_lost_key(first_epoch: u64) -> Result<(), RosterError> {
     result
 }
 
-/// Expected to fail: no validator can tell when an identity was signed.
+/// Expected to fail: only an earlier build's `keygen` signs that identity, but no validator can tell when it was signed.
 #[test]
 #[should_panic(expected = "P7")]
 fn lost_identity_with_a_future_first_epoch_cannot_seat_a_member_again() {
@@ -162,9 +162,12 @@ fn leaver_without_a_journal_finds_its_membership_despite_a_corrupt_record() {
     stop_chain_at(&mut simulation, 5 * EPOCH_LENGTH + 2);
     let get_state = |simulation: &Simulation| simulation.nodes[former].get_status().unwrap().state;
     let committee = ObjectId::Committee(simulation.get_committee(2).unwrap().get_root());
+    // The identity table would show the membership without a search.
+    let is_table = |request| matches!(request, Request::Object(ObjectId::IdentityTable(_)));
     let drop_requests = |simulation: &mut Simulation, is_dropped: Box<dyn Fn(Request) -> bool>| {
         simulation.set_message_filter(move |envelope| {
-            !matches!(Message::decode(&envelope.payload), Ok(Message::Request(request)) if is_dropped(request))
+            let message = Message::decode(&envelope.payload);
+            !matches!(message, Ok(Message::Request(request)) if is_table(request) || is_dropped(request))
         });
         simulation.advance_time(Duration::from_secs(60));
     };
@@ -175,7 +178,7 @@ fn leaver_without_a_journal_finds_its_membership_despite_a_corrupt_record() {
     simulation.corrupt_history_record(former, EPOCH_LENGTH + 1);
     drop_requests(&mut simulation, Box::new(|request| matches!(request, Request::History { .. })));
     assert_eq!(get_state(&simulation), State::Joining);
-    simulation.set_message_filter(|_| true);
+    drop_requests(&mut simulation, Box::new(|_| false));
     assert!(simulation.run_until(TIMEOUT, |simulation| get_state(simulation) == State::Retired));
 }
 
@@ -230,9 +233,8 @@ fn isolated_leaver_learns_the_current_committee_from_a_seed() {
     wait_until_retired(&mut simulation);
 }
 
-/// Expected to fail: joiners store no committee of an earlier epoch, and nothing else shows the membership.
+/// Joiners store no committee of an earlier epoch, so only the identity table shows the membership.
 #[test]
-#[should_panic(expected = "S12")]
 fn leaver_without_a_journal_retires_after_a_complete_turnover() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     // Node 4 is a member of epoch 1 only.

@@ -108,6 +108,19 @@ fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_un
     assert!(stalls[0] < 2000 && (2000..5000).contains(&stalls[1]), "the stalls are {stalls:?} ms");
 }
 
+/// Expected to fail: a CarryOver would abandon the refresh that replaces the lost share, so R7 defers it.
+#[test]
+#[should_panic(expected = "P6: finality paused")]
+fn refresh_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony() {
+    let [control_stall, stall] = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
+        simulation.parameters.max_latency = Duration::from_millis(250);
+        measure_longest_stall(&mut simulation, 30)
+    });
+    let limit = Duration::from_secs(2);
+    assert!(control_stall <= limit, "control_stall is {control_stall:?}");
+    assert!(stall <= limit, "P6: finality paused for {stall:?}");
+}
+
 /// The members of an earlier build would not end the refresh either.
 #[test]
 fn successive_restarts_defer_no_carry_over() {
