@@ -13,7 +13,9 @@
 - **Two names.** Another tester made two names resolve in 4 s, and every call that needed a connection took that long. A lookup that is unanswered after 250 ms,
   beside others, now also runs `getent ahosts`, which asks the same resolver without a thread. That costs at most one child process per name at a time.
   Letting slow names take turns too was rejected, since two of 4 s would then exceed the request timeout.
-- **Open.** Without `getent`, as on macOS and Windows, that remains. If two names stop resolving together, their first lookups hold both threads for one timeout of the resolver. That test is a `todo`.
+- **Without `getent`,** as on macOS and Windows, that remained. The child is now Node.js itself, which runs `dns.lookup` with the same options, and without
+  `NODE_OPTIONS`. With two names of 4 s and no `getent`, 11 calls took 0.75 to 1.15 s. It was run only on Linux. An application that embeds Node.js gets
+  no child, because its executable would start the application again.
 - **Rejected.** `dns.Resolver` needs no thread, but ignores `/etc/hosts` and the search domains, so it can give another address than the system
   does. Using a name's last addresses can send credentials to a reassigned one. Worker threads share libuv's pool.
 

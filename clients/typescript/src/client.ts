@@ -121,6 +121,7 @@ export class PelagicClient {
     const range: FinalCertificate[] = [];
     let shortPageCount = 0;
     let end: FinalCertificate | undefined;
+    let isEndFresh = false;
     try {
       while (range.length < limit) {
         const height = firstHeight + BigInt(range.length);
@@ -145,9 +146,13 @@ export class PelagicClient {
           if (!(error instanceof EndpointsError)) throw error;
           return undefined;
         });
-        if (!end || height + BigInt(page.length) <= end.height) continue;
-        if (this.#computeFreshDurationMs() < 0) await this.#fetchLatest(call);
-        break;
+        const nextHeight = height + BigInt(page.length);
+        // Only a range that would end short needs a fresh certificate, which may be higher.
+        if (end && nextHeight > end.height && !isEndFresh) {
+          if (this.#computeFreshDurationMs() < 0) await this.#fetchLatest(call);
+          [end, isEndFresh] = [this.#highestVerified, true];
+        }
+        if (end && nextHeight > end.height) break;
       }
     } catch (error) {
       if (!isNotFinal(error)) throw error;

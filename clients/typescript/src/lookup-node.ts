@@ -4,17 +4,23 @@
  */
 import { execFile } from "node:child_process";
 import dns, { type LookupOptions } from "node:dns";
-import { isIP, type LookupFunction } from "node:net";
+import type { LookupFunction } from "node:net";
+import { basename } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 
 type LookupResult = Parameters<Parameters<LookupFunction>[2]>;
 
 /** A lookup that takes this long beside others may be waiting for a thread. */
-const GETENT_DELAY_MS = 250;
+const CHILD_DELAY_MS = 250;
+/** Prints the arguments of a successful lookup's callback. */
+const CHILD_SCRIPT = `require("dns").lookup(...JSON.parse(process.argv[1]), (error, ...result) =>
+  error ? process.exit(1) : console.log(JSON.stringify([null, ...result])))`;
+/** An application that embeds Node.js has another name, and would start again instead of running the script. */
+const NODE_EXECUTABLE_PATTERN = /^node(js)?-?\d*(\.exe)?$/i;
 
 const pendingLookups = new Map<string, Promise<LookupResult>>();
-const getentLookups = new Map<string, Promise<LookupResult>>();
+const childLookups = new Map<string, Promise<LookupResult>>();
 /** The names whose last lookup ended in a timeout or a server failure. They take turns on one thread. */
 const failingNames = new Set<string>();
 let lastFailingLookup: Promise<unknown> = Promise.resolve();
@@ -23,8 +29,10 @@ let lastFailingLookup: Promise<unknown> = Promise.resolve();
 export const lookUpHost: LookupFunction = (hostname, options, callback) => {
   const key = JSON.stringify([hostname, options]);
   const lookup = shareLookup(pendingLookups, key, () => scheduleLookup(hostname, options));
-  const getentLookup = shareLookup(getentLookups, key, () => runGetent(hostname, options, lookup));
-  Promise.race([lookup, getentLookup.catch(() => lookup)]).then(
+  const childLookup = shareLookup(childLookups, key, () =>
+    runChildLookup(hostname, options, lookup),
+  );
+  Promise.race([lookup, childLookup.catch(() => lookup)]).then(
     (result) => callback(...result),
     (error) => callback(error, []),
   );
@@ -41,7 +49,7 @@ function shareLookup(
 }
 
 /** Asks the same resolver from another process, if other names may be delaying `lookup`. Otherwise it throws. */
-async function runGetent(
+async function runChildLookup(
   hostname: string,
   options: LookupOptions,
   lookup: Promise<unknown>,
@@ -49,15 +57,18 @@ async function runGetent(
   const controller = new AbortController();
   const { signal } = controller;
   void Promise.allSettled([lookup]).then(() => controller.abort());
-  await setTimeout(GETENT_DELAY_MS, undefined, { signal });
+  await setTimeout(CHILD_DELAY_MS, undefined, { signal });
   if (pendingLookups.size < 2) throw new Error(`no other name delays the lookup of ${hostname}`);
-  const { stdout } = await promisify(execFile)("getent", ["--", "ahosts", hostname], { signal });
-  const addresses = (stdout.match(/^\S+(?=\s+STREAM)/gm) ?? [])
-    .map((address) => ({ address, family: isIP(address) }))
-    .filter(({ family }) => family && (!options.family || family === options.family));
-  const [first] = addresses;
-  if (!first) throw new Error(`getent has no address for ${hostname}`);
-  return options.all ? [null, addresses] : [null, first.address, first.family];
+  const { execPath, env } = process;
+  if (!NODE_EXECUTABLE_PATTERN.test(basename(execPath)))
+    throw new Error(`execPath ${execPath} is not Node.js`);
+  const order = `--dns-result-order=${dns.getDefaultResultOrder()}`;
+  const { stdout } = await promisify(execFile)(
+    execPath,
+    [order, "--eval", CHILD_SCRIPT, JSON.stringify([hostname, options])],
+    { signal, env: { ...env, NODE_OPTIONS: "" }, windowsHide: true },
+  );
+  return JSON.parse(stdout);
 }
 
 function scheduleLookup(hostname: string, options: LookupOptions): Promise<LookupResult> {

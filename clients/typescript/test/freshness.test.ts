@@ -230,3 +230,21 @@ test("does not count a slow store toward the age", async (context) => {
   });
   assert.equal((await client.getLatest()).height, 5n);
 });
+
+test("continues a range beyond a stale latest height, up to the fresh one", async (context) => {
+  setClock(context, 9, 0);
+  let latestCount = 0;
+  const truncatePages: Handler = (url, response) => {
+    const height = Number(url.searchParams.get("from") ?? (latestCount++ === 0 ? 3 : 9));
+    createChainHandler(chain, Math.min(height, 9))(url, response);
+  };
+  const { client } = await startClient(context, [truncatePages], { freshness });
+  assert.deepEqual(listHeights(await client.getRange(1, 30)), listIntegers(1, 9));
+});
+
+test("ends a watch with too_old if no endpoint has ever answered", async (context) => {
+  for (const options of [{}, { from: 1 }]) {
+    const { client } = await startClient(context, [replyWith({}, 503)], { freshness });
+    await assert.rejects(client.watch(options).next(), { code: "too_old" });
+  }
+});

@@ -100,7 +100,7 @@ impl Client {
             let _ = self.query_latest(last_height).await;
         }
         let mut certificates = Vec::new();
-        let (mut short_page_count, mut end_height) = (0, None);
+        let (mut short_page_count, mut end_height, mut is_end_fresh) = (0, None, false);
         while let (limit @ 1.., Some(from)) =
             (limit - certificates.len(), from.checked_add(certificates.len() as u64))
         {
@@ -120,10 +120,14 @@ impl Client {
                 end_height =
                     self.query_latest(last_height).await.flatten().ok().map(|latest| latest.body.height);
             }
-            if end_height.is_some_and(|height| page_end >= height) {
+            // Only a range that would end short needs a fresh certificate, which may be higher.
+            if end_height.is_some_and(|height| page_end >= height) && !is_end_fresh {
                 if self.get_fresh_duration().is_none() {
                     self.find_latest_height().await?;
                 }
+                (end_height, is_end_fresh) = (self.create_context()?.known_height, true);
+            }
+            if end_height.is_some_and(|height| page_end >= height) {
                 break;
             }
         }

@@ -25,6 +25,9 @@ pub enum ClientError {
     /// stalled, every endpoint is stale, or the local clock is wrong.
     #[error("latest height {height} is too old: its age {age:?} exceeds max_age {max_age:?}")]
     TooOld { height: u64, age: Duration, max_age: Duration },
+    /// A watcher has waited for [`Freshness::max_age`](crate::Freshness::max_age), and the client has verified nothing.
+    #[error("no endpoint has served a certificate within max_age {max_age:?}: {}", format_failures(failures))]
+    NoCertificate { max_age: Duration, failures: Vec<(Endpoint, EndpointError)> },
     /// The round of the latest certificate is far in the future, so its age is unknown.
     #[error(
         "the round of latest height {height} is due {lead:?} in the future: the local clock is slow, or \

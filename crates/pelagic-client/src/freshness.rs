@@ -46,6 +46,11 @@ impl Freshness {
         age.is_some_and(|age| age <= max_age.min(self.max_age))
     }
 
+    /// Returns whether a wait of `wait_duration` for any certificate exceeds `max_age`. The time before round 0 does not count.
+    pub(crate) fn is_overdue(&self, wait_duration: Duration, now: SystemTime) -> bool {
+        wait_duration.min(to_unix_time(now).saturating_sub(self.compute_due_time(0))) > self.max_age
+    }
+
     fn compute_due_time(&self, round: u64) -> Duration {
         Duration::from_millis(
             round.saturating_mul(self.round_interval_ms).saturating_add(self.genesis_time_ms),

@@ -1,7 +1,7 @@
 //! Yields consecutive heights (Q3) while the client holds a fresh certificate (Q5).
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use pelagic_certificate::FinalCertificate;
 use tokio::task::JoinSet;
@@ -52,7 +52,8 @@ impl Watcher {
     /// Returns the next certificate. Cancelling the call loses no height.
     ///
     /// [`ClientError::AllEndpointsFailed`] means that every endpoint has failed or stalled since the last
-    /// certificate. After it, or [`ClientError::TooOld`], the next call continues from the same height.
+    /// certificate. After it, [`ClientError::TooOld`] or [`ClientError::NoCertificate`], the next call continues from the
+    /// same height.
     pub async fn next_certificate(&mut self) -> Result<FinalCertificate, ClientError> {
         self.wait_for_certificates().await?;
         self.client.raise_high_water_mark(&self.verified[0]).await?;
@@ -76,10 +77,7 @@ impl Watcher {
                 let recheck_interval = self.is_short_outage(wait_start).then_some(RECHECK_INTERVAL);
                 let query = async move { client.query_latest_height(recheck_interval).await };
                 let result = run_query(&mut self.latest_query, &mut self.query_backoff, query).await;
-                let latest_height = result.map_err(|error| match self.is_short_outage(wait_start) {
-                    true => error,
-                    false => self.client.select_age_error(error),
-                })?;
+                let latest_height = result.map_err(|error| self.select_error(error, wait_start))?;
                 self.next_height.get_or_insert(latest_height);
                 continue;
             };
@@ -90,6 +88,22 @@ impl Watcher {
         }
         (self.has_delivered, self.wait_start) = (true, None);
         Ok(())
+    }
+
+    /// Returns why the client has no fresh certificate, or `error` while the wait since `wait_start` is acceptable.
+    fn select_error(&self, error: ClientError, wait_start: Instant) -> ClientError {
+        if self.is_short_outage(wait_start) {
+            return error;
+        }
+        match (self.client.select_age_error(error), self.client.options.freshness) {
+            (ClientError::AllEndpointsFailed { failures }, Some(freshness))
+                if self.client.verifier.get_highest().is_none()
+                    && freshness.is_overdue(wait_start.elapsed(), SystemTime::now()) =>
+            {
+                ClientError::NoCertificate { max_age: freshness.max_age, failures }
+            }
+            (error, _) => error,
+        }
     }
 
     /// A slow caller lets the client's certificate expire, so a short outage does not show that the chain is old.

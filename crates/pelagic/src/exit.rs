@@ -78,7 +78,10 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     let message = remove_quoted_keys(format_error(&error));
     // `eprintln!` panics if the write fails, which would replace the exit code by an abort.
     crate::runtime::write_with_timeout(move || _ = writeln!(io::stderr(), "error: {message}"));
-    if let Some(ClientError::TooOld { .. } | ClientError::FutureRound { .. }) = error.downcast_ref() {
+    if let Some(
+        ClientError::TooOld { .. } | ClientError::NoCertificate { .. } | ClientError::FutureRound { .. },
+    ) = error.downcast_ref()
+    {
         return ExitCode::from(TOO_OLD_EXIT_CODE);
     }
     if let Some(NodeError::DuplicateIdentity { .. } | NodeError::Start(StartError::Conflict { .. })) =

@@ -169,3 +169,19 @@ async fn answer_that_expires_during_its_query_is_not_too_old() {
         tokio::join!(expect_completion(client.get_latest()), expect_completion(watcher.next_certificate()));
     assert_eq!([latest.unwrap().body.height, first.unwrap().body.height], [4, 4]);
 }
+
+#[tokio::test]
+async fn range_continues_beyond_a_stale_latest_height_up_to_the_fresh_one() {
+    let latest_count = AtomicUsize::new(0);
+    // Each page has one certificate.
+    let server = MockServer::start(move |target| {
+        let height = match target.split(['=', '&']).nth(1) {
+            Some(from) if !target.contains("latest") => from.parse().unwrap(),
+            _ if latest_count.fetch_add(1, Ordering::Relaxed) == 0 => 3,
+            _ => 9,
+        };
+        MockResponse::from_body(CHAIN.sign_height(height).encode())
+    });
+    let client = create_fresh_client(&[&server.url], 9, Duration::ZERO);
+    assert_eq!(client.get_range(1, 30).await.unwrap().len(), 9);
+}

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -84,6 +84,25 @@ fn commands_reject_an_old_chain_and_a_url_that_ends_in_v1() {
         workspace.expect_failure(&format!("{command} --max-age-ms 2000"), 2, "--genesis-time-ms");
         workspace.expect_failure(&format!("{command} {schedule}"), 2, "--max-age-ms");
         workspace.expect_failure(&format!("{command}/v1"), 1, "without /v1");
+    }
+}
+
+#[test]
+fn watch_with_a_max_age_ends_without_a_first_certificate_but_not_before_the_genesis() {
+    let workspace = Workspace::new();
+    let empty = Origin::start(&start_origin(&workspace, 1).0.anchor);
+    let unavailable = MockServer::start(|_| MockResponse::from_status(502, b""));
+    let get_time_ms = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis();
+    for (url, options) in [(&unavailable.url, ""), (&unavailable.url, "--from 1"), (&empty.url, "")] {
+        let genesis_time_ms = get_time_ms() + 2000;
+        let mut command = workspace.build_command(&format!(
+            "watch --anchor anchor.json --url {url} --genesis-time-ms {genesis_time_ms} \
+             --round-interval-ms 500 --max-age-ms 500 {options}"
+        ));
+        let mut watch = ChildGuard(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_until(|| watch.0.try_wait().unwrap().is_some());
+        assert_eq!(watch.0.wait().unwrap().code(), Some(3));
+        assert!(get_time_ms() >= genesis_time_ms + 500);
     }
 }
 
