@@ -30,7 +30,16 @@ therefore also at `/v1/certificates/progress`.
 - It stays unready while no upstream leads to a current validator, or if all are relays of 0.1, or earlier builds behind a hidden status.
 - One more route.
 
+## Volume snapshots
+
+A relay with its original history could also start once every upstream had answered. But a snapshot passes for the original. With a cut-off relay as the only
+upstream, `latest` fell from 53 to 29 on real processes. That exception is gone: every start needs a confirmation, and only the wait of 10 s depends on the
+directory. The same run now answers 503. The test is `relay_on_a_volume_snapshot_withholds_the_latest_height_of_its_stale_upstreams`.
+
+A plain restart below a validator takes 0.1 s, as before. The cost is that a restarted relay has no `latest` while no upstream leads to a current validator,
+and for 10 s after such an upstream failed to answer. It serves its stored heights meanwhile.
+
 ## What remains
 
-An upstream that lies in its status, while no truthful one is reachable, and a volume snapshot. [Bug 21](bug-021-relay-latest-decreases.md) shows that
-neither can be told from a start that must succeed.
+An upstream that falsely claims to be current, while no current one is reachable. [Bug 21](bug-021-relay-latest-decreases.md) shows that this cannot be told
+from a start that must succeed. After a snapshot, that includes a correct validator in the 10 s before it notices its lag.

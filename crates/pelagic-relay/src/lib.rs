@@ -6,8 +6,8 @@
 //! # Invariants
 //! - U1: only certificates that verify under the trust anchor are stored or served.
 //! - U2: after a start, `latest` is served only once the relay holds the highest height reported, which is at least
-//!   its own from before the start. Without its original history, it must also hold the final height that a current
-//!   validator had 10 s after the start. With it, that of the start suffices, or a report from every upstream.
+//!   its own from before the start. It must also hold the final height that a current validator had after the
+//!   start, and without its original history, 10 s after it.
 //! - U3: every height below the latest is eventually stored, if some upstream has it.
 //! - U4: the relay is ready only while some upstream is *live*: it delivers new heights, or the chain has
 //!   stalled and its status leads to an active validator.

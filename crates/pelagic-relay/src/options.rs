@@ -14,7 +14,7 @@ const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 const FIXED_DESCRIPTOR_COUNT: usize = 144;
 const DESCRIPTORS_PER_THREAD: usize = 4;
 /// For the stream, and concurrent pages, polls and documents.
-const DESCRIPTORS_PER_UPSTREAM: usize = 14;
+const DESCRIPTORS_PER_UPSTREAM: usize = 16;
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
 
 /// The settings of a relay.

@@ -33,8 +33,6 @@ pub(crate) struct Snapshot {
     pub(crate) confirmation_time: Option<Instant>,
     /// A validator that calls itself current at this time has every height that an earlier process served.
     min_confirmation_time: Instant,
-    /// Whether the history bounds what an earlier process served.
-    is_original: bool,
     last_advance_time: Instant,
 }
 
@@ -89,7 +87,6 @@ impl Progress {
             confirmation_time: None,
             min_confirmation_time: Instant::now()
                 + if is_original { Duration::ZERO } else { MAX_UNREPORTED_LAG },
-            is_original,
             last_advance_time: Instant::now(),
         }))
     }
@@ -249,15 +246,14 @@ impl Snapshot {
         !self.holds_status_height(&self.upstreams[index]) && self.last_advance_time.elapsed() >= timeout
     }
 
-    /// Returns whether the relay holds any height that an earlier process served (U2). Without the original history, only
-    /// a confirmation shows that. Reports and new heights do not: any upstream may be several servers, of which some trail.
+    /// Returns whether the relay holds any height that an earlier process served (U2). Only a confirmation shows that.
+    /// Reports and new heights do not: the history may be a volume snapshot, and any upstream several servers, of which some trail.
     fn has_sufficient_reports(&self) -> bool {
         let Some(report_time) = self.report_time else { return false };
         let has_all_results =
             self.upstreams.iter().all(|upstream| upstream.connection != Connection::Unknown);
-        (self.is_original && self.upstreams.iter().all(|upstream| upstream.has_reported))
-            || (self.confirmation_time >= Some(self.min_confirmation_time)
-                && (has_all_results || report_time.elapsed() >= DEFAULT_GRACE_PERIOD))
+        self.confirmation_time >= Some(self.min_confirmation_time)
+            && (has_all_results || report_time.elapsed() >= DEFAULT_GRACE_PERIOD)
     }
 
     fn holds_status_height(&self, upstream: &Upstream) -> bool {

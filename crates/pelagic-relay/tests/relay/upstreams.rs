@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier, Mutex};
 use std::time::Duration;
 
@@ -193,6 +193,76 @@ fn relay_is_not_confirmed_right_after_its_own_pause() {
     wait_until(|| fetch_age_ms().is_some());
     relay._runtime.spawn(async { std::thread::sleep(Duration::from_secs(5)) });
     wait_until(|| fetch_age_ms() >= Some(9000));
+}
+
+#[test]
+fn relay_on_a_volume_snapshot_withholds_the_latest_height_of_its_stale_upstreams() {
+    let (stale, validator) = start_validator(json!({"state": "active"}));
+    // A snapshot restores exactly this directory, whatever the relay has served since.
+    let directory = TempDir::new().unwrap();
+    drop(RunningRelay::start_ready(&directory, &[&stale.url]));
+    *validator.0.lock().unwrap() = json!({"role": "relay", "confirmation_age_ms": 60_000});
+    let relays = [RunningRelay::start(&directory, &[&stale.url])];
+    wait_until(|| fetch_metric(&relays[0].url, "pelagic_relay_connected_upstreams") == 1);
+    assert_latest_is_withheld(&relays, Duration::from_secs(2));
+    *validator.0.lock().unwrap() = json!({"state": "active", "final_height": 6});
+    assert_latest_is_withheld(&relays, Duration::from_secs(2));
+    stale.publish_certificates(&CHAIN.sign_range(4..=6));
+    wait_until(|| relays[0].fetch_latest_height() == 6);
+}
+
+/// Starts a current validator at height 3. It refuses each status request for whose index `is_refused` holds.
+fn start_rate_limiting_upstream(is_refused: impl Fn(usize) -> bool + Send + Sync + 'static) -> MockServer {
+    let request_count = AtomicUsize::new(0);
+    MockServer::start(move |target| match target {
+        "/v1/status" if is_refused(request_count.fetch_add(1, Ordering::Relaxed)) => {
+            MockResponse::from_error(429, json!({"code": "rate_limited"}))
+        }
+        "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#),
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
+    })
+}
+
+#[test]
+fn upstream_that_rate_limits_some_status_requests_confirms_a_new_relay() {
+    let (upstream, directory) =
+        (start_rate_limiting_upstream(|index| index % 3 == 1), TempDir::new().unwrap());
+    let relay = RunningRelay::start(&directory, &[&upstream.url]);
+    wait_until(|| relay.fetch_latest_height() == 3);
+}
+
+#[test]
+fn balancer_with_some_hung_servers_confirms_a_new_relay() {
+    let (request_count, directory) = (AtomicUsize::new(0), TempDir::new().unwrap());
+    let balancer = MockServer::start(move |target| match target {
+        "/v1/status" if request_count.fetch_add(1, Ordering::Relaxed) % 10 == 5 => {
+            MockResponse::from_silence()
+        }
+        "/v1/status" | "/v1/certificates/progress" => {
+            MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#)
+        }
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
+    });
+    let relay = RunningRelay::start(&directory, &[&balancer.url]);
+    wait_until(|| relay.fetch_latest_height() == 3);
+}
+
+/// A proxy refuses requests also while its validator is paused.
+#[test]
+fn upstream_confirms_nothing_right_after_a_long_series_of_refusals() {
+    let is_refusing = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_refusing);
+    let upstream = start_rate_limiting_upstream(move |_| flag.load(Ordering::Relaxed));
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start(&directory, &[&upstream.url]);
+    let fetch_age_ms = || relay.fetch_path("/v1/status").parse_json()["confirmation_age_ms"].as_u64();
+    wait_until(|| fetch_age_ms().is_some());
+    is_refusing.store(true, Ordering::Relaxed);
+    wait_until(|| fetch_age_ms() >= Some(5000));
+    is_refusing.store(false, Ordering::Relaxed);
+    wait_until(|| fetch_age_ms() >= Some(10_000));
 }
 
 /// The validator needs up to 10 s to notice that it trails, and a balancer may have used another one before.
