@@ -93,8 +93,7 @@ impl CongestionSignal {
         let Some(path) = self.paths.get_mut(&peer) else {
             // A first sample has no base to be compared with.
             let [base, recent] = [(); 2].map(|()| WindowedMinimum::new(now, round_trip));
-            let is_member =
-                self.committee.as_ref().is_none_or(|committee| committee.find_index(&peer).is_some());
+            let is_member = self.is_member(&peer);
             self.paths
                 .insert(peer, Path { base, recent, route_delay: Duration::ZERO, sampled_at: now, is_member });
             return;
@@ -117,6 +116,10 @@ impl CongestionSignal {
     pub fn retain_peers(&mut self, peers: &[PeerId]) {
         self.paths.retain(|peer, _| peers.binary_search(peer).is_ok());
         self.admitted_count = peers.len();
+    }
+
+    pub fn is_member(&self, peer: &PeerId) -> bool {
+        self.committee.as_ref().is_none_or(|committee| committee.find_index(peer).is_some())
     }
 
     /// Restricts the delays to the members of `committee`. Only they are known to include at most `f` faulty peers.
