@@ -249,24 +249,20 @@ fn carry_over_is_reported_after_a_restart_and_after_a_jump() {
 
 #[test]
 fn carry_over_is_never_denied_after_a_recovery() {
-    for refreshes_shares in [false, true] {
+    for (refreshes_shares, index) in [(false, 2), (false, 3), (true, 2), (true, 3)] {
         let mut simulation = carry_over_without_member(refreshes_shares);
         restart_node(&mut simulation, 2);
         simulation.start_node(3);
-        for index in [2, 3] {
-            let get_status = |simulation: &Simulation| simulation.nodes[index].get_status().unwrap();
-            assert!(
-                simulation.run_until(TIMEOUT, |simulation| get_status(simulation).state == State::Active)
-            );
-            simulation.run_until(Duration::from_secs(1), |simulation| {
-                get_status(simulation).carried_over.is_some()
-            });
-            assert_eq!(
-                get_status(&simulation).carried_over,
-                Some(true),
-                "node {index}, refreshes_shares {refreshes_shares}"
-            );
-        }
+        let get_status = |simulation: &Simulation| simulation.nodes[index].get_status().unwrap();
+        assert!(simulation.run_until(TIMEOUT, |simulation| get_status(simulation).state == State::Active));
+        // It is unknown only for as long as loading the sharings takes.
+        simulation
+            .run_until(Duration::from_millis(20), |simulation| get_status(simulation).carried_over.is_some());
+        assert_eq!(
+            get_status(&simulation).carried_over,
+            Some(true),
+            "node {index}, refreshes_shares {refreshes_shares}"
+        );
     }
 }
 

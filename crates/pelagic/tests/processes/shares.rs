@@ -17,12 +17,24 @@ use crate::support::{TIMEOUT, wait_until};
 
 pub const JOINER: usize = 4;
 
-/// Takes a running `network` to epoch 1 while its joiner is down, and stops its leaver.
-pub fn hand_off_to_absent_joiner(mut network: Network) -> Network {
+/// Takes a running `network` to epoch 1 while its joiner is down.
+fn finalize_handoff(network: &mut Network) {
     network.submit_roster();
     network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
     network.wait_for_seal(1);
     network.finalize_height(EPOCH_LENGTH + 1);
+}
+
+/// Kills the leaver as soon as epoch 1 has a final height, whether or not it has erased its share.
+fn hand_off_and_kill_leaver(mut network: Network) -> Network {
+    finalize_handoff(&mut network);
+    network.kill_nodes([0]);
+    network
+}
+
+/// Like [`hand_off_and_kill_leaver`], but awaits the erasure, before which the leaver can sign no identity.
+pub fn hand_off_to_absent_joiner(mut network: Network) -> Network {
+    finalize_handoff(&mut network);
     wait_until("member 0 has erased its share", TIMEOUT, || {
         network.list_files(0, "secrets", "share-").is_empty().then_some(())
     });
@@ -65,7 +77,7 @@ fn flip_bit(path: &Path) -> Vec<u8> {
 
 #[test]
 fn joiner_that_was_down_through_its_handoff_derives_its_share_during_a_stall() {
-    assert_start_ends_a_stall(hand_off_to_absent_joiner(Network::start(4)), JOINER, EPOCH_LENGTH + 1);
+    assert_start_ends_a_stall(hand_off_and_kill_leaver(Network::start(4)), JOINER, EPOCH_LENGTH + 1);
 }
 
 #[test]
@@ -96,7 +108,7 @@ fn list_live_blobs(data_directory: &Path) -> (Vec<String>, Vec<String>) {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn member_with_corrupt_public_blobs_fetches_them_again_keeps_its_share_and_signs() {
     // Only members 1 to 3 run, so no height is final without member 2.
-    let mut network = hand_off_to_absent_joiner(Network::start(4));
+    let mut network = hand_off_and_kill_leaver(Network::start(4));
     let epoch_urls = [0, 1].map(|epoch| format!("{}/v1/epochs/{epoch}", network.nodes[2].client_url));
     let expected_members = fetch_url(&epoch_urls[1]).parse_json()["members"].take();
     network.kill_nodes([2]);

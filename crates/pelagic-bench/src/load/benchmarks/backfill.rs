@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use pelagic_test_support::{Origin, TestChain, fetch_metric};
 
-use crate::load::processes::{RelayProcess, find_pelagic_binary, measure_usage};
+use crate::load::processes::{RelayProcess, fetch_json, find_pelagic_binary, measure_usage};
 
 const TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -53,6 +53,14 @@ pub fn run_benchmark(options: &BackfillOptions) -> Result<()> {
     }
     let (seconds, cpu_seconds) =
         (start.elapsed().as_secs_f64(), measure_usage([relay.process.get_pid()])?.cpu_seconds);
+    // A new relay withholds `latest` for 10 s, which is no part of the backfill's duration.
+    relay.wait_until_ready()?;
+    let latest_height = fetch_json(&relay.url, "/v1/certificates/latest")?["height"].take();
+    ensure!(
+        latest_height == options.heights,
+        "latest height is {latest_height}; expected {}",
+        options.heights
+    );
     let height_count = options.heights as f64;
     println!("backfill of {height_count} heights: {seconds:.2} s, {:.0} heights/s", height_count / seconds);
     println!("backfill per core: {:.0} heights/s", height_count / cpu_seconds);
