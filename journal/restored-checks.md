@@ -23,3 +23,14 @@ A model that wrote none of those fixes read them. The mutations and seeds used t
 | The simulated operator restarted a stopped leaver whose lost key a roster named | In `disk-losses`, that fails the seed | Seeds 0 to 399 pass. Seed 40 fails if `MissingInitialKey` is ignored. |
 | The backfill's expected failure had 20 years, far above the known limit | 8 years | Expected to fail. |
 | An empty relay was ready before a silent upstream's timeout | Not restorable: [its wait of 10 s](bug-021-relay-latest-decreases.md) protects `latest` | A restarted relay keeps the former bound, and so do an empty one's certificates. |
+
+## The remaining weaker checks
+
+| check | now | result |
+| --- | --- | --- |
+| A returning member without the sealed table could have any deficit | Exactly `DamagedBlobs`, and exactly `AwaitedHandoff` once the table is served | It passes. |
+| `carried_over` could be `null` for 1 s, and the second node was watched only after the first | 20 ms, and each node from its first active step | The longest is 0.7 ms. Zero needs [the fix that was undone](bug-051-carry-over-forgotten.md). |
+| The tests of shares waited for the leaver's erasure | They kill it at once again. Only the tests that sign its next identity wait. | They pass. |
+| The `backfill` benchmark did not require `latest` | It requires the last height, after the measurement | It passes. |
+| The mutations of a lost registration and of the initial key disable five guards in two groups | Each guard also has its own mutation, which must fail a directed test | They fail 2 to 4 tests each. |
+| An empty relay was ready within 5 s | Unchanged | `empty_relay_waits_although_its_only_upstream_claims_to_be_current` requires the opposite on the same inputs, and protects `latest`. |

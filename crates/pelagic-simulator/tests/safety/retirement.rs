@@ -129,6 +129,12 @@ fn returning_member_is_joining_and_not_restored_without_the_sealed_table() {
     assert!(simulation.run_until(TIMEOUT, |simulation| get_state(simulation) != State::Recovering));
     assert_eq!(get_state(&simulation), State::Joining);
     assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_restored(simulation, LEAVER)));
+    assert_eq!(get_state(&simulation), State::Joining);
+    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::DamagedBlobs]);
+
+    simulation.set_message_filter(|_| true);
+    assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_restored(simulation, LEAVER)));
+    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::AwaitedHandoff]);
 }
 
 /// The leaver is in the roster of epoch 2 again, and loses its disk at `height`.
