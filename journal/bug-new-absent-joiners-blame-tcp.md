@@ -2,7 +2,7 @@
 
 - **Found by** a model reading [an earlier fix](bug-new-ready-without-streams.md), as a lead.
 - **Symptom.** A member reported that its TCP port was closed, and was unready, while it finalized every round. With four members, one of them down, absent
-  joiners and epochs of 400 s, the unchanged build did so repeatedly within 600 s, and the fixed one never. Epochs of 60 s showed nothing.
+  joiners and epochs of 400 s, 52 of 4,626 statuses said so, and none of 4,614 after the fix. Epochs of 60 s showed nothing.
 - **Cause.** Each heartbeat goes to a random admitted peer, and the limit on unanswered ones assumes that at most a third are down. That holds for a
   committee, but not for the joiners and leavers beside it.
 - **Fix.** Only heartbeats to the certifying committee, and their answers, count. No message changes.
