@@ -6,6 +6,7 @@
 - **Cause.** Neither `install` nor `systemd-creds encrypt` syncs its output, but `shred` does. The node synced only what it wrote.
 - **Fix.** A starting node syncs its configuration, genesis, anchor, identity and token, and their directories. It cannot read the encrypted credentials,
   and the shredding precedes its start, so both documented commands that shred an original now run `sync` first, as `pelagic-keygen` does.
-  The first commit missed the changelog's command, which a model that read it noticed, and the files of `--credentials-directory`, which no test covers. The finder's control runs with `sync` passed.
-- **Test.** `files_that_a_start_needs_are_durable_before_the_validator_is_active`, which failed without the fix. No test cuts the power after the two commands.
+  The first commit missed the changelog's command, which a model that read it noticed, and the files of `--credentials-directory`. The finder's control runs with `sync` passed.
+- **Test.** `files_that_a_start_needs_are_durable_before_the_validator_is_active`, and `credentials_and_their_link_targets_are_durable_before_the_validator_is_active`.
+  `tests/processes/credentials.rs` runs `pelagic-keygen` and the two documented commands with a `shred` that fails while a credential or its directory is unsynced. Each failed without its fix.
 - **Cost.** Six syncs per start.

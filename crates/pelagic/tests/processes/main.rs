@@ -6,6 +6,7 @@ mod clients;
 mod commands;
 mod connections;
 mod corruption;
+mod credentials;
 mod deployment;
 mod diagnostics;
 mod disaster_recovery;

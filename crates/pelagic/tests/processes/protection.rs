@@ -1,7 +1,7 @@
 //! What a validator does about secrets that are exposed, volatile or restored.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 
 use crate::diagnostics::count_warnings;
@@ -192,6 +192,24 @@ fn assert_backup_revives_no_share(mut network: Network, damage_files: fn(&Networ
     assert!(!restored_paths.iter().any(|path| erased_paths.contains(path)), "{restored_paths:?}");
     network.start_nodes(1..4);
     network.wait_for_shares([0]);
+}
+
+#[test]
+fn credentials_and_their_link_targets_are_durable_before_the_validator_is_active() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let [credentials, targets] = ["credentials", "targets"].map(|name| network.workspace.join(name));
+    for (directory, name) in [(&credentials, "identity.json"), (&targets, "chain-token")] {
+        fs::create_dir(directory).unwrap();
+        fs::copy(network.locate_file(0, name), directory.join(name)).unwrap();
+    }
+    symlink(targets.join("chain-token"), credentials.join("chain-token")).unwrap();
+    network.nodes[0].command.push(format!("--credentials-directory={}", credentials.display()));
+    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let synced_paths = fs::read_to_string(log_path).unwrap();
+    for suffix in ["/credentials/identity.json\n", "/credentials\n", "/targets/chain-token\n", "/targets\n"] {
+        assert!(synced_paths.contains(suffix), "{suffix:?} is not durable:\n{synced_paths}");
+    }
 }
 
 /// An operator's `cp` or editor does not sync them.

@@ -212,33 +212,6 @@ fn keygen_reports_a_token_that_it_cannot_create() {
 }
 
 #[test]
-fn packaged_keygen_creates_the_token_credential_despite_another_chain_token_file() {
-    // These replace the commands that need root or systemd.
-    const STUBS: &str = r#"
-        runuser() { "${@:4}"; }
-        install() { :; }
-        pelagic() { "$PELAGIC_BINARY" "$@"; }
-        systemd-creds() { if [[ $1 == encrypt ]]; then cat >"$3"; else cat "$2"; fi; }
-    "#;
-    let workspace = Workspace::new();
-    ["state", "credentials"].iter().for_each(|name| fs::create_dir(workspace.join(name)).unwrap());
-    workspace.write_file("state/node.toml", "chain_token_file = \"other-token\"\n");
-    let script = include_str!("../../../../deploy/debian/pelagic-keygen")
-        .replace("/var/lib/pelagic", "state")
-        .replace("/etc/pelagic/credentials", "credentials")
-        .replace("EUID != 0", "0");
-    let output = std::process::Command::new("bash")
-        .args(["-c", &format!("{STUBS}{script}"), "pelagic-keygen", "--address", "a:1"])
-        .env("PELAGIC_BINARY", env!("CARGO_BIN_EXE_pelagic"))
-        .current_dir(workspace.join("."))
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let paths = ["credentials/chain-token", "state/chain-token", "state/other-token"];
-    assert_eq!(paths.map(|path| workspace.join(path).exists()), [true, false, false]);
-}
-
-#[test]
 fn keygen_does_not_drop_the_staker_of_a_lost_public_identity() {
     const COMMAND: &str = "keygen --directory keys --address a:1 --reuse-keys";
     let workspace = Workspace::new();
