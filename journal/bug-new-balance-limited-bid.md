@@ -35,3 +35,12 @@
 
 Each trades a stall on a chain that the limit already excludes for one on a chain that it allows. Any replacement, even an empty transfer, must offer 110% of the
 explicit limit, which would break the promise that fees stay within it.
+
+## Limiting what is paid instead of what is offered
+
+A transaction pays the lower of its priority fee and its whole fee minus the base fee. So one more attempt replaced the stuck bid of 18 and 2 gwei by one of 42 and 2.2, at a base fee of 40.
+The expected failure passed, as did the other tests of the fees and the sender. But that bid pays 2.2 gwei once the base fee falls by 0.5%, and one block can lower it by 12.5%. It was undone, because it spends
+more than the operator allowed, whereas the stall ends with a restart at a limit that is 10% higher.
+
+No fix remains. "offers the whole explicit priority limit with a low balance ..." and the expected failure show the relayer the same replies until it has offered the limit, which the first
+requires. The pool then accepts only 110% of that, and no field of a transaction keeps such a bid from paying it.

@@ -37,3 +37,14 @@ All by reasoning.
 | The order of the registrations decides | Either account can come first |
 | `keygen` requires `--staker`, or signs a default | It breaks every documented command, and chains without staking have no account. See also [bug 34](bug-034-lost-staker-binding.md) |
 | The owner's node confirms its identity | The validators would need a sealed record of that answer, which changes the wire protocol. For the third row, the node knows no account either |
+
+## Attempts
+
+| Rule | Gain | Why it was undone |
+| --- | --- | --- |
+| The first account to register keys without a staker owns them | The third row's expected failure passes | "keeps a member without a staker whose copier ..." fails: a stranger evicts the member |
+| `keygen` signs the zero hash for a changed staker | [Both trial-chain rows](bug-new-trial-chain-staker.md) | A member that had moved its stake was evicted |
+| The adapter ignores the staker of a later identity without a chain, once the first staker has registered | The first row's expected failure passes, and no unit test fails | With real processes, a joiner with a stake of 1 evicted a member that had moved 1,000, in 2 of 2 runs, and not without the rule. "keeps a member that has moved to another staker ..." now guards that |
+
+Each attempt turns a leaver that stays elected into a running member that is evicted, as the counterexamples predict. They apply to any default: `keygen` gets the same files and options in both columns,
+and the adapter the same registrations. Only more input from the owner separates them, which is `--staker` or the genesis file.

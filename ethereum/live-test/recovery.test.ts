@@ -43,3 +43,13 @@ test("the validator refuses any chain node's joiner that is older than the genes
   });
   await member.client.submitRoster(1, identities.with(3, former.identity));
 });
+
+test("the validator accepts that joiner from an adapter, and keeps the roster after a restart", async () => {
+  await member.adapter?.stopProcess("SIGKILL");
+  const revision = (await member.client.getHeldRoster(1))?.revision;
+  await member.client.submitRosterIfAbsent(1, identities.with(3, olderIdentity), revision);
+  await member.validator?.stopProcess();
+  member.startValidator();
+  await member.validator?.waitForOutput(/(resubmitted the stored roster)/);
+  assert.equal((await member.client.getRoster(1))?.[3]?.address, olderIdentity.address);
+});

@@ -102,13 +102,16 @@ export async function createNetwork(operatorCount: number) {
   }
 
   /** Starts the first `count` validators as the genesis committee, each with a stake of 10. */
-  async function startMembers(count: number): Promise<void> {
+  async function startMembers(
+    count: number,
+    genesisOptions: Options = { "first-height": FIRST_HEIGHT },
+  ): Promise<void> {
     const members = operators.slice(0, count);
     const genesis = runPelagic(
       "genesis",
       {
         "chain-id": "anvil",
-        "first-height": FIRST_HEIGHT,
+        ...genesisOptions,
         "epoch-length": EPOCH_LENGTH,
         "round-interval-ms": 1000,
         "phase-window-ms": 3000,

@@ -30,6 +30,9 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     committees: [MEMBERS],
     /** By epoch. */
     rosters: new Map<number, PublicIdentity[]>(),
+    /** The `ETag` of every roster. */
+    revision: undefined as number | undefined,
+    genesisVersion: 2,
     onRequest: (_request: string): unknown => undefined,
     stateHashes: [] as string[],
   };
@@ -43,22 +46,33 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     const [, , resource = "", parameter] = pathname.split("/");
     const number = Number(parameter);
     if (body.candidates) {
-      const results = body.candidates.map(({ verdict, has_first_staker, genesis_sequence }) => ({
-        valid: !verdict,
-        code: verdict,
-        has_first_staker,
-        genesis_sequence,
-      }));
+      const results = body.candidates.map(
+        ({ verdict, has_first_staker, genesis_sequence, precedes_genesis }) => ({
+          valid: !verdict,
+          code: verdict,
+          has_first_staker,
+          genesis_sequence,
+          precedes_genesis,
+        }),
+      );
       const genesis_indices = body.candidates.flatMap(({ genesis_index: index }) =>
         index === undefined ? [] : [index],
       );
-      return sendJson(response, { absent_indices: [], genesis_indices, results });
+      return sendJson(response, {
+        absent_indices: [],
+        genesis_version: state.genesisVersion,
+        genesis_indices,
+        results,
+      });
     }
     if (body.members) {
       const isRefused = headers["if-none-match"] === "*" && state.rosters.has(number);
       if (isRefused) return sendError(response, 412, "roster_exists");
+      if (headers["if-match"] && headers["if-match"] !== `"${state.revision}"`)
+        return sendError(response, 412, "roster_changed");
       state.rosters.set(number, body.members);
     }
+    if (state.revision) response.setHeader("etag", `"${state.revision}"`);
     const reply = {
       info: { first_height: 1, epoch_length: 100 },
       status: state.status,
@@ -158,6 +172,43 @@ test("restores a correction after the validator has reported an older epoch", as
   assert.deepEqual(state.rosters.get(2), MEMBERS);
 });
 
+const OTHER_CORRECTION = MEMBERS.with(2, JOINER);
+
+for (const [description, revision, held, expected] of [
+  ["restores a correction after a rollback to the computed roster", 1, ROSTER_WITH_JOINER, MEMBERS],
+  ["restores a correction after a rollback to an earlier correction", 2, OTHER_CORRECTION, MEMBERS],
+  ["keeps an operator's return to the computed roster", 4, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
+  ["keeps a roster without a revision", undefined, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
+  ["keeps an unknown roster of a lower revision", 1, MEMBERS.toReversed(), MEMBERS.toReversed()],
+] as const) {
+  test(description, async (context) => {
+    const { state, submitter } = await createFixture(context);
+    for (const step of [
+      [2, OTHER_CORRECTION],
+      [3, MEMBERS],
+      [revision, held],
+    ] as const) {
+      state.revision = step[0];
+      state.rosters.set(1, step[1]);
+      await submitter.submitNextRoster();
+    }
+    assert.deepEqual(state.rosters.get(1), expected);
+  });
+}
+
+test("keeps a correction that arrives while it undoes a rollback", async (context) => {
+  const { state, submitter } = await createFixture(context);
+  const storeRoster = (revision: number, roster: PublicIdentity[]) =>
+    Object.assign(state, { revision }).rosters.set(1, roster);
+  storeRoster(2, MEMBERS);
+  await submitter.submitNextRoster();
+  storeRoster(1, ROSTER_WITH_JOINER);
+  state.onRequest = (request) =>
+    request === "PUT /v1/rosters/1" && storeRoster(3, OTHER_CORRECTION);
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(1), OTHER_CORRECTION);
+});
+
 /** The first height is 1. Only these identities have a verdict on the genesis. */
 const FORMER_ROWS = [10, 11, 12, 13].map(
   (number): Row => [createIdentity(number, { genesis_index: null })],
@@ -210,10 +261,47 @@ test("seats no former network's keys if its candidates are a quorum of the genes
   assert.deepEqual(await electRoster(context, ...FORMER_ROWS, ...genesisRows), MEMBERS);
 });
 
+test("seats no registration of a former network with one staker, or of the outage that followed it", {
+  todo: "expected to fail: a first network whose genesis members do not stake gives the same registrations",
+}, async (context) => {
+  assert.deepEqual(await electRoster(context, ...FORMER_ROWS.slice(3), NEWCOMER_ROW), MEMBERS);
+});
+
 test("seats a joiner beside genesis members without stake if too few keys for a committee precede them", async (context) => {
   const earlyRows = FORMER_ROWS.slice(1);
   const roster = await electRoster(context, NEWCOMER_ROW, ...earlyRows, ...earlyRows);
   assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
+});
+
+test("seats a joiner beside members of a version 1 genesis without stake, whatever precedes them", async (context) => {
+  const { state, submitter } = await createFixture(context, [NEWCOMER_ROW, ...FORMER_ROWS]);
+  state.genesisVersion = 1;
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(1), MEMBERS.with(3, NEWCOMER));
+});
+
+test("seats an identity that is older than the genesis only if its keys were first registered after a quorum", async (context) => {
+  const refused = { ...NEWCOMER, verdict: "stale_sequence" };
+  const older = { ...refused, precedes_genesis: true };
+  const olderRow: Row = [older, "0xaa", false, 1];
+  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
+  assert.deepEqual(await electRoster(context, ...genesisRows, olderRow), MEMBERS.with(3, older));
+  const refusedRankings: Row[][] = [
+    [olderRow, ...genesisRows, olderRow],
+    [...genesisRows, [older, "0xaa", true, 0], olderRow],
+    [...genesisRows.slice(1), olderRow],
+    [...genesisRows, [refused, "0xaa", false, 1]],
+  ];
+  for (const rows of refusedRankings)
+    assert.deepEqual(await electRoster(context, ...rows), ROSTER_WITH_JOINER);
+});
+
+test("seats a first network's candidate whose keys and registration precede the genesis members'", {
+  todo: "expected to fail: a recovery without --checkpoint gives the same registrations",
+}, async (context) => {
+  const older = { ...NEWCOMER, verdict: "stale_sequence", precedes_genesis: true };
+  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index));
+  assert.deepEqual(await electRoster(context, [older], ...genesisRows), MEMBERS.with(3, older));
 });
 
 for (const verdict of [
@@ -278,6 +366,10 @@ test("counts no stake of a staker between two identities of the genesis staker",
   const oldest = { ...SEALED, genesis_sequence: Number.MAX_SAFE_INTEGER };
   const roster = await electRoster(context, [oldest, "0xbb", true], [LATER, "0xee"]);
   assert.deepEqual(roster, ROSTER_WITH_JOINER);
+});
+
+test("keeps a member that has moved to another staker before it had the genesis file", async (context) => {
+  assert.deepEqual(await electRoster(context, [SEALED, "0xbb", true], [LATER, "0xee"]), MEMBERS);
 });
 
 test("replaces a leaver despite the stake on a trial chain's later identity", {

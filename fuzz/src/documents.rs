@@ -96,8 +96,13 @@ pub fn check_roster(input: &[u8]) {
 pub fn check_genesis(input: &[u8]) {
     let Some(file) = parse_json::<GenesisFile>(input) else { return };
     let Ok(genesis) = Genesis::new(file) else { return };
-    let list_parameters = |Genesis { chain_id, schedule, committee, .. }: &Genesis| {
-        (chain_id.clone(), format!("{schedule:?}"), borsh::to_vec(committee.get_members()).unwrap())
+    let list_parameters = |Genesis { chain_id, checkpoint_hash, schedule, committee, .. }: &Genesis| {
+        (
+            chain_id.clone(),
+            *checkpoint_hash,
+            format!("{schedule:?}"),
+            borsh::to_vec(committee.get_members()).unwrap(),
+        )
     };
     assert_eq!(
         genesis.hash == CHAIN.genesis.hash,

@@ -63,6 +63,7 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
         version: GENESIS_VERSION,
         chain_id: "fuzz".into(),
         first_height: 1,
+        checkpoint_hash: None,
         epoch_length: EPOCH_LENGTH,
         round_interval_ms: TICK.as_millis() as u64 * TICKS_PER_ROUND,
         phase_window_ms: Some(300),

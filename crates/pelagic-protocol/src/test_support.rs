@@ -166,6 +166,7 @@ impl Fixture {
             version: GENESIS_VERSION,
             chain_id: "test".into(),
             first_height: 1,
+            checkpoint_hash: None,
             epoch_length: 100,
             round_interval_ms: 500,
             phase_window_ms: Some(1000),

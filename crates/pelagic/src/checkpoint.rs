@@ -12,7 +12,7 @@ use pelagic_certificate::{CertificateBody, TrustAnchor, decode_hex_array, encode
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_history::History;
 use pelagic_node::files::{
-    create_directory, path_exists, read_json_file, read_text_file, replace_file, write_json,
+    create_directory, encode_json, path_exists, read_json_file, read_text_file, replace_file, write_json,
 };
 use pelagic_node::select_anchor;
 use pelagic_protocol::{Bytes, Hash};
@@ -178,6 +178,12 @@ fn read_checkpoint(path: &Path) -> Result<Checkpoint> {
     let version = checkpoint.version;
     ensure!(version == FORMAT_VERSION, "{} has version {version}; expected {FORMAT_VERSION}", path.display());
     Ok(checkpoint)
+}
+
+/// Returns the `first_height` and `checkpoint_hash` of a genesis that continues the checkpoint at `path`.
+pub fn read_genesis_parameters(path: &Path) -> Result<(u64, Hash)> {
+    let checkpoint = read_checkpoint(path)?;
+    Ok((checkpoint.last_height.saturating_add(1), Bytes(compute_sha256(&encode_json(&checkpoint)))))
 }
 
 pub fn run_verify_checkpoint(arguments: &VerifyCheckpointArguments) -> Result<()> {

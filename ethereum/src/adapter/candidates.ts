@@ -6,7 +6,11 @@ import {
   normalizeHex,
   type SkipHandler,
 } from "./election.ts";
-import { findFirstRegistrationId, type RegistrationOrigin } from "./former-network.ts";
+import {
+  findFirstRegistrationId,
+  findNewFingerprints,
+  type RegistrationOrigin,
+} from "./former-network.ts";
 import type { Registration } from "./staking.ts";
 import type { PublicIdentity, ValidatorClient } from "./validator-client.ts";
 
@@ -40,7 +44,11 @@ export interface ValidRegistration extends Omit<Registration, "identityText" | "
   /** With `hasFirstStaker`, the sequence that the genesis lists, which may exceed that of `identity`. */
   readonly genesisSequence?: number;
   /** Why `identity` itself cannot be in the roster. */
-  readonly refusal?: { readonly code: string; readonly message: string };
+  readonly refusal?: {
+    readonly code: string;
+    readonly message: string;
+    readonly precedes_genesis?: boolean;
+  };
 }
 
 export interface SelectionContext {
@@ -73,6 +81,7 @@ export async function selectCandidates(
           hasFirstStaker: verdict.has_first_staker,
           genesisSequence: verdict.genesis_sequence,
           genesisIndex: verdict.genesisIndex,
+          genesisVersion: verdict.genesisVersion,
           refusal,
         });
         continue;
@@ -84,16 +93,19 @@ export async function selectCandidates(
   const excludedIds = exclusions.flatMap((entry) =>
     entry.firstEpoch <= epoch ? entry.registrationId : [],
   );
-  const firstId = findFirstRegistrationId(
-    valid.filter(({ identity, owner }) => isSameAccount(identity.staker ?? owner, owner)),
-    firstHeight,
-    members.length,
+  const origins = valid.filter(({ identity, owner }) =>
+    isSameAccount(identity.staker ?? owner, owner),
   );
-  const judged = valid.map((registration) =>
-    registration.id >= firstId || registration.identity.genesis_hash
+  const firstId = findFirstRegistrationId(origins, firstHeight, members.length);
+  const newFingerprints = findNewFingerprints(origins, firstHeight, members.length);
+  const judged = valid.map((registration) => {
+    const { id, identity, refusal } = registration;
+    if (refusal?.precedes_genesis && newFingerprints.has(computeFingerprint(identity)))
+      return { ...registration, refusal: undefined };
+    return id >= firstId || identity.genesis_hash
       ? registration
-      : { ...registration, refusal: registration.refusal ?? FORMER_NETWORK_REFUSAL },
-  );
+      : { ...registration, refusal: refusal ?? FORMER_NETWORK_REFUSAL };
+  });
   return filterRegistrations(judged, excludedIds, onSkip, members);
 }
 

@@ -15,11 +15,11 @@ import {
   computeRoster,
   type Election,
   isSameRoster,
-  isSameSignedRoster,
   type SkipHandler,
 } from "./election.ts";
+import { RosterHistory } from "./roster-history.ts";
 import type { StakingContract } from "./staking.ts";
-import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
+import { ResponseError, type ValidatorClient } from "./validator-client.ts";
 
 export interface RosterSources {
   readonly chain: Chain;
@@ -41,8 +41,8 @@ export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
   #election: (Election & { readonly epoch: number }) | undefined;
-  /** By epoch, the last roster that the validator held instead of the computed one. */
-  readonly #corrections = new Map<number, PublicIdentity[] | undefined>();
+  /** By epoch. */
+  readonly #histories = new Map<number, RosterHistory>();
   /** The last epoch whose sealed committee needs no further comparison with its roster. */
   #comparedEpoch = 0;
 
@@ -53,7 +53,8 @@ export class RosterSubmitter {
 
   /**
    * Submits the roster only if the validator has none, as after the loss of its disk, so that an
-   * operator's correction stays. Returns undefined if the roster's inputs are not final yet.
+   * operator's correction stays. Restores a correction that a disk loss or rollback has undone.
+   * Returns undefined if the roster's inputs are not final yet.
    */
   async submitNextRoster(): Promise<RosterStatus | undefined> {
     const { validator } = this.#sources;
@@ -65,24 +66,28 @@ export class RosterSubmitter {
       if (election === undefined) return undefined;
       this.#election = { ...election, epoch };
       // A validator that was rolled back reaches the later epochs again.
-      for (const key of this.#corrections.keys()) if (key < epoch) this.#corrections.delete(key);
+      for (const key of this.#histories.keys()) if (key < epoch) this.#histories.delete(key);
     }
     const { roster, deferredIds, criticalJoiners } = this.#election;
+    const history = this.#histories.get(epoch) ?? new RosterHistory();
+    this.#histories.set(epoch, history);
     const needsProbe =
-      !this.#corrections.get(epoch) &&
+      !history.getCorrection(roster) &&
       criticalJoiners.length > 0 &&
       !(await validator.getRoster(epoch));
     const probeFailure = needsProbe ? await this.#probeJoiners(criticalJoiners) : undefined;
     // An operator may have submitted a roster during the probe.
-    const held = await validator.getRoster(epoch);
-    if (held) this.#corrections.set(epoch, isSameSignedRoster(held, roster) ? undefined : held);
-    const correction = this.#corrections.get(epoch);
+    const held = await validator.getHeldRoster(epoch);
+    const isCurrent = held !== undefined && history.recordRoster(held, roster);
+    const correction = history.getCorrection(roster);
     const withholdingCause = held ? undefined : probeFailure;
-    if (held === undefined && withholdingCause === undefined) {
-      await validator.submitRosterIfAbsent(epoch, correction ?? roster).catch((error: unknown) => {
-        const isFixed = error instanceof ResponseError && error.status === 409;
-        throw isFixed ? new Problem("roster_mismatch", error.message) : error;
-      });
+    if (!isCurrent && withholdingCause === undefined) {
+      await validator
+        .submitRosterIfAbsent(epoch, correction ?? roster, held?.revision)
+        .catch((error: unknown) => {
+          const isFixed = error instanceof ResponseError && error.status === 409;
+          throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+        });
     }
     const isOverridden = correction !== undefined;
     const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);

@@ -28,8 +28,11 @@ export type Verdict = {
   /** Whether the identity's keys entered this chain with its `staker`. */
   readonly has_first_staker?: boolean;
   readonly genesis_sequence?: number;
+  /** Whether the only cause of the refusal is that the identity is older than the genesis. */
+  readonly precedes_genesis?: boolean;
   /** The index of its keys in the genesis, or null. */
   readonly genesisIndex?: number | null;
+  readonly genesisVersion?: number;
 } & (
   | { readonly valid: true }
   | { readonly valid: false; readonly code: string; readonly message: string }
@@ -38,7 +41,14 @@ export type Verdict = {
 interface CandidateReport {
   readonly results: readonly Verdict[];
   readonly absent_indices: readonly number[];
+  readonly genesis_version?: number;
   readonly genesis_indices?: readonly (number | null)[] | null;
+}
+
+export interface HeldRoster {
+  readonly members: PublicIdentity[];
+  /** Rises with each replacement. Undefined for a validator of an earlier build. */
+  readonly revision: number | undefined;
 }
 
 export interface Schedule {
@@ -61,6 +71,13 @@ export interface ValidatorAddress {
   readonly clientUrl: Endpoint;
   readonly chainUrl: Endpoint;
   readonly token: string;
+}
+
+interface RequestOptions<Body> {
+  readonly timeoutMs?: number;
+  readonly headers?: Record<string, string>;
+  /** By default, the result is the JSON body. */
+  readonly parseResponse?: (response: Response) => Promise<Body>;
 }
 
 /** An error response. `code` is `validator_unavailable` if a retry can succeed. */
@@ -130,7 +147,11 @@ export class ValidatorClient {
     // JSON that only one of the two parsers accepts fails a whole request, so each has one candidate.
     const report = await this.#checkCandidates(epoch, [identity]).catch(ignoreStatuses(400));
     if (report)
-      return { ...(report.results[0] as Verdict), genesisIndex: report.genesis_indices?.[0] };
+      return {
+        ...(report.results[0] as Verdict),
+        genesisIndex: report.genesis_indices?.[0],
+        genesisVersion: report.genesis_version,
+      };
     return { valid: false, code: "malformed", message: "the validator cannot parse the JSON" };
   }
 
@@ -148,10 +169,19 @@ export class ValidatorClient {
   }
 
   /** Returns the last roster that anyone has submitted for `epoch`, if the validator has one. */
-  getRoster(epoch: number): Promise<PublicIdentity[] | undefined> {
-    const path = `/v1/rosters/${epoch}`;
-    const request = this.#callChainApi<{ members: PublicIdentity[] }>("GET", path);
-    return request.then(({ members }) => members, ignoreStatuses(404));
+  async getRoster(epoch: number): Promise<PublicIdentity[] | undefined> {
+    return (await this.getHeldRoster(epoch))?.members;
+  }
+
+  /** Like `getRoster`, with the revision. */
+  getHeldRoster(epoch: number): Promise<HeldRoster | undefined> {
+    const parseResponse = async (response: Response): Promise<HeldRoster> => {
+      const digits = /^"(\d+)"$/.exec(response.headers.get("etag") ?? "")?.[1];
+      const { members } = (await response.json()) as HeldRoster;
+      return { members, revision: digits === undefined ? undefined : Number(digits) };
+    };
+    const request = this.#callChainApi("GET", `/v1/rosters/${epoch}`, undefined, { parseResponse });
+    return request.catch(ignoreStatuses(404));
   }
 
   /** Submits the committee of `epoch`, in index order. */
@@ -159,10 +189,19 @@ export class ValidatorClient {
     await this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members });
   }
 
-  /** Like `submitRoster`, but the validator keeps any roster that it already has for `epoch`. */
-  async submitRosterIfAbsent(epoch: number, members: readonly PublicIdentity[]): Promise<void> {
-    const options = { headers: { "if-none-match": "*" } };
-    const request = this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members }, options);
+  /**
+   * Like `submitRoster`, but the validator keeps any roster of `epoch` except that of `staleRevision`.
+   * The caller must have excluded a former network's joiners.
+   */
+  async submitRosterIfAbsent(
+    epoch: number,
+    members: readonly PublicIdentity[],
+    staleRevision?: number,
+  ): Promise<void> {
+    const headers: Record<string, string> = { "pelagic-allow-earlier-joiners": "true" };
+    if (staleRevision === undefined) headers["if-none-match"] = "*";
+    else headers["if-match"] = `"${staleRevision}"`;
+    const request = this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members }, { headers });
     await request.catch(ignoreStatuses(412));
   }
 
@@ -178,7 +217,7 @@ export class ValidatorClient {
     method: string,
     path: string,
     body?: unknown,
-    options: { readonly timeoutMs?: number; readonly headers?: Record<string, string> } = {},
+    options: RequestOptions<Body> = {},
   ): Promise<Body> {
     const { chainUrl, token } = this.#address;
     const headers = {
@@ -186,12 +225,7 @@ export class ValidatorClient {
       "content-type": "application/json",
       ...options.headers,
     };
-    return sendRequest(
-      chainUrl,
-      path,
-      { method, headers, body: JSON.stringify(body) },
-      options.timeoutMs,
-    );
+    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, options);
   }
 }
 
@@ -199,14 +233,14 @@ async function sendRequest<Body>(
   endpoint: Endpoint,
   path: string,
   init: RequestInit,
-  timeoutMs = REQUEST_TIMEOUT_MS,
+  { timeoutMs = REQUEST_TIMEOUT_MS, parseResponse }: RequestOptions<Body> = {},
 ): Promise<Body> {
   const request = `${init.method} ${path} at ${endpoint.origin}`;
   try {
     return await withTimeout(
       async ({ signal }) => {
         const response = await endpoint.sendRequest(path, { ...init, signal });
-        if (response.ok) return (await response.json()) as Body;
+        if (response.ok) return (await (parseResponse?.(response) ?? response.json())) as Body;
         throw new ResponseError(request, response.status, await response.text());
       },
       { timeout: timeoutMs, signal: true },

@@ -25,37 +25,54 @@ struct CandidateList {
 #[derive(Clone)]
 pub(super) struct Chain {
     genesis_hash: Hash,
-    /// `None` if `genesis_hash` omits the members' signed fields, in which validators' files can then differ.
-    genesis_committee: Option<Arc<Committee>>,
-    /// A joiner's identity that names no chain and has a lower `sequence` is older than the genesis.
-    min_sequence: u64,
+    genesis_version: u32,
+    genesis_committee: Arc<Committee>,
+    predecessor: Predecessor,
+}
+
+/// What the genesis shows of a network that this one has replaced.
+#[derive(Clone, Copy)]
+enum Predecessor {
+    /// No height precedes `first_height`.
+    None,
+    /// An identity with a `sequence` below `min_sequence` is older than the genesis, since `keygen` signs the time.
+    Possible { min_sequence: u64 },
+    /// The genesis has a `checkpoint_hash`.
+    Declared,
 }
 
 impl Chain {
     pub(super) fn new(genesis: &Genesis) -> Self {
-        let covers_signed_fields = genesis.members_hash != genesis.committee.get_root();
-        let can_have_predecessor = genesis.schedule.first_height > 1;
         Self {
             genesis_hash: genesis.hash,
-            genesis_committee: covers_signed_fields.then(|| genesis.committee.clone()),
-            min_sequence: match covers_signed_fields && can_have_predecessor {
-                true => compute_min_sequence(&genesis.committee),
-                false => 0,
+            genesis_version: genesis.version,
+            genesis_committee: genesis.committee.clone(),
+            predecessor: match (genesis.checkpoint_hash, genesis.schedule.first_height) {
+                (Some(_), _) => Predecessor::Declared,
+                (None, 1) => Predecessor::None,
+                (None, _) => Predecessor::Possible { min_sequence: compute_min_sequence(&genesis.committee) },
             },
         }
     }
 
+    /// Returns `None` if `genesis_hash` omits the members' signed fields, in which validators' files can then differ.
+    fn get_signed_committee(&self) -> Option<&Committee> {
+        (self.genesis_version > 1).then_some(&self.genesis_committee)
+    }
+
     /// Refuses a joiner's `identity` that may be from the network which this one has replaced: it names no chain, has no
-    /// keys of the genesis, and is older. `keygen` signs the time as `sequence`.
+    /// keys of the genesis, and is not known to be newer.
     pub(super) fn check_joiner_age(&self, identity: &PublicIdentity) -> Result<(), IdentityError> {
-        let min_sequence = self.min_sequence;
-        match (identity.genesis_hash, identity.validity) {
-            (None, Some(Validity { sequence, .. }))
-                if sequence < min_sequence && find_genesis_identity(self, identity).is_none() =>
-            {
+        let (None, Some(Validity { sequence, .. })) = (identity.genesis_hash, identity.validity) else {
+            return Ok(());
+        };
+        match self.predecessor {
+            _ if self.genesis_committee.find_member(&identity.get_keys()).is_some() => Ok(()),
+            Predecessor::Declared => Err(IdentityError::MissingChain),
+            Predecessor::Possible { min_sequence } if sequence < min_sequence => {
                 Err(IdentityError::PrecedesGenesis { sequence, min_sequence })
             }
-            _ => Ok(()),
+            Predecessor::Possible { .. } | Predecessor::None => Ok(()),
         }
     }
 }
@@ -91,10 +108,14 @@ pub(super) fn check_candidates(
         let verdict =
             Committee::check_member(&identity).map(|()| check_identity(chain, sealed, &identity, epoch));
         let has_first_staker = verdict.is_ok() && has_first_staker(chain, sealed, &identity);
-        let mut result = match verdict.flatten() {
+        let verdict = verdict.flatten();
+        let mut result = match &verdict {
             Ok(role) => json!({"valid": true, "role": role}),
             Err(error) => json!({"valid": false, "code": error.get_code(), "message": error.to_string()}),
         };
+        if matches!(verdict, Err(IdentityError::PrecedesGenesis { .. })) {
+            result["precedes_genesis"] = true.into();
+        }
         if has_first_staker {
             result["has_first_staker"] = true.into();
             if let Some(validity) = find_genesis_identity(chain, &identity).and_then(|listed| listed.validity)
@@ -102,17 +123,17 @@ pub(super) fn check_candidates(
                 result["genesis_sequence"] = validity.sequence.into();
             }
         }
-        (
-            result,
-            chain.genesis_committee.as_ref().and_then(|genesis| genesis.find_member(&identity.get_keys())),
-        )
+        (result, chain.genesis_committee.find_member(&identity.get_keys()))
     };
     let (results, genesis_indices): (Vec<Value>, Vec<Option<u16>>) =
         candidates.into_iter().map(describe_candidate).collect();
-    let genesis_indices = chain.genesis_committee.is_some().then_some(genesis_indices);
-    Ok(
-        json!({"epoch": epoch, "absent_indices": sealed.absent_indices, "genesis_indices": genesis_indices, "results": results}),
-    )
+    Ok(json!({
+        "epoch": epoch,
+        "absent_indices": sealed.absent_indices,
+        "genesis_version": chain.genesis_version,
+        "genesis_indices": genesis_indices,
+        "results": results,
+    }))
 }
 
 /// Judges `identity`, which has passed [`Committee::check_member`].
@@ -126,7 +147,7 @@ fn check_identity(
     epoch: u64,
 ) -> Result<RosterRole, IdentityError> {
     // An identity in the genesis cannot name the hash that covers it.
-    let is_in_genesis = match &chain.genesis_committee {
+    let is_in_genesis = match chain.get_signed_committee() {
         Some(committee) => committee.get_members().contains(identity),
         None => sealed.table.find_record_index(identity).is_some(),
     };
@@ -156,7 +177,7 @@ fn has_first_staker(chain: &Chain, sealed: &SealedIdentities, identity: &PublicI
 }
 
 fn find_genesis_identity<'a>(chain: &'a Chain, identity: &PublicIdentity) -> Option<&'a PublicIdentity> {
-    let committee = chain.genesis_committee.as_ref()?;
+    let committee = chain.get_signed_committee()?;
     Some(&committee.get_members()[usize::from(committee.find_member(&identity.get_keys())?)])
 }
 
@@ -189,7 +210,12 @@ mod tests {
     }
 
     fn create_chain(genesis_hash: Hash, committee: Arc<Committee>) -> Chain {
-        Chain { genesis_hash, genesis_committee: Some(committee), min_sequence: 0 }
+        Chain {
+            genesis_hash,
+            genesis_version: 2,
+            genesis_committee: committee,
+            predecessor: Predecessor::None,
+        }
     }
 
     #[test]
@@ -197,14 +223,47 @@ mod tests {
         check_earlier_joiner(2);
     }
 
-    /// Expected to fail: the hash of version 1 does not cover the members' sequences, so validators could disagree.
     #[test]
-    #[should_panic(expected = "stale_sequence")]
     fn version_1_genesis_refuses_an_identity_of_a_former_network() {
         check_earlier_joiner(1);
     }
 
+    #[test]
+    fn genesis_with_a_checkpoint_refuses_every_joiner_that_names_no_chain() {
+        for first_height in [1, 2] {
+            for sequence in [1, 100, u64::MAX] {
+                assert!(
+                    is_joiner_refused(2, first_height, Some(Hash::ZERO), sequence),
+                    "sequence {sequence}"
+                );
+            }
+        }
+    }
+
+    /// Expected to fail: a first network's joiner that runs `keygen` at that time gets the same identity.
+    #[test]
+    #[should_panic(expected = "a future sequence was admitted")]
+    fn genesis_without_a_checkpoint_refuses_a_former_identity_with_a_future_time() {
+        assert!(is_joiner_refused(2, 2, None, 101), "a future sequence was admitted");
+    }
+
     fn check_earlier_joiner(version: u32) {
+        for (first_height, expected) in [(2, [true, false]), (1, [false, false])] {
+            assert_eq!(
+                [99, 100].map(|sequence| is_joiner_refused(version, first_height, None, sequence)),
+                expected
+            );
+        }
+    }
+
+    /// Judges a joiner with `sequence` that names no chain. `f + 1` genesis members reach the sequence 100. Asserts that
+    /// the same joiner is valid if it names the chain, as is the oldest genesis member.
+    fn is_joiner_refused(
+        version: u32,
+        first_height: u64,
+        checkpoint_hash: Option<Hash>,
+        sequence: u64,
+    ) -> bool {
         let sign_at = |seed, sequence, genesis_hash| {
             let rng = &mut RandomGenerator::from_seed([seed; 32]);
             let keys = IdentityKeys::generate(rng);
@@ -212,31 +271,31 @@ mod tests {
             sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
         };
         let members = [(1, 1), (2, 1), (3, 100), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
-        for (first_height, expected) in [(2, Some("stale_sequence")), (1, None)] {
-            let genesis = Genesis::new(GenesisFile {
-                version,
-                chain_id: "test".into(),
-                first_height,
-                epoch_length: 100,
-                round_interval_ms: 500,
-                phase_window_ms: None,
-                members: members.to_vec(),
-            })
-            .unwrap();
-            let committee = genesis.committee.clone();
-            let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
-            let candidates = [
-                &sign_at(5, 99, None),
-                &sign_at(5, 100, None),
-                &sign_at(5, 99, Some(genesis.hash)),
-                &members[0],
-            ];
-            let body = json!({"candidates": candidates}).to_string();
-            let response = check_candidates(&Chain::new(&genesis), &sealed, 1, body.as_bytes()).unwrap();
-            let codes = [0, 1, 2, 3].map(|index| response["results"][index]["code"].as_str());
-            assert_eq!(codes, [expected, None, None, None]);
-            assert_eq!(response["genesis_indices"], json!([null, null, null, 0]));
-        }
+        let genesis = Genesis::new(GenesisFile {
+            version,
+            chain_id: "test".into(),
+            first_height,
+            checkpoint_hash,
+            epoch_length: 100,
+            round_interval_ms: 500,
+            phase_window_ms: None,
+            members: members.to_vec(),
+        })
+        .unwrap();
+        let committee = genesis.committee.clone();
+        let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
+        let candidates =
+            [&sign_at(5, sequence, None), &sign_at(5, sequence, Some(genesis.hash)), &members[0]];
+        let body = json!({"candidates": candidates}).to_string();
+        let response = check_candidates(&Chain::new(&genesis), &sealed, 1, body.as_bytes()).unwrap();
+        let codes = [0, 1, 2].map(|index| response["results"][index]["code"].as_str());
+        assert_eq!(codes, [codes[0].and(Some("stale_sequence")), None, None]);
+        assert_eq!(response["genesis_indices"], json!([null, null, 0]));
+        assert_eq!(
+            response["results"][0]["precedes_genesis"] == true,
+            codes[0].is_some() && checkpoint_hash.is_none()
+        );
+        codes[0].is_some()
     }
 
     #[test]
@@ -274,6 +333,7 @@ mod tests {
                 version: 1,
                 chain_id: "test".into(),
                 first_height: 1,
+                checkpoint_hash: None,
                 epoch_length: 100,
                 round_interval_ms: 500,
                 phase_window_ms: None,
@@ -287,7 +347,7 @@ mod tests {
             SealedIdentities { committee: agreed.committee.clone(), table, absent_indices: Vec::new() };
         for genesis in [&agreed, &other] {
             let response = check_candidates(&Chain::new(genesis), &sealed, 1, br#"{"candidates": []}"#);
-            assert_eq!(response.unwrap()["genesis_indices"], Value::Null);
+            assert_eq!(response.unwrap()["genesis_version"], 1);
             assert_eq!(
                 [&members[3], &with_other_staker].map(|candidate| check_identity(
                     &Chain::new(genesis),

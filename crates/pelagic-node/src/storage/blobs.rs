@@ -126,7 +126,7 @@ impl BlobDirectory {
         Ok(names)
     }
 
-    pub(super) fn get_path(&self, name: &str) -> PathBuf {
+    pub(crate) fn get_path(&self, name: &str) -> PathBuf {
         assert!(is_valid_name(name), "blob name {name:?} does not match [a-z0-9-]+");
         self.directory.join(name)
     }

@@ -32,6 +32,9 @@ pub struct GenesisFile {
     pub chain_id: String,
     /// The lowest height that is certified. At least 1.
     pub first_height: u64,
+    /// After a disaster recovery, the SHA-256 of the former network's `checkpoint.json`. Version 1 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint_hash: Option<Hash>,
     /// Heights per epoch.
     pub epoch_length: u64,
     /// The chain's slot duration. Only the ceremony deadlines depend on it.
@@ -50,6 +53,8 @@ pub struct GenesisFile {
 pub enum GenesisError {
     #[error("genesis version {version} is unsupported; expected 1 to {GENESIS_VERSION}")]
     UnsupportedVersion { version: u32 },
+    #[error("genesis version 1 has no checkpoint_hash")]
+    UnsupportedCheckpoint,
     #[error("{parameter} is {value}, outside the range 1 to {maximum}")]
     OutOfRange { parameter: &'static str, value: u64, maximum: u64 },
     #[error(
@@ -66,8 +71,12 @@ pub enum GenesisError {
 pub struct Genesis {
     /// Identifies the chain in every peer signature and in the transport handshake.
     pub hash: Hash,
-    /// What `hash` covers of the members.
+    /// What `hash` covers of the members, and `checkpoint_hash`.
     pub members_hash: Hash,
+    /// See [`GenesisFile::version`].
+    pub version: u32,
+    /// See [`GenesisFile::checkpoint_hash`].
+    pub checkpoint_hash: Option<Hash>,
     /// See [`GenesisFile::chain_id`].
     pub chain_id: String,
     /// Epoch boundaries and ceremony deadlines.
@@ -104,7 +113,7 @@ pub(crate) fn compute_genesis_hash(chain_id: &str, parameters: [u64; 4], members
     Hash::compute_tagged("PELAGIC-GENESIS-V1", &(chain_id, parameters, members_hash))
 }
 
-fn compute_members_hash(version: u32, committee: &Committee) -> Hash {
+fn compute_members_hash(version: u32, committee: &Committee, checkpoint_hash: Option<Hash>) -> Hash {
     if version == 1 {
         return committee.get_root();
     }
@@ -112,7 +121,13 @@ fn compute_members_hash(version: u32, committee: &Committee) -> Hash {
         let encryption_key = member.initial_key.map(|key| key.get_encryption_key());
         (encryption_key, member.validity, member.staker.as_deref(), member.genesis_hash)
     }));
-    Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V2", &(committee.get_root(), signed_fields))
+    let hash = Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V2", &(committee.get_root(), signed_fields));
+    match checkpoint_hash {
+        Some(checkpoint_hash) => {
+            Hash::compute_tagged("PELAGIC-GENESIS-CHECKPOINT-V1", &(hash, checkpoint_hash))
+        }
+        None => hash,
+    }
 }
 
 impl Genesis {
@@ -155,6 +170,9 @@ impl Genesis {
         if !(1..=GENESIS_VERSION).contains(&file.version) {
             return Err(GenesisError::UnsupportedVersion { version: file.version });
         }
+        if file.version == 1 && file.checkpoint_hash.is_some() {
+            return Err(GenesisError::UnsupportedCheckpoint);
+        }
         let epoch_duration_ms = file.epoch_length.saturating_mul(file.round_interval_ms);
         let phase_window_ms = file.phase_window_ms.unwrap_or((epoch_duration_ms / 32).clamp(500, 120_000));
         for (parameter, value, maximum) in [
@@ -176,7 +194,8 @@ impl Genesis {
             }
         }
         let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
-        let members_hash = compute_members_hash(file.version, &committee);
+        let checkpoint_hash = file.checkpoint_hash;
+        let members_hash = compute_members_hash(file.version, &committee, checkpoint_hash);
         let hash = compute_genesis_hash(&file.chain_id, parameters, members_hash);
         let schedule = Schedule {
             first_height: file.first_height,
@@ -188,7 +207,15 @@ impl Genesis {
                 .div_ceil(2)
                 .min(MAX_HANDOFF_LEAD_MS.div_ceil(file.round_interval_ms)),
         };
-        Ok(Self { hash, members_hash, chain_id: file.chain_id, schedule, committee })
+        Ok(Self {
+            hash,
+            members_hash,
+            version: file.version,
+            checkpoint_hash,
+            chain_id: file.chain_id,
+            schedule,
+            committee,
+        })
     }
 }
 
@@ -264,6 +291,7 @@ mod tests {
                 version,
                 chain_id: "test".into(),
                 first_height: 1,
+                checkpoint_hash: None,
                 epoch_length: 100,
                 round_interval_ms: 500,
                 phase_window_ms: Some(1000),
@@ -274,6 +302,28 @@ mod tests {
         assert_ne!(compute_hash(GENESIS_VERSION), compute_hash(GENESIS_VERSION));
         let preimage = ("test", [1_u64, 100, 500, 1000], fixture.genesis.committee.get_root());
         assert_eq!(compute_hash(1), Hash::compute_tagged("PELAGIC-GENESIS-V1", &preimage));
+    }
+
+    #[test]
+    fn hash_covers_the_checkpoint_hash() {
+        let fixture = Fixture::new(4);
+        let compute_hash = |version, checkpoint_hash| {
+            let file = GenesisFile {
+                version,
+                chain_id: "test".into(),
+                first_height: 2,
+                checkpoint_hash,
+                epoch_length: 100,
+                round_interval_ms: 500,
+                phase_window_ms: None,
+                members: fixture.genesis.committee.get_members().to_vec(),
+            };
+            Genesis::new(file).map(|genesis| genesis.hash)
+        };
+        let [first, second, third] =
+            [None, Some(Hash::ZERO), Some(fixture.genesis.hash)].map(|hash| compute_hash(2, hash).unwrap());
+        assert!(first != second && second != third && first != third);
+        assert_eq!(compute_hash(1, Some(Hash::ZERO)), Err(GenesisError::UnsupportedCheckpoint));
     }
 
     #[test]

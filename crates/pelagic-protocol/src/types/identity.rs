@@ -133,6 +133,10 @@ pub enum IdentityError {
         "the identity may be a former network's: it has no genesis_hash, and sequence {sequence} is below {min_sequence}, that of the genesis members; if the keys are unused, their owner installs this chain's genesis file, and runs `pelagic keygen --reuse-keys`"
     )]
     PrecedesGenesis { sequence: u64, min_sequence: u64 },
+    #[error(
+        "the identity may be a former network's: it has no genesis_hash, and this chain continues a checkpoint; if the keys are unused, their owner installs this chain's genesis file, and runs `pelagic keygen --reuse-keys`"
+    )]
+    MissingChain,
     #[error("{field} is that of member {index} of the preceding committee, but another key differs")]
     PartialKeyMatch { field: &'static str, index: u16 },
 }
@@ -188,7 +192,9 @@ impl IdentityError {
             Self::NotYetValid { .. } => "not_yet_valid",
             Self::Expired { .. } | Self::PrecedesDeparture { .. } => "expired",
             Self::InitialKeyUsed => "initial_key_used",
-            Self::StaleSequence { .. } | Self::PrecedesGenesis { .. } => "stale_sequence",
+            Self::StaleSequence { .. } | Self::PrecedesGenesis { .. } | Self::MissingChain => {
+                "stale_sequence"
+            }
             Self::PartialKeyMatch { .. } => "partial_key_match",
         }
     }

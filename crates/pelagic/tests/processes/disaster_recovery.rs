@@ -68,8 +68,8 @@ impl Deployment {
         )
     }
 
-    /// Gives every stopped validator new keys and a genesis file with `first_height`, and starts it.
-    fn start_new_genesis(&mut self, first_height: u64) {
+    /// Gives every stopped validator new keys and a genesis file that continues the relay's checkpoint, and starts it.
+    fn start_new_genesis(&mut self) {
         let network = &mut self.network;
         let mut identity_paths = String::new();
         for node in &network.nodes[..MEMBER_COUNT] {
@@ -81,8 +81,16 @@ impl Deployment {
             network.run_binary(&format!("keygen --directory {name} --address {address}"));
             identity_paths += &format!(" {name}/public-identity.json");
         }
-        let command = format!("genesis --chain-id {CHAIN_ID} --first-height {first_height} {identity_paths}");
-        network.workspace.write_file("genesis.json", network.run_binary(&command));
+        let checkpoint_path = "checkpoints/relay/checkpoint.json";
+        let command =
+            format!("genesis --chain-id {CHAIN_ID} --checkpoint {checkpoint_path} {identity_paths}");
+        network.workspace.expect_failure(&format!("{command} --first-height 1"), 2, "cannot be used with");
+        let genesis = network.run_binary(&command);
+        assert_eq!(
+            serde_json::from_str::<Value>(&genesis).unwrap()["checkpoint_hash"],
+            hex::encode(Sha256::digest(fs::read(network.workspace.join(checkpoint_path)).unwrap()))
+        );
+        network.workspace.write_file("genesis.json", genesis);
         network.start_nodes(0..MEMBER_COUNT);
         network.wait_for_shares(0..MEMBER_COUNT);
     }
@@ -100,7 +108,7 @@ impl Deployment {
         });
         assert!(checkpoints.iter().all(|checkpoint| *checkpoint == checkpoints[0]), "{checkpoints:?}");
 
-        self.start_new_genesis(next_block.height);
+        self.start_new_genesis();
         self.network.submit_block(next_block);
 
         let (workspace, relay_url) = (&self.network.workspace, self.get_relay_url());

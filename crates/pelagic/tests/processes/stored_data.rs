@@ -73,6 +73,13 @@ fn audits_and_resumes_the_devnet_of_every_release() {
 }
 
 #[test]
+fn genesis_file_with_a_checkpoint_keeps_its_hash() {
+    let file = serde_json::from_str(include_str!("../stored-data/checkpoint-genesis-0.3.0.json")).unwrap();
+    let hash = pelagic_protocol::Genesis::new(file).unwrap().hash;
+    assert_eq!(hash.to_string(), "40c7c2013287a172855522d76839a85a4a62d6c72dcf59430ce373d1f99b61d0");
+}
+
+#[test]
 fn audit_fails_on_a_corrupt_record_or_another_anchor() {
     let workspace = unpack_archive(&list_archives()[0]);
     let vectors = fs::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/certificates.json")).unwrap();

@@ -40,6 +40,7 @@ impl Network {
             version: GENESIS_VERSION,
             chain_id: "test-chain".into(),
             first_height: 1,
+            checkpoint_hash: None,
             epoch_length: 100,
             round_interval_ms: 500,
             phase_window_ms: None,
