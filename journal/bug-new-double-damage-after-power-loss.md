@@ -10,11 +10,15 @@
 `journal-copies.md` has the options, and the argument that slower disks cannot have both this and finality within 2 s.
 
 **Tests.** `syncs_both_copies_and_the_end_position_with_each_commit` and `reports_damage_to_both_copies_after_a_power_loss_on_a_fast_disk`.
-They emulate syncs of 99 ms; the first used to replace the threshold, and so passed with a default of zero. For slow disks,
-`reports_damage_to_both_copies_after_a_power_loss_on_a_slow_disk` is expected to fail.
+They emulate syncs of 99 ms; the first used to replace the threshold, and so passed with a default of zero.
 
 **Cost.** Three syncs per commit instead of two, and twice the wait.
 
 **Slow disks, later.** Every signature now waits for the end position on any disk, while the next commit runs beside that sync
 ([the numbers](journal-copies.md#waiting-twice-on-a-slow-disk)). `each_signature_waits_for_the_end_position_on_a_slow_disk` failed without it:
-a height was final after three syncs. The reply to a submitted block still does not wait, which the expected failure now stands for.
+a height was final after three syncs. The reply to a submitted block still did not wait.
+
+**Block replies, last.** They now wait too, because a 200 promises that the block is on disk, and a damaged journal must stop the node.
+`block_reply_waits_for_two_syncs_and_history_read_for_one` failed without that: the reply came after one sync.
+`reports_damage_to_both_copies_after_the_position_sync_of_a_slow_disk` shows that the second sync suffices. The two replace an expected failure
+that omitted the sync itself. [The cost](journal-copies.md#block-replies-and-the-serial-syncs-that-remain) shows only with syncs above 175 ms.

@@ -11,4 +11,4 @@
 
 `repairs_each_metadata_file_from_its_other_copies` failed once on a saturated machine: it got the data directory's lock, and found the history locked.
 By reading, a job's thread can drop the last handle after the node has returned, and the directory's lock was the first field to drop. It is now the last.
-The failure was not reproduced, and no test forces that order. A real process releases both locks at its exit.
+`next_holder_of_the_lock_finds_the_history_unlocked` fails with the former order. A real process releases both locks at its exit.

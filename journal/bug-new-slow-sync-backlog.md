@@ -10,6 +10,6 @@ slower than the 500 ms rounds. Which step bounded the throughput was not traced.
 **Fix.** A commit waits for two concurrent syncs, of its records and of their copy. A sync of the history does the same.
 See `journal-copies.md`.
 
-**Test.** `journal_commit_and_history_read_each_wait_for_one_sync`.
+**Test.** `block_reply_waits_for_two_syncs_and_history_read_for_one`, which expected one for the reply until that had to await the end position.
 
 **Cost.** One thread per validator, one more block written per commit, and a short-lived thread per sync of the history.

@@ -112,3 +112,28 @@ a forgotten vote or lock can make a correct member sign twice, whereas a forgott
 
 **Cost.** A quorum keeps the 2 s with syncs of up to about 185 ms instead of 220 ms, by interpolation.
 A recorded run with syncs of 65 to 195 ms, 80 ms between regions and forks had 4 of 101 heights above 2 s, up to 2.65 s. The preceding build passed it once.
+
+## Block replies, and the serial syncs that remain
+
+That choice left a way to lose an acknowledged block, so replies now wait too. Two attempts tried to win the time back. The same testbed,
+with four runs at once on five cores; one run per cell, as p50 and p99 in ms:
+
+| build | 175 ms per sync | 200 ms per sync |
+| --- | --- | --- |
+| only signatures wait | 1,335 and 1,746 | 1,678 and 2,192 |
+| **replies wait too** | 1,383 and 1,745 | 2,309 and 3,083 |
+| and the chain node submits without awaiting the last reply | 1,344 and 1,719 | 1,676 and 2,030 |
+| and an append syncs the history beside its records, instead of before them | 1,340 and 1,741 | 1,727 and 2,035 |
+
+So the wait costs only a chain node that submits one block at a time. The last row gained nothing, and would let a recovered journal become durable
+before its history, so it was dropped. The other serial syncs were examined, and not removed:
+
+| sync | why it stays |
+| --- | --- |
+| The end position of a vote or lock | Without it, a correct member can forget either, and sign twice |
+| The end position of a receipt | A member that forgets the certificate unnoticed still claims an intact journal, on which a recovery's `latest` relies (P5) |
+| A lock's first round, by writing it with the vote | A start would have to assume locks that had no quorum. After a power cut at a fork, more than `f` of them on each side never release |
+| The history's, before a certificate is served | A server's `latest` could decrease after a power loss |
+
+Seven syncs in sequence exceed 2 s from 286 ms each, and from about 185 ms where consecutive heights queue for one journal.
+`finality_is_timely_on_slow_disks` is the expected failure. It uses 300 ms, so that no schedule can pass it.

@@ -236,6 +236,29 @@ fn run_does_not_end_during_an_erasure() {
     assert!(output.status.success(), "{output:?}; the logs are in {}", directory.keep().display());
 }
 
+/// Expected to fail: a height waits for six syncs of the journal and one of the history, besides those of other heights.
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+#[should_panic(expected = "known issue")]
+fn finality_is_timely_on_slow_disks() {
+    let _read_guard = SCENARIO_LOCK.read().unwrap_or_else(PoisonError::into_inner);
+    let directory = create_directory(
+        r#"description = "every sync takes 300 ms, and no two heights overlap"
+        seed = 1
+        rounds = 6
+        committee.validators = 4
+        feed.round_interval_ms = 2500
+        faults = [{ target = "all", action = { kind = "slow_disk", delay_ms = 300 }, at_round = 1, duration_rounds = 4 }]"#,
+    );
+    let (loopback, _guard) = reserve_loopback();
+    let (passed, report) = run_command(
+        &directory,
+        &format!("run test.toml --directory . --ignore-latency --loopback {loopback}"),
+    );
+    assert!(passed, "{report}");
+    assert!(report.contains("latency pass"), "known issue: {report}");
+}
+
 /// Runs `scenario` at its own scale. Its network namespace keeps it apart from other tests.
 fn assert_limited_scenario_passes(scenario: &str) {
     let (passed, report) =

@@ -238,7 +238,8 @@ impl Observations {
         let (code, message) = match deficit {
             Deficit::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
             Deficit::StalledJournal => (DISK_STALLED, "a write of the journal has not ended for several seconds, so this node signs nothing; check the disk".into()),
-            Deficit::StalledStorage => (DISK_STALLED, "an access to the data directory, or a job of the storage thread, has not ended for 15 s, so this node can store no new share; check the disk and the processor load".into()),
+            Deficit::StalledStorage => (DISK_STALLED, "an access to the data directory has not ended for 15 s, so this node can store no new share; check the disk".into()),
+            Deficit::StalledJob => (BEHIND, "a job of the storage thread has not ended for 15 s, although no file access hangs, so this node cannot catch up or store a new share; check the load of the processor and the disk".into()),
             Deficit::OutdatedLog => (BEHIND, format!("this node has not stored the committee or sharing of epoch {}; check its network and disk", self.status.epoch)),
             Deficit::MissingShare { epoch } => (
                 NO_SHARE,
@@ -490,6 +491,7 @@ mod tests {
             (Deficit::OpenRegistration, "restoring"),
             (Deficit::UnreadRoster, "restoring"),
             (Deficit::StalledStorage, "disk_stalled"),
+            (Deficit::StalledJob, "behind"),
             (Deficit::MissingHeights, "backfilling"),
             (Deficit::UnsyncedHistory, "restoring"),
             (Deficit::MissingBundles, "restoring"),

@@ -13,7 +13,7 @@ use crate::telemetry::metrics::Metrics;
 /// A durable write.
 pub(crate) struct Commit {
     pub(crate) sequence: u64,
-    /// What must still precede its signatures, if the disk is slow.
+    /// What must still precede its signatures and replies, if the disk is slow.
     pub(crate) position_sync: Option<PositionSync>,
 }
 

@@ -225,3 +225,31 @@ impl SecretStore for DataDirectory {
         Ok(monitor_access(|| self.secrets.erase_secret(name))?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use pelagic_test_support::TestChain;
+
+    use super::*;
+
+    /// A job's thread can drop the last handle while the next node of this process starts.
+    #[test]
+    fn next_holder_of_the_lock_finds_the_history_unlocked() {
+        let (chain, root) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        for _ in 0..100 {
+            let directory = DataDirectory::lock(root.path()).unwrap();
+            directory.bind_anchor(&chain.anchor).unwrap();
+            let [lock, history_lock] =
+                [".", HISTORY_DIRECTORY].map(|name| File::open(root.path().join(name)).unwrap());
+            std::thread::scope(|scope| {
+                scope.spawn(|| drop(directory));
+                // A blocking call would wake up too late.
+                while lock.try_lock().is_err() {}
+                history_lock.try_lock().expect("the history is unlocked first");
+            });
+            [history_lock, lock].iter().for_each(|file| file.unlock().unwrap());
+        }
+    }
+}

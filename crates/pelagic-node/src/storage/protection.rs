@@ -59,10 +59,14 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
 }
 
 /// Makes the files durable that the next start needs, because the operator's tools do not sync them.
-fn sync_operator_files(config: &NodeConfig) {
+pub(crate) fn sync_operator_files(config: &NodeConfig) {
     let [identity_path, token_path] = config.locate_credentials();
     let files = [&identity_path, &token_path, &config.genesis_file, &config.anchor_file];
-    let files = files.into_iter().chain(&config.source_file).filter(|path| path.is_file());
+    let files = files
+        .into_iter()
+        .chain(&config.source_file)
+        .chain(&config.upgrade_binary)
+        .filter(|path| path.is_file());
     // A symbolic link and its target each have a directory entry.
     let files = Vec::from_iter(files.flat_map(|path| path.canonicalize().into_iter().chain([path.clone()])));
     for path in BTreeSet::from_iter(files.iter().flat_map(|path| [path, get_parent_directory(path)])) {

@@ -221,6 +221,8 @@ pub enum Deficit {
     StalledJournal,
     /// An access to its other files has not ended for 15 s.
     StalledStorage,
+    /// A storage job has not ended for 15 s, although no file access hangs. Some of them verify certificates.
+    StalledJob,
     /// A height is final in an epoch, or under a sharing, that its control log has not reached.
     OutdatedLog,
     /// It lacks its share of a live sharing.

@@ -187,7 +187,8 @@ impl Restoration {
             self.storage_job_count > 0 && context.now >= self.storage_job_started_at + STORAGE_JOB_TIMEOUT;
         let stalled_disk = is_journal_stalled
             .then_some(Deficit::StalledJournal)
-            .or((is_job_stalled || self.is_file_access_stalled).then_some(Deficit::StalledStorage));
+            .or(self.is_file_access_stalled.then_some(Deficit::StalledStorage))
+            .or(is_job_stalled.then_some(Deficit::StalledJob));
         if matches!(state, State::Recovering | State::Genesis) {
             return [stalled_disk, Some(Deficit::UnfinishedRecovery), missing_heights]
                 .into_iter()
@@ -348,12 +349,16 @@ mod tests {
             }
         };
         for (now, input, expected) in [
-            (STORAGE_JOB_TIMEOUT / 2, Input::Persisted(1), false),
-            (STORAGE_JOB_TIMEOUT, Input::ProbePeers, true),
-            (STORAGE_JOB_TIMEOUT, Input::JobCompleted(job.run(&MemoryStore::default()).unwrap()), false),
+            (STORAGE_JOB_TIMEOUT / 2, Input::Persisted(1), None),
+            (STORAGE_JOB_TIMEOUT, Input::ProbePeers, Some(Deficit::StalledJob)),
+            (STORAGE_JOB_TIMEOUT, Input::FileAccessStalled(true), Some(Deficit::StalledStorage)),
+            (STORAGE_JOB_TIMEOUT, Input::FileAccessStalled(false), Some(Deficit::StalledJob)),
+            (STORAGE_JOB_TIMEOUT, Input::JobCompleted(job.run(&MemoryStore::default()).unwrap()), None),
         ] {
             validator.handle_input(now, input);
-            assert_eq!(validator.list_deficits().contains(&Deficit::StalledStorage), expected);
+            let mut deficits = validator.list_deficits();
+            deficits.retain(|deficit| matches!(deficit, Deficit::StalledJob | Deficit::StalledStorage));
+            assert_eq!(deficits, expected.as_slice());
         }
     }
 

@@ -334,3 +334,59 @@ impl Supervisor {
         self.context.recorder.record_event(Event::Census { label, census });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        runner::{Layout, Part, PartOptions},
+        scenario::Scenario,
+    };
+
+    /// Returns whether a member is retired by an answer that precedes `apply_fault`.
+    async fn is_retired_after(apply_fault: fn(&mut Member, &Context)) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let scenario: Scenario =
+            toml::from_str("description = ''\nseed = 1\nrounds = 1\ncommittee.validators = 4").unwrap();
+        let mut part = Part::new(PartOptions {
+            hosts: Layout::format_local_hosts(&scenario, "127.0.0.1"),
+            scenario,
+            base_port: 10_000,
+            address: "127.0.0.1".into(),
+            chain_start_ms: None,
+            directory: directory.path().join("host"),
+            output_directory: directory.path().to_owned(),
+            // No call notices its exit, so it counts as running.
+            program: "true".into(),
+        })
+        .unwrap();
+        part.tasks.abort_all();
+        let supervisor = part.supervisor.as_mut().unwrap();
+        supervisor.add_members().unwrap();
+        let member = supervisor.members.get_mut(&0).unwrap();
+        member.supervise_process(&part.context).unwrap();
+        member.running_since_ms -= RETIREMENT_POLL_INTERVAL_MS;
+        supervisor.next_retirement_poll_ms = member.running_since_ms + RETIREMENT_POLL_INTERVAL_MS;
+        let poll = supervisor.retirement_polls.spawn(async { vec![(0, true)] });
+        while !poll.is_finished() {
+            tokio::task::yield_now().await;
+        }
+        apply_fault(member, &part.context);
+        supervisor.retire_leavers().unwrap();
+        supervisor.members[&0].is_retired
+    }
+
+    #[tokio::test]
+    async fn poll_retires_only_the_process_that_answered_it() {
+        assert!(is_retired_after(|_, _| {}).await);
+        assert!(
+            !is_retired_after(|member, context| member.damage_disk(context, DiskDamage::Intact).unwrap())
+                .await
+        );
+        let restart_member = |member: &mut Member, context: &Context| {
+            member.damage_disk(context, DiskDamage::Intact).unwrap();
+            member.supervise_process(context).unwrap();
+        };
+        assert!(!is_retired_after(restart_member).await);
+    }
+}

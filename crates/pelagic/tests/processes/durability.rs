@@ -111,7 +111,7 @@ fn each_signature_waits_for_the_end_position_on_a_slow_disk() {
 }
 
 #[test]
-fn journal_commit_and_history_read_each_wait_for_one_sync() {
+fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
     let mut network = start_network();
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
     // Only a reader syncs the last of these heights.
@@ -121,18 +121,19 @@ fn journal_commit_and_history_read_each_wait_for_one_sync() {
     // Its reply follows every earlier commit. No validator votes for a block without a parent.
     network.nodes[0].submit_block(&derive_main_block(height + 2));
     fs::write(&trigger_path, "").unwrap();
-    let assert_one_sync = |name: &str, operation: &dyn Fn()| {
+    let assert_sync_count = |name: &str, count: u32, operation: &dyn Fn()| {
         let start = Instant::now();
         operation();
         assert!(
-            (SYNC_DURATION..2 * SYNC_DURATION).contains(&start.elapsed()),
+            (count * SYNC_DURATION..(count + 1) * SYNC_DURATION).contains(&start.elapsed()),
             "{name}: {:?}",
             start.elapsed()
         );
     };
     let node = &network.nodes[0];
-    assert_one_sync("commit", &|| node.submit_block(&derive_main_block(height + 4)));
-    assert_one_sync("read", &|| {
+    // The two copies are synced concurrently, and then the end position (J3).
+    assert_sync_count("commit", 2, &|| node.submit_block(&derive_main_block(height + 4)));
+    assert_sync_count("read", 1, &|| {
         drop(fetch_json(&format!("{}/v1/certificates/{height}", node.client_url)).unwrap())
     });
 }

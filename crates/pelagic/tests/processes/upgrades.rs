@@ -8,6 +8,7 @@ use pelagic_node::files::replace_file_with_mode;
 use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 
+use crate::durability::restart_with_library;
 use crate::support::network::{CURRENT_BINARY, Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
 use crate::support::process::send_signal;
 use crate::support::{TIMEOUT, wait_until};
@@ -142,4 +143,24 @@ fn quorum_certifies_if_one_of_exactly_a_quorum_of_prepared_members_stops_at_the_
     wait_until("height 2 is final", Duration::from_secs(10), || {
         (fetch_url(format!("{}/v1/certificates/2", network.nodes[1].client_url)).status == 200).then_some(())
     });
+}
+
+#[test]
+fn binary_and_configuration_are_durable_before_an_upgrade_is_announced() {
+    let mut network = start_network(0..1, 100, "");
+    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let assert_synced = |occasion: &str| {
+        let synced_paths = fs::read_to_string(&log_path).unwrap_or_default();
+        for name in [BINARY_NAME, "node.toml"] {
+            assert!(
+                synced_paths.lines().any(|path| path.ends_with(name)),
+                "the {occasion} did not sync {name}"
+            );
+        }
+    };
+    assert_synced("start");
+    fs::remove_file(&log_path).unwrap();
+    reload_config(&network, 0);
+    network.processes[0].as_mut().unwrap().wait_for_output("reloaded the configuration");
+    assert_synced("reload");
 }

@@ -17,6 +17,7 @@ use super::Upgrade;
 use super::probe_round::ProbeRound;
 use crate::files::monitor_access;
 use crate::runtime::commands::DriverHandle;
+use crate::storage::protection::sync_operator_files;
 use crate::storage::{DataDirectory, UpgradeRecord};
 use crate::transport::{AnnouncedCertificate, ChainState, Credentials, PeerMonitor, PeerReport};
 use crate::{NodeConfig, NodeError};
@@ -219,7 +220,8 @@ impl Upgrader {
     /// Returns whether the upgrade height changed.
     async fn reload_upgrade(&mut self) -> Result<bool, NodeError> {
         let Some(path) = self.config.source_file.clone() else { return Ok(false) };
-        let Ok(config) = spawn_blocking(move || NodeConfig::load(&path)).await else { return Ok(false) };
+        let load_config = move || NodeConfig::load(&path).inspect(sync_operator_files);
+        let Ok(config) = spawn_blocking(load_config).await else { return Ok(false) };
         let config = NodeConfig { wire_version: self.config.wire_version, ..config? };
         self.upgrade = Upgrade::load(&config).await?;
         (self.config.upgrade_height, self.config.upgrade_binary) =

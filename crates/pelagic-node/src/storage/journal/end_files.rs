@@ -30,7 +30,7 @@ const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
 
 type EndFile = Arc<(PathBuf, File)>;
 
-/// The sync of an end position. No signature may depend on a commit up to that position before it has run (J3).
+/// The sync of an end position. It precedes each signature or reply that depends on a commit up to that position (J3).
 #[derive(Clone, Debug)]
 pub(crate) struct PositionSync {
     handle: Arc<PositionHandle>,

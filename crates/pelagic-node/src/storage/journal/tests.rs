@@ -375,16 +375,6 @@ fn reports_damage_to_both_copies_after_the_position_sync_of_a_slow_disk() {
     }
 }
 
-/// Expected to fail: the reply to a submitted block does not await the [`PositionSync`].
-#[test]
-#[should_panic(expected = "known issue")]
-fn reports_damage_to_both_copies_after_a_power_loss_on_a_slow_disk() {
-    assert!(
-        is_double_damage_reported(SLOW_DISK, false, false, COMMITS.len()),
-        "known issue: the commit passes for a torn one"
-    );
-}
-
 /// Returns each combination of `replace`, a mask below `mask_count`, and an even or odd number of preceding commits.
 fn iterate_cases(mask_count: u32) -> impl Iterator<Item = (bool, u32, usize)> {
     (0..4 * mask_count).map(|case| (case & 1 == 1, case >> 2, 4 + (case as usize >> 1 & 1)))
