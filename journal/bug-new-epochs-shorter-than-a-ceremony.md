@@ -37,3 +37,16 @@ fb28473 one by one, and finality paused for 56 to 80 s: a restart sufficed, and 
 member that stays unrestored counts, and the time grows from there. A lost disk among over `f` members of that build still causes such pauses.
 
 **Tests.** Those with short epochs in the simulator's `safety/unfinished_ceremonies.rs`. The one with a roster is expected to fail.
+
+**An attempt to remove the pause.** Four members ran 100 epochs of 0.4 s, with delays of up to 250 ms, and one had lost its disk.
+
+| limit of the deferral | longest pause | the member has a share |
+| --- | --- | --- |
+| control, without the loss | 0.8 s | yes |
+| 0 | 1.1 s | no |
+| 1 s | 1.9 s | no |
+| 5 minutes, as built | 6.0 s | yes |
+
+A limit that keeps P6 leaves every lost share lost, so that `f + 1` disk losses at any distance in time lose the group key. Keeping both needs the ceremony across
+logs of the first option above. The pause stays, as a known issue instead of an exception in `security.md`.
+`refresh_does_not_pause_finality_in_epochs_that_are_shorter_than_a_ceremony` is expected to fail.

@@ -22,3 +22,15 @@ In the same case with 31 processes, every margin was 0 after 10 s, in one run.
 
 **A regression.** A model testing the fix saw a margin of `-q` on a candidate, which is a guest and has no Certification connection. A node outside the committee
 now accepts a Background one. The test is `node_outside_every_roster_reports_the_margin_of_the_members`.
+
+**Still open.** A single silent host of 400 waits for its turn, for up to 50 s. A cycle of 10 s was built, which takes 40 probes per second instead of 8. Two devnets
+of 22 members and 3 joiners ran side by side, twice, in the test profile on a loaded machine:
+
+| probes per second | datagrams per second and member | core-ms per height and member |
+| --- | --- | --- |
+| 8 | 100, 100 | 8.7, 7.4 |
+| 40 | 153, 154 | 10.5, 9.6 |
+
+That is 20 to 30% more processor time, where [packed hosts](datagrams.md) already lack it for P6, to correct a margin of about 133 by one. It was not kept.
+Certificates cannot replace the probes, because a bitmap lists only the fastest voters. Another member notices the failure within seconds, but telling the rest needs a new message.
+`each_of_399_peers_is_probed_within_ten_seconds` is expected to fail.
