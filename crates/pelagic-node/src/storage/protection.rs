@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::FsWord;
 
@@ -67,15 +67,38 @@ pub(crate) fn sync_operator_files(config: &NodeConfig) {
         .chain(&config.source_file)
         .chain(&config.upgrade_binary)
         .filter(|path| path.is_file());
-    // A symbolic link and its target each have a directory entry.
-    let files = Vec::from_iter(files.flat_map(|path| path.canonicalize().into_iter().chain([path.clone()])));
-    for path in BTreeSet::from_iter(files.iter().flat_map(|path| [path, get_parent_directory(path)])) {
+    let mut paths = BTreeSet::new();
+    for path in files {
+        let target = path.canonicalize().unwrap_or_else(|_| path.clone());
+        // Each symbolic link has a directory entry, like its target.
+        paths.extend(
+            list_links(path).iter().chain([&target]).map(|path| get_parent_directory(path).to_owned()),
+        );
+        paths.insert(target);
+    }
+    for path in &paths {
         let file = File::open(path).add_context("open", path);
         // A read-only image has no `fsync`, and this user may only traverse a directory.
         if let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) {
             tracing::warn!(%error, "a recent change of this file may not survive a power loss");
         }
     }
+}
+
+/// Returns the symbolic links that the resolution of `path` follows.
+fn list_links(path: &Path) -> BTreeSet<PathBuf> {
+    let (mut links, mut pending_paths) = (BTreeSet::new(), vec![path.to_owned()]);
+    while let Some(path) = pending_paths.pop() {
+        for ancestor in path.ancestors() {
+            if let Ok(target) = ancestor.read_link()
+                && links.insert(ancestor.to_owned())
+            {
+                // This drops a trailing slash, with which `read_link` would follow a link.
+                pending_paths.push(get_parent_directory(ancestor).join(target).components().collect());
+            }
+        }
+    }
+    links
 }
 
 /// Fails if `path` is a regular file that gives its group or others more access than `max_mode` does.

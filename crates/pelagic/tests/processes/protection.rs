@@ -225,3 +225,27 @@ fn files_that_a_start_needs_are_durable_before_the_validator_is_active() {
         );
     }
 }
+
+#[test]
+fn each_link_on_the_path_of_a_needed_file_is_durable() {
+    let mut network = Network::start(4);
+    let path = network.locate_file(0, "chain-token");
+    let directories = ["file-link", "directory-link", "link-target"].map(|name| network.workspace.join(name));
+    directories.iter().for_each(|directory| fs::create_dir(directory).unwrap());
+    fs::rename(&path, directories[2].join("token")).unwrap();
+    for (target, link) in [
+        ("../file-link/token", path),
+        ("../directory-link/current/token", directories[0].join("token")),
+        ("../link-target", directories[1].join("current")),
+    ] {
+        symlink(target, link).unwrap();
+    }
+    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let synced_paths = fs::read_to_string(log_path).unwrap();
+    for directory in directories.map(|directory| directory.canonicalize().unwrap()) {
+        assert!(
+            synced_paths.lines().any(|path| directory.as_os_str() == path),
+            "{directory:?} is not durable"
+        );
+    }
+}
