@@ -7,8 +7,6 @@ pub(super) use pelagic_rate_limit::Rate;
 
 pub(super) type RateLimiter = pelagic_rate_limit::RateLimiter<tokio::time::Instant>;
 
-/// The message size limit on a connection that a guest opened. It fits a committee or a history page of 1,000 members.
-pub(super) const GUEST_MESSAGE_LIMIT: usize = 512 << 10;
 /// The bytes that may be queued for all guests together.
 pub(super) const GUEST_QUEUE_LIMIT: usize = 4 << 20;
 /// The most bytes in one read from a guest, which bounds how far one read overshoots a rate limit.

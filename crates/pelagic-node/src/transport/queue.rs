@@ -14,6 +14,10 @@ const QUEUE_ENTRY_COST: usize = 64;
 pub(super) struct MessageQueue {
     entries: VecDeque<(Instant, Arc<[u8]>)>,
     size: usize,
+    /// How many of the first entries were put back.
+    restored_count: usize,
+    /// How many of the last popped messages were never put back.
+    restorable_count: usize,
 }
 
 impl MessageQueue {
@@ -30,14 +34,23 @@ impl MessageQueue {
         self.entries.push_back((now, message));
     }
 
-    /// Puts back a message whose transmission was interrupted.
-    pub(super) fn restore_message(&mut self, now: Instant, message: Arc<[u8]>) {
-        self.push_message(now, message);
-        self.entries.rotate_right(1);
+    /// Puts back `messages`, the last popped ones, whose transmission was interrupted. It drops those that were put back
+    /// before, and returns their number: a message that the peer refuses would otherwise block the queue for good.
+    pub(super) fn restore_messages(&mut self, now: Instant, messages: Vec<Arc<[u8]>>) -> u64 {
+        let dropped_count = messages.len().saturating_sub(self.restorable_count);
+        for message in messages.into_iter().skip(dropped_count).rev() {
+            self.push_message(now, message);
+            self.entries.rotate_right(1);
+            self.restored_count += 1;
+        }
+        dropped_count as u64
     }
 
     pub(super) fn pop_message(&mut self) -> Option<Arc<[u8]>> {
         let (_, message) = self.entries.pop_front()?;
+        self.restorable_count =
+            if self.restored_count > 0 { 0 } else { self.restorable_count.saturating_add(1) };
+        self.restored_count = self.restored_count.saturating_sub(1);
         self.size -= message.len() + QUEUE_ENTRY_COST;
         if self.entries.is_empty() {
             self.entries.shrink_to(4);

@@ -157,7 +157,7 @@ fn evicts_the_idlest_guest_past_the_guest_limit() {
     let (_, mut newest) = connect_guest();
     assert_closed(&mut guests[1].1.stream);
     assert_eq!(member.fetch_lane_metric("lane_connected_guests", "background"), 128);
-    let _ = newest.send_message(&vec![0; (512 << 10) + 1]);
+    let _ = newest.send_message(&vec![0; Background.get_message_limit() + 1]);
     assert_closed(&mut newest.stream);
 }
 
@@ -344,4 +344,34 @@ fn guest_delivers_a_committee_and_a_history_page() {
         );
         assert_eq!(node.receive_message(guest.get_peer_id(), Background).len(), size);
     }
+}
+
+/// A leaver is a guest, and answers requests for the identity table, which can have 1 MB.
+#[test]
+fn receives_the_largest_background_message_from_a_guest() {
+    let (network, guest) = (Network::create(), RawPeer::generate());
+    let (config, payload) = (&network.members[0].config, vec![1; Background.get_message_limit()]);
+    let node = ScriptedNode::start(config);
+    let mut connection = guest.connect(config.peer_listen, Background, network.genesis_hash).unwrap();
+    connection.send_message(&payload).unwrap();
+    assert!(node.receive_message(guest.get_peer_id(), Background) == payload);
+}
+
+#[test]
+fn drops_a_message_during_which_two_connections_have_ended() {
+    let (network, peer) = (Network::create(), RawPeer::generate());
+    let config = &network.members[0].config;
+    let node = ScriptedNode::start_with_peers(config, vec![peer.create_entry(config.peer_listen)]);
+    let connect_peer = || peer.connect(config.peer_listen, Background, network.genesis_hash).unwrap();
+    // Neither connection is read, so the large message stays unfinished until the next one replaces it.
+    let mut connections = Vec::new();
+    for index in 0..2 {
+        connections.push(connect_peer());
+        if index == 0 {
+            node.send_message(peer.get_peer_id(), Background, &vec![1; 1 << 20]);
+            node.send_message(peer.get_peer_id(), Background, b"poll");
+        }
+        wait_until(|| connections[index].stream.peek(&mut [0; 4096]).unwrap() == 4096);
+    }
+    assert!(connect_peer().receive_message() == b"poll");
 }

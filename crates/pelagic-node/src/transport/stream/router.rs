@@ -57,10 +57,10 @@ impl Router {
             Action::Close(connection, closure) => {
                 let messages = connection.close_socket(closure);
                 if let Some(peer) = table.find_peer(id) {
-                    messages
-                        .into_iter()
-                        .rev()
-                        .for_each(|message| peer.queue.restore_message(Instant::now(), message));
+                    context
+                        .metrics
+                        .dropped_messages
+                        .inc_by(peer.queue.restore_messages(Instant::now(), messages));
                 }
             }
             Action::Flush => {

@@ -14,9 +14,7 @@ use super::lane::LaneContext;
 use super::router::Router;
 use crate::transport::datagram::{Control, SessionId, StreamEvent};
 use crate::transport::error::TransportError;
-use crate::transport::limits::{
-    GUEST_MESSAGE_LIMIT, GUEST_RATE, GUEST_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_GUEST_RATE,
-};
+use crate::transport::limits::{GUEST_RATE, GUEST_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_GUEST_RATE};
 use crate::transport::peers::{Closure, Direction};
 use crate::transport::queue::MessageQueue;
 
@@ -178,11 +176,9 @@ async fn read_messages(
         reader.wait_until_readable().await?;
         let is_guest = connection.direction == Direction::Inbound
             && !router.access_table(|table| table.is_admitted(peer));
-        let (rate, message_limit) = if is_guest {
-            (GUEST_RATE, GUEST_MESSAGE_LIMIT)
-        } else {
-            (context.limits.rate, lane.get_message_limit())
-        };
+        let rate = if is_guest { GUEST_RATE } else { context.limits.rate };
+        // A guest may be a leaver, which answers any request.
+        let message_limit = lane.get_message_limit();
         let now = Instant::now();
         let mut delay = router.access_table(|table| {
             table.find_peer(peer).map_or(&closing_limiter, |peer| &peer.rate_limiter).compute_delay(now, rate)
