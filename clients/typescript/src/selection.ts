@@ -5,7 +5,7 @@
  * request. Any other, such as "not final" or "this is the latest", may come from a stale or
  * dishonest endpoint, so the remaining endpoints get a grace period to provide a better one.
  * Answers are verified during that wait, best first, so agreeing endpoints cost one verification.
- * An endpoint whose answer ends below the high-water mark is asked once more when it has caught up.
+ * An endpoint whose answer ends below the high-water mark is asked again when it has caught up.
  */
 import type { EndpointSet } from "./endpoints.ts";
 import { type EndpointFailure, PelagicError } from "./errors.ts";
@@ -13,6 +13,7 @@ import { Backoff, Condition, RunningClock, sleep } from "./scheduling.ts";
 import { isOverload, type RequestContext } from "./transport.ts";
 
 const MIN_HEDGE_DELAY_MS = 100;
+const STALE_RETRY_DURATION_MS = 1500;
 
 /** One endpoint's unverified answer. */
 export interface Answer<Result> {
@@ -245,28 +246,37 @@ export class Selection<Result> {
     const controller = new AbortController();
     this.#pending.set(endpoint, controller);
     const context = this.#endpoints.createContext(endpoint, controller.signal);
-    if ((await this.#recordAnswer(context)) && this.#waitForCatchUp) {
+    if ((await this.#recordAnswer(context)) !== "finished" && this.#waitForCatchUp) {
       this.#trailingEndpoints.add(endpoint);
       this.#completion.notifyWaiter();
-      if (await this.#waitForCatchUp(context)) await this.#recordAnswer(context);
+      if (await this.#waitForCatchUp(context)) await this.#retryRequest(context);
     }
     this.#pending.delete(endpoint);
     this.#completion.notifyWaiter();
   }
 
-  /** Records the endpoint's answer or error, and returns whether that shows it to be behind the mark. */
-  async #recordAnswer(context: RequestContext): Promise<boolean> {
+  /** A balancer can pass the wait to one server and the request to another, which is still stale. */
+  async #retryRequest(context: RequestContext): Promise<void> {
+    const [deadlineMs, backoff] = [performance.now() + STALE_RETRY_DURATION_MS, new Backoff()];
+    while ((await this.#recordAnswer(context)) === "stale" && performance.now() < deadlineMs) {
+      await sleep(backoff.takeDelayMs(false), context.signal).catch(() => undefined);
+      if (context.signal?.aborted) return;
+    }
+  }
+
+  /** Records the endpoint's answer or error, and returns how that shows it to be behind the mark. */
+  async #recordAnswer(context: RequestContext): Promise<"finished" | "incomplete" | "stale"> {
     const { endpoint } = context;
     try {
       const answer = await this.#fetchWithRetries(context);
       this.#unverified.add({ endpoint, answer, receivedAtMs: this.#clock.measureTimeMs() });
-      return answer.isIncomplete ?? false;
+      return answer.isIncomplete ? "incomplete" : "finished";
     } catch (error) {
       if (isNotFinal(error))
         this.#firstAnswerMs = Math.min(this.#firstAnswerMs, this.#clock.measureTimeMs());
       const isStale = error instanceof PelagicError && error.code === "stale_response";
       if (!isStale || !this.#trailingEndpoints.has(endpoint)) this.#errors.push([endpoint, error]);
-      return isStale;
+      return isStale ? "stale" : "finished";
     }
   }
 

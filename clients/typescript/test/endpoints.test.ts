@@ -354,3 +354,14 @@ test("takes an answer from a trailing endpoint after the leading one has fallen 
   assert.equal((await (await createClient()).getRound(242, options)).status, "certified");
   assert.deepEqual(listHeights(await (await createClient()).getRange(120, 2, options)), [120, 121]);
 });
+
+test("repeats a request that a balancer passes to a lagging server again", async (context) => {
+  let requestCount = 0;
+  const balanceRequests: Handler = (url, response) => {
+    const isLagging = !url.pathname.endsWith("latest") && requestCount++ < 2;
+    createChainHandler(chain, isLagging ? 4 : 5)(url, response);
+  };
+  const { client } = await startClient(context, [balanceRequests]);
+  await client.getLatest();
+  assert.equal((await client.getCertificate(5)).height, 5n);
+});

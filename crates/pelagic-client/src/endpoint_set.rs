@@ -12,7 +12,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::hedge_delay::MIN_HEDGE_DELAY;
 use crate::running_clock::{RunningClock, TICK_INTERVAL};
-use crate::{ClientError, ClientOptions, Endpoint, EndpointError};
+use crate::{Backoff, ClientError, ClientOptions, Endpoint, EndpointError};
+
+/// Below a server's wait for `min_height`, so that a request after an unsuccessful wait is not repeated.
+const STALE_RETRY_DURATION: Duration = Duration::from_millis(1500);
 
 /// How good an answer is, in ascending order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,7 +190,12 @@ impl EndpointSet {
 
     fn send_request<Q: Query>(&self, requests: &mut Requests<Q>, query: &Q, index: usize, is_retry: bool) {
         let (query, endpoint) = (query.clone(), self.endpoints[index].clone());
-        let request = async move { (index, query.fetch_response(&endpoint, is_retry).await) };
+        let request = async move {
+            match is_retry {
+                true => (index, retry_request(&query, &endpoint).await),
+                false => (index, query.fetch_response(&endpoint, false).await),
+            }
+        };
         let handle = requests.tasks.spawn(request);
         if !is_retry {
             requests.first_attempts.insert(index, handle);
@@ -205,6 +213,19 @@ impl EndpointSet {
         }
         requests.tasks.detach_all();
     }
+}
+
+/// Asks `endpoint` once it has caught up. A balancer can pass the wait to one server and the request to another, so an
+/// answer that is still stale is requested again.
+async fn retry_request<Q: Query>(query: &Q, endpoint: &Endpoint) -> Attempt<Q> {
+    let (start, mut backoff) = (Instant::now(), Backoff::default());
+    let mut attempt = query.fetch_response(endpoint, true).await;
+    while attempt.is_err() && is_behind::<Q>(&attempt) && start.elapsed() < STALE_RETRY_DURATION {
+        backoff.record_failure(false);
+        backoff.wait_for_attempt().await;
+        attempt = query.fetch_response(endpoint, false).await;
+    }
+    attempt
 }
 
 /// Returns how long to wait after a first answer that took `answer_duration`. `grace_period` runs from the

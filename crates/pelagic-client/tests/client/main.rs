@@ -307,3 +307,18 @@ async fn refuses_a_document_that_is_far_larger_when_decoded() {
     let result = server.url.parse::<Endpoint>().unwrap().fetch_json("/", TIMEOUT).await;
     assert_eq!(result.err(), Some(EndpointError::TooLarge { limit: 16 << 20 }));
 }
+
+#[tokio::test]
+async fn repeats_a_request_that_a_balancer_passes_to_a_lagging_server_again() {
+    let request_count = std::sync::atomic::AtomicUsize::new(0);
+    let balancer = MockServer::start(move |target| {
+        if !target.contains("latest") && request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 2
+        {
+            return MockResponse::from_error(404, serde_json::json!({"code": "not_final"}));
+        }
+        MockResponse::from_body(CHAIN.sign_height(5).encode())
+    });
+    let client = create_client_with(&[&balancer.url], build_options()).unwrap();
+    let latest = client.get_latest().await.unwrap();
+    assert_eq!(client.get_certificate(5).await.unwrap(), Some(latest));
+}
