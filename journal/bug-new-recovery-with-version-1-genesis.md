@@ -9,5 +9,5 @@
   time in such an identity, and that special case was removed.
 - **Rejected.** Refusing to begin a ceremony from such a file: a member that missed a released chain's genesis looks the same, and an upgraded recovery stays exposed.
 - **Test.** `version_1_genesis_refuses_an_identity_of_a_former_network`, formerly an expected failure.
-- **Cost.** On a chain of af20bb4 whose `first_height` exceeds 1, a candidate that has waited since before the genesis signs again. An operator who skipped the comparison of
+- **Cost.** On a chain of af20bb4 whose `first_height` exceeds 1, a candidate whose keys are older than the genesis signs again, unless [it registered later](bug-new-first-network-refuses-older-joiner.md). An operator who skipped the comparison of
   checksums can have a file with other sequences, and so another bound. That affects only which rosters its own chain API accepts, and no log entry.

@@ -1,6 +1,7 @@
 //! The replacement of a trust anchor, as `docs/disaster-recovery.md` describes it.
 
 use std::fs;
+use std::process::Command;
 
 use pelagic_certificate::{CertificateBody, FinalCertificate};
 use pelagic_devnet::chain::Block;
@@ -177,6 +178,44 @@ fn new_anchor_follows_a_chain_that_has_left_its_certificates() {
     let (_, reply) = deployment.network.nodes[0].call_chain_api("POST", "/v1/blocks", &fork);
     assert_eq!(reply["can_become_final"], false, "{reply}");
     deployment.replace_anchor(&fork);
+}
+
+#[test]
+fn documented_commands_erase_only_the_old_shares_of_any_data_directory() {
+    let page = include_str!("../../../../docs/disaster-recovery.md")
+        .replace("/var/lib/pelagic", "state")
+        .replace("/etc/pelagic/", "");
+    let blocks = page.split("```sh").skip(1).map(|text| text.split("```").next().unwrap());
+    let [move_commands, erase_commands] =
+        ["mkdir", "shred"].map(|command| blocks.clone().find(|block| block.contains(command)).unwrap());
+    for setup_commands in [
+        "mkdir -p state/data",
+        "mkdir -p state volume; ln -s ../volume state/data",
+        "mkdir -p volume/data; ln -s volume state",
+        "mkdir -p state volume; data_directory=volume",
+    ] {
+        // The new network gets the same layout.
+        let script = format!(
+            r#"{setup_commands}
+            secrets=${{data_directory:-state/data}}/secrets
+            mkdir credentials $secrets
+            touch credentials/identity.json credentials/chain-token state/initial-key.json $secrets/share-old
+            {move_commands}
+            {setup_commands}
+            mkdir -p $secrets
+            touch $secrets/share-new
+            {erase_commands}
+            find . -regex '.*/\(share\|initial\)-.*' -printf %f"#
+        );
+        let workspace = Workspace::new();
+        let output = Command::new("bash")
+            .args(["-euc", &script])
+            .env("last_height", "5")
+            .current_dir(workspace.join("."))
+            .output()
+            .unwrap();
+        assert_eq!(output.stdout, b"share-new", "{setup_commands}: {output:?}");
+    }
 }
 
 fn store_history(
