@@ -196,6 +196,15 @@ for (const [description, revision, held, expected] of [
   });
 }
 
+test("restores the computed roster after a rollback to a withdrawn correction", async (context) => {
+  const { state, submitter } = await createFixture(context);
+  for (state.revision of [1, 2, 1]) {
+    state.rosters.set(1, state.revision === 1 ? MEMBERS : ROSTER_WITH_JOINER);
+    await submitter.submitNextRoster();
+  }
+  assert.deepEqual(state.rosters.get(1), ROSTER_WITH_JOINER);
+});
+
 test("keeps a correction that arrives while it undoes a rollback", async (context) => {
   const { state, submitter } = await createFixture(context);
   const storeRoster = (revision: number, roster: PublicIdentity[]) =>

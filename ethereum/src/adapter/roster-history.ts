@@ -9,16 +9,16 @@ export class RosterHistory {
 
   /**
    * Records `held` as the newest roster, and returns true. Returns false instead if it is `computed`
-   * or an earlier roster, and a correction had replaced that revision.
+   * or an earlier roster, and another roster had replaced that revision.
    */
   recordRoster(held: HeldRoster, computed: readonly PublicIdentity[]): boolean {
     const isHeld = (members: readonly PublicIdentity[]): boolean =>
       isSameSignedRoster(members, held.members);
     const others = this.#rosters.filter(({ members }) => !isHeld(members));
-    const correction = this.getCorrection(computed);
+    const newest = this.#rosters.at(-1);
     const isKnown = isHeld(computed) || others.length < this.#rosters.length;
-    const isOlder = (held.revision ?? Infinity) < (this.#rosters.at(-1)?.revision ?? 0);
-    if (correction && !isHeld(correction) && isKnown && isOlder) return false;
+    const isOlder = (held.revision ?? Infinity) < (newest?.revision ?? 0);
+    if (newest && !isHeld(newest.members) && isKnown && isOlder) return false;
     this.#rosters = [...others, held];
     return true;
   }

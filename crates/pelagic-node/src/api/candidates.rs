@@ -247,6 +247,45 @@ mod tests {
         assert!(is_joiner_refused(2, 2, None, 101), "a future sequence was admitted");
     }
 
+    /// Expected to fail: the hash of version 1 omits the sequences, and their sealed records expire.
+    #[test]
+    #[should_panic(expected = "the verdicts differ")]
+    fn version_1_genesis_files_with_one_hash_agree_on_the_age_of_a_joiner() {
+        let files = [100, 200].map(|sequence| create_genesis(1, 2, None, sequence));
+        assert_eq!(files[0].hash, files[1].hash);
+        let verdicts = files.map(|genesis| Chain::new(&genesis).check_joiner_age(&sign_at(5, 150, None)));
+        assert_eq!(verdicts[0], verdicts[1], "the verdicts differ");
+    }
+
+    fn sign_at(seed: u8, sequence: u64, genesis_hash: Option<Hash>) -> PublicIdentity {
+        let rng = &mut RandomGenerator::from_seed([seed; 32]);
+        let keys = IdentityKeys::generate(rng);
+        let unsigned = PublicIdentity { genesis_hash, ..create_identity(seed, 1) };
+        sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
+    }
+
+    /// `f + 1` members reach `min_sequence`.
+    fn create_genesis(
+        version: u32,
+        first_height: u64,
+        checkpoint_hash: Option<Hash>,
+        min_sequence: u64,
+    ) -> Genesis {
+        let members =
+            [(1, 1), (2, 1), (3, min_sequence), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
+        Genesis::new(GenesisFile {
+            version,
+            chain_id: "test".into(),
+            first_height,
+            checkpoint_hash,
+            epoch_length: 100,
+            round_interval_ms: 500,
+            phase_window_ms: None,
+            members: members.to_vec(),
+        })
+        .unwrap()
+    }
+
     fn check_earlier_joiner(version: u32) {
         for (first_height, expected) in [(2, [true, false]), (1, [false, false])] {
             assert_eq!(
@@ -264,24 +303,8 @@ mod tests {
         checkpoint_hash: Option<Hash>,
         sequence: u64,
     ) -> bool {
-        let sign_at = |seed, sequence, genesis_hash| {
-            let rng = &mut RandomGenerator::from_seed([seed; 32]);
-            let keys = IdentityKeys::generate(rng);
-            let unsigned = PublicIdentity { genesis_hash, ..create_identity(seed, 1) };
-            sign_identity(&keys, unsigned, &DecryptionKey::generate(rng), Validity::new(sequence, 0))
-        };
-        let members = [(1, 1), (2, 1), (3, 100), (4, u64::MAX)].map(|(seed, time)| sign_at(seed, time, None));
-        let genesis = Genesis::new(GenesisFile {
-            version,
-            chain_id: "test".into(),
-            first_height,
-            checkpoint_hash,
-            epoch_length: 100,
-            round_interval_ms: 500,
-            phase_window_ms: None,
-            members: members.to_vec(),
-        })
-        .unwrap();
+        let genesis = create_genesis(version, first_height, checkpoint_hash, 100);
+        let members = genesis.committee.get_members();
         let committee = genesis.committee.clone();
         let sealed = SealedIdentities { committee, table: Arc::default(), absent_indices: Vec::new() };
         let candidates =

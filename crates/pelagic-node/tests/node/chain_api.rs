@@ -307,6 +307,11 @@ fn roster_etag_rises_despite_the_clock_and_if_match_replaces_only_that_revision(
     assert_eq!(get_revision(), revision + 1);
     assert_eq!(replace_revision(revision, &members), "412");
     assert_eq!(member.call_chain_api("GET", "/v1/rosters/1", "").1, json!({"members": reversed}));
+    assert_eq!(
+        member.call_chain_api("PUT", "/v1/rosters/1", json!({"members": reversed}).to_string()).0,
+        200
+    );
+    assert_eq!(replace_revision(revision + 1, &members), "412", "a repeated roster has a new revision");
 }
 
 #[test]

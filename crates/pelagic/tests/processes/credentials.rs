@@ -8,7 +8,6 @@ use crate::support::process::Workspace;
 /// These replace the commands that need root or systemd. `unsynced` lists the paths that a power loss could revert, and
 /// `shred` fails while it has any. `FAULT` runs before each command of the validator's user.
 const STUBS: &str = r#"
-    set -eo pipefail
     touch unsynced
     runuser() { eval "${FAULT:-}"; "${@:4}"; }
     install() { :; }
@@ -37,7 +36,7 @@ fn add_stubs(script: &str) -> String {
 
 fn run_script(workspace: &Workspace, script: &str) {
     let output = Command::new("bash")
-        .args(["-c", &add_stubs(script)])
+        .args(["-ec", &add_stubs(script)])
         .env("PELAGIC_BINARY", env!("CARGO_BIN_EXE_pelagic"))
         .current_dir(workspace.join("."))
         .output()
@@ -88,6 +87,11 @@ fn packaged_keygen_finishes_the_encryption_despite_a_signal() {
     for signal in ["HUP", "INT", "PIPE", "TERM"] {
         run_packaged_keygen(&format!("FAULT='[[ $4 != cat ]] || kill -{signal} $$ $BASHPID' pelagic-keygen"));
     }
+}
+
+#[test]
+fn packaged_keygen_succeeds_if_runuser_is_terminated_after_the_erasure() {
+    run_packaged_keygen(r#"FAULT='[[ $4 != shred ]] || { "${@:4}"; return 143; }' pelagic-keygen"#);
 }
 
 #[test]
