@@ -11,6 +11,3 @@
 - **Tests.** "restores a correction after a rollback ..." and the next four in `ethereum/test/roster-submitter.test.ts`, the last of `ethereum/live-test/checkpoint.test.ts`, and
   `roster_etag_rises_despite_the_clock_and_if_match_replaces_only_that_revision`.
 - **Cost.** One `stat` per request. A restore that sets new modification times, as `cp -r` does, still looks like an operator's submission.
-- **Two mistakes in the first fix,** which a model testing it showed in 2 of 2 runs each. A repeated roster kept its tag, so the adapter overwrote an operator who submitted the rolled-back
-  roster on purpose. Every accepted submission now raises the tag, without a sync if the content is unchanged. And the adapter restored only corrections, so a rollback revived a withdrawn one.
-  It now restores the newest roster. The tests are the last assertion of the Rust test, and "restores the computed roster after a rollback ...".

@@ -8,4 +8,3 @@
   that equals its credential is erased.
 - **Tests.** `packaged_keygen_*`, in `crates/pelagic/tests/processes/credentials.rs`.
 - **Cost.** One more sync per secret.
-- **A false error.** `runuser` handles `SIGTERM` itself, so the next tester got "stays unencrypted" for an erased file in 7 of 48 timings. The script now checks the file instead of the exit code.

@@ -11,6 +11,4 @@
 - **Test.** `version_1_genesis_refuses_an_identity_of_a_former_network`, formerly an expected failure.
 - **Cost.** On a chain of af20bb4 whose `first_height` exceeds 1, a candidate whose keys are older than the genesis signs again, unless [it registered later](bug-new-first-network-refuses-older-joiner.md). An operator who skipped the comparison of
   checksums can have a file with other sequences, and so another bound. That affects only which rosters its own chain API accepts, and no log entry.
-- **Open.** A model testing the fix showed those different verdicts in 2 of 2 runs. `version_1_genesis_files_with_one_hash_agree_on_the_age_of_a_joiner` is expected to fail. The fix stays, because
-  seating a leaked key is worse than one validator with another roster. The only sequences on which all validators agree are in the sealed identity table. That option was not built: a leaver's
-  record expires after epoch 1,023, while a former identity can be valid later, so the bound would fall and admit it.
+  It is [an open issue](bug-new-version-1-age-verdicts-differ.md).

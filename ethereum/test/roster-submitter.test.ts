@@ -313,6 +313,17 @@ test("seats a first network's candidate whose keys and registration precede the 
   assert.deepEqual(await electRoster(context, [older], ...genesisRows), MEMBERS.with(3, older));
 });
 
+test("seats no former identity that is first registered after a recovery without a checkpoint", {
+  todo: "expected to fail: a first network's joiner with older keys gives the same registrations",
+}, async (context) => {
+  const former = { ...NEWCOMER, verdict: "stale_sequence", precedes_genesis: true };
+  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index));
+  assert.deepEqual(
+    await electRoster(context, ...genesisRows, [former, "0xee", false, 1]),
+    ROSTER_WITH_JOINER,
+  );
+});
+
 for (const verdict of [
   "initial_key_used",
   "stale_sequence",
