@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -54,12 +55,12 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
              erase the shares in them"
         );
     }
-    sync_operator_files(config);
+    sync_operator_files(config)?;
     Ok(update_origin(&config.data_directory)?)
 }
 
 /// Makes the files durable that the next start needs, because the operator's tools do not sync them.
-pub(crate) fn sync_operator_files(config: &NodeConfig) {
+pub(crate) fn sync_operator_files(config: &NodeConfig) -> Result<(), FileError> {
     let [identity_path, token_path] = config.locate_credentials();
     let files = [&identity_path, &token_path, &config.genesis_file, &config.anchor_file];
     let files = files
@@ -78,11 +79,16 @@ pub(crate) fn sync_operator_files(config: &NodeConfig) {
     }
     for path in &paths {
         let file = File::open(path).add_context("open", path);
+        let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) else { continue };
         // A read-only image has no `fsync`, and this user may only traverse a directory.
-        if let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) {
-            tracing::warn!(%error, "a recent change of this file may not survive a power loss");
+        if let FileError::Io { operation: "fsync", cause, .. } = &error
+            && !matches!(cause.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported)
+        {
+            return Err(error);
         }
+        tracing::warn!(%error, "a recent change of this file may not survive a power loss");
     }
+    Ok(())
 }
 
 /// Returns the symbolic links that the resolution of `path` follows.

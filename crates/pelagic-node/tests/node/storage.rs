@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use pelagic_certificate::compute_final_size;
 use pelagic_node::files::{read_anchor_file, write_anchor_file};
 use pelagic_node::{NodeConfig, NodeError, StoppedNode};
-use pelagic_protocol::{Effect, Event, Input, Lane};
+use pelagic_protocol::{Effect, Event, Input, JournalWrite, Lane};
 use pelagic_test_support::{TestChain, fetch_url, wait_until};
 
 use crate::support::{Network, RawPeer, ScriptedNode};
@@ -237,6 +237,45 @@ fn refetches_a_corrupt_highest_record_that_is_not_published() {
     peer.wire_version -= 1;
     let _connection = peer.connect(config.peer_listen, Lane::Background, network.genesis_hash);
     node.wait_for_input(|input| matches!(input, Input::HistoryLost(heights) if *heights == (3..=3)));
+}
+
+#[test]
+fn corrupt_record_is_reported_before_the_end_of_an_inline_commit() {
+    const EFFECT_COUNT: usize = 10_000;
+    let (network, chain) = (Network::create(), TestChain::new(1, 4));
+    let member = &network.members[0];
+    write_anchor_file(&member.config.anchor_file, &chain.anchor).unwrap();
+    let node = ScriptedNode::start(&member.config);
+    node.emit_effect(Effect::StoreHistory(chain.sign_range(1..=3)));
+    drop(node);
+    let node = ScriptedNode::start(&member.config);
+    let path =
+        member.config.data_directory.join(format!("history/certificates-v1-{}.bin", compute_final_size(4)));
+    let (mut contents, signature) = (fs::read(&path).unwrap(), chain.sign_range(1..=3)[1].signature);
+    let offset = contents.windows(48).position(|window| window == signature).unwrap();
+    contents[offset] ^= 1;
+    // The lock blocks the driver within one batch of effects, as a commit does.
+    let mut script = loop {
+        let mut script = node.lock_script();
+        match script.effects.len() {
+            0 => script.effects.extend((0..EFFECT_COUNT).map(|_| Effect::CaughtUp)),
+            EFFECT_COUNT => {}
+            _ => break script,
+        }
+    };
+    fs::write(path, contents).unwrap();
+    fetch_url(member.get_client_url("/v1/certificates/2")).assert_error(503, "history_unavailable");
+    let write = JournalWrite {
+        sequence: 1,
+        records: Vec::new(),
+        sync_history: false,
+        replace: false,
+        is_concurrent: false,
+    };
+    script.effects.push_back(Effect::WriteJournal(write));
+    drop(script);
+    let input = node.wait_for_input(|input| matches!(input, Input::HistoryLost(_) | Input::Persisted(_)));
+    assert!(matches!(input, Input::HistoryLost(_)), "S6: the commit released its receipts first");
 }
 
 #[test]

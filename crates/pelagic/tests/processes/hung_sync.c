@@ -1,5 +1,5 @@
-// LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, a sync of the certificate record file or of a roster
-// does not return.
+// LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, a sync of the certificate record file, of a roster
+// or of the next binary does not return.
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
@@ -29,5 +29,6 @@ int fdatasync(int descriptor) {
 
 int fsync(int descriptor) {
     wait_for_trigger_removal(descriptor, "/rosters/");
+    wait_for_trigger_removal(descriptor, "/pelagic-next");
     return (int)syscall(SYS_fsync, descriptor);
 }

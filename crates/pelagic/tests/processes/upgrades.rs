@@ -164,3 +164,25 @@ fn binary_and_configuration_are_durable_before_an_upgrade_is_announced() {
     network.processes[0].as_mut().unwrap().wait_for_output("reloaded the configuration");
     assert_synced("reload");
 }
+
+#[test]
+fn unfinished_reload_does_not_delay_the_announced_switch() {
+    let mut network = start_network(0..4, 1, "");
+    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    fs::write(&trigger_path, "").unwrap();
+    reload_config(&network, 0);
+    (1..4).for_each(|index| network.nodes[index].submit_block(&derive_main_block(1)));
+    network.processes[0].as_mut().unwrap().wait_for_output("switching to upgrade_binary");
+    fs::remove_file(&trigger_path).unwrap();
+    wait_for_switch(&mut network);
+}
+
+#[test]
+fn reload_is_refused_if_the_sync_of_the_binary_fails() {
+    let mut network = start_network(0..0, 100, "");
+    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/failed_sync.c");
+    std::os::unix::fs::symlink(network.workspace.join(BINARY_NAME), trigger_path).unwrap();
+    schedule_upgrade(&network, 0, 100);
+    reload_config(&network, 0);
+    wait_for_problem(&network, 0, "config_refused", "cannot fsync");
+}

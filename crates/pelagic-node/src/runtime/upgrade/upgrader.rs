@@ -1,6 +1,7 @@
 //! The task that reloads the upgrade at SIGHUP, and waits until the switch is justified.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,6 +76,8 @@ impl Upgrader {
 
     async fn wait_for_switch(&mut self) -> (NodeError, UpgradeRecord) {
         let (mut announcements, mut state) = (JoinSet::new(), HandshakeState::default());
+        // Peers count on the announced height, so the switch must not wait for a reload. At most one runs.
+        let mut reloads = JoinSet::new();
         loop {
             let final_height = *self.final_height.borrow_and_update();
             let result = self.decide_switch(&mut state, final_height).await;
@@ -97,8 +100,14 @@ impl Upgrader {
                     Some(announced) = self.announced_certificates.recv(), if height.is_some() => {
                         self.add_evidence(&mut state, announced)
                     }
-                    _ = self.hangups.recv() => {
-                        if self.handle_hangup().await {
+                    _ = self.hangups.recv(), if reloads.is_empty() => {
+                        if let Some(path) = self.config.source_file.clone() {
+                            reloads.spawn(load_upgrade(path, self.config.wire_version));
+                        }
+                        true
+                    }
+                    Some(result) = reloads.join_next() => {
+                        if result.is_ok_and(|result| self.finish_reload(result)) {
                             self.scheduled_at = *self.final_height.borrow();
                             (state.round, state.failed_round) = (None, None);
                             announcements.shutdown().await;
@@ -206,24 +215,15 @@ impl Upgrader {
             .then(|| record.with_successor(upgrade.wire_version, &upgrade.binary))
     }
 
-    /// Reloads the configuration, and reports a failure. Returns whether the upgrade height changed.
-    async fn handle_hangup(&mut self) -> bool {
-        let result = self.reload_upgrade().await;
+    /// Applies the `result` of a reload, or reports its failure. Returns whether the upgrade height changed.
+    fn finish_reload(&mut self, result: Result<(NodeConfig, Option<Upgrade>), NodeError>) -> bool {
         if let Err(error) = &result {
             tracing::error!(%error, "cannot reload the configuration; keeping the previous one");
         }
         self.problems
             .send_modify(|problems| problems.config_error = result.as_ref().err().map(NodeError::to_string));
-        result.unwrap_or(false)
-    }
-
-    /// Returns whether the upgrade height changed.
-    async fn reload_upgrade(&mut self) -> Result<bool, NodeError> {
-        let Some(path) = self.config.source_file.clone() else { return Ok(false) };
-        let load_config = move || NodeConfig::load(&path).inspect(sync_operator_files);
-        let Ok(config) = spawn_blocking(load_config).await else { return Ok(false) };
-        let config = NodeConfig { wire_version: self.config.wire_version, ..config? };
-        self.upgrade = Upgrade::load(&config).await?;
+        let Ok((config, upgrade)) = result else { return false };
+        self.upgrade = upgrade;
         (self.config.upgrade_height, self.config.upgrade_binary) =
             (config.upgrade_height, config.upgrade_binary.clone());
         if config != self.config {
@@ -233,8 +233,18 @@ impl Upgrader {
         }
         let height = self.upgrade.as_ref().map(|upgrade| upgrade.height);
         tracing::info!(upgrade_height = height, "reloaded the configuration");
-        Ok(std::mem::replace(&mut *self.credentials.upgrade_height.lock(), height) != height)
+        std::mem::replace(&mut *self.credentials.upgrade_height.lock(), height) != height
     }
+}
+
+/// Returns the configuration at `path` and its pending upgrade, once their files are durable.
+async fn load_upgrade(path: PathBuf, wire_version: u32) -> Result<(NodeConfig, Option<Upgrade>), NodeError> {
+    let load_config =
+        move || NodeConfig::load(&path).and_then(|config| sync_operator_files(&config).map(|()| config));
+    let result = spawn_blocking(load_config).await.map_err(|error| NodeError::Config(error.to_string()))?;
+    let config = NodeConfig { wire_version, ..result? };
+    let upgrade = Upgrade::load(&config).await?;
+    Ok((config, upgrade))
 }
 
 /// Repeats the handshake with every peer. A disconnected peer is not retried: its next connection informs it.
