@@ -118,17 +118,19 @@ impl PeerMonitor {
         (certification.union(&background).count(), members.iter().filter(is_connected).count())
     }
 
-    /// Returns how many of `peers` have no Certification connection, or have left a probe unanswered. If this node
-    /// `may_be_guest`, which gets none (T3), a Background connection suffices.
-    pub(crate) fn count_silent_peers(&self, peers: &[PeerId], may_be_guest: bool) -> usize {
+    /// Returns a snapshot, which tells whether a peer has a Certification connection and has left no probe unanswered.
+    /// Its second parameter is whether this node may be a guest, which gets none (T3). A Background one then suffices.
+    pub(crate) fn capture_responsiveness(&self) -> impl Fn(&PeerId, bool) -> bool + use<> {
         let [responsive, certification, background] = [
             &*self.responsive_peers,
             &self.router.context.connected_peers,
             &self.background.context.connected_peers,
         ]
         .map(|peers| peers.list_peers());
-        let is_host = |peer| may_be_guest && !certification.contains(peer) && background.contains(peer);
-        peers.iter().filter(|peer| !responsive.contains(peer) && !is_host(*peer)).count()
+        move |peer, may_be_guest| {
+            responsive.contains(peer)
+                || (may_be_guest && !certification.contains(peer) && background.contains(peer))
+        }
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.

@@ -389,3 +389,27 @@ fn endorser_of_an_abandoned_open_moves_the_head() {
     simulation.advance_time(Duration::from_secs(60));
     assert!(!list_deficits(&simulation, 0).contains(&Deficit::OpenInstances));
 }
+
+#[test]
+fn margin_counts_a_reconnected_member_only_after_its_next_inventory() {
+    let get_margin =
+        |simulation: &Simulation| simulation.nodes[2].get_status().unwrap().symptoms.margins[0].0;
+    for (is_wiped, expected) in [(true, 0), (false, 1)] {
+        let mut simulation = crate::support::create_simulation(2000);
+        assert_eq!(get_margin(&simulation), 1);
+        // The member with a disk can still answer a poll.
+        simulation.set_message_filter(move |envelope| {
+            envelope.sender != 1
+                || !(is_wiped || matches!(Message::decode(&envelope.payload), Ok(Message::Inventory(_))))
+        });
+        simulation.crash_node(1);
+        if is_wiped {
+            simulation.wipe_disk(1);
+        }
+        simulation.start_node(1);
+        simulation.parameters.max_backlog = 1;
+        // A claim expires after 60 s.
+        simulation.advance_time(Duration::from_secs(50));
+        assert_eq!(get_margin(&simulation), expected, "is_wiped {is_wiped}");
+    }
+}
