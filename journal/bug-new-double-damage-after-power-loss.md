@@ -19,6 +19,7 @@ They emulate syncs of 99 ms; the first used to replace the threshold, and so pas
 a height was final after three syncs. The reply to a submitted block still did not wait.
 
 **Block replies, last.** They now wait too, because a 200 promises that the block is on disk, and a damaged journal must stop the node.
+With syncs of 400 ms, a real process had started without the block in 3 of 3 runs, and now stopped in 3 of 3.
 `block_reply_waits_for_two_syncs_and_history_read_for_one` failed without that: the reply came after one sync.
 `reports_damage_to_both_copies_after_the_position_sync_of_a_slow_disk` shows that the second sync suffices. The two replace an expected failure
 that omitted the sync itself. [The cost](journal-copies.md#block-replies-and-the-serial-syncs-that-remain) shows only with syncs above 175 ms.
