@@ -74,7 +74,9 @@ impl Watcher {
             let (Some(from), Some(fresh_duration)) = (self.next_height, self.client.get_fresh_duration())
             else {
                 let client = self.client.clone();
-                let recheck_interval = self.is_short_outage(wait_start).then_some(RECHECK_INTERVAL);
+                let awaits_first = self.client.options.freshness.is_some() && !self.has_delivered;
+                let recheck_interval =
+                    (awaits_first || self.is_short_outage(wait_start)).then_some(RECHECK_INTERVAL);
                 let query = async move { client.query_latest_height(recheck_interval).await };
                 let result = run_query(&mut self.latest_query, &mut self.query_backoff, query).await;
                 let latest_height = result.map_err(|error| self.select_error(error, wait_start))?;

@@ -25,7 +25,8 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
     let (mut was_live, mut result_time) = (false, Instant::now());
     loop {
         let request_time = Instant::now();
-        let result = fetch_status(endpoint).await;
+        progress.record_status_request(index);
+        let result = fetch_status(progress, index, endpoint).await;
         let is_refused = result.as_ref().is_err_and(EndpointError::is_overload);
         let (status, document) = result.ok().unzip();
         let now = Instant::now();
@@ -49,12 +50,18 @@ pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint
 }
 
 /// Returns the status, or its part beside the certificates if a proxy hides, replaces or delays it.
-async fn fetch_status(endpoint: &Endpoint) -> Result<(UpstreamStatus, Value), EndpointError> {
+async fn fetch_status(
+    progress: &Progress,
+    index: usize,
+    endpoint: &Endpoint,
+) -> Result<(UpstreamStatus, Value), EndpointError> {
     let mut hedged_answer = None;
     let hedges = select_ok(HEDGE_DELAYS.map(|delay| {
         Box::pin(async move {
             tokio::time::sleep(delay).await;
-            fetch_document(endpoint, PROGRESS_PATH).await
+            let request_time = Instant::now();
+            let result = fetch_document(endpoint, PROGRESS_PATH).await;
+            result.inspect(|(status, _)| progress.record_hedged_status(index, status, request_time))
         })
     }));
     let record_hedged_answer = async {

@@ -47,15 +47,25 @@ struct Upstream {
     status: Option<Arc<UpstreamStatus>>,
     /// The time at which it followed the chain according to `status`.
     status_time: Option<Instant>,
-    /// The time and the final height of the oldest status that awaits that height to advance `confirmation_time`.
+    /// The oldest status that awaits its final height to advance `confirmation_time`.
     /// A later one replaces it only without a higher height, so that neither a constant lag nor a false height blocks that.
-    pending_confirmation: Option<(Instant, Option<u64>)>,
+    pending_confirmation: Option<PendingConfirmation>,
+    /// The relay's final height when the last status request began.
+    height_at_request: Option<u64>,
     /// Whether the last status request failed.
     has_status_failed: bool,
     /// When it last answered after such a failure. Its validator may have been paused, and needs time to notice its lag.
     resumption_time: Option<Instant>,
     /// Whether it has reported its latest height since the start.
     has_reported: bool,
+}
+
+#[derive(Clone, Copy)]
+struct PendingConfirmation {
+    time: Instant,
+    height: Option<u64>,
+    /// Whether `height` was current at the request. The deliveries of a distant upstream always trail a nearer one's.
+    was_current: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -155,6 +165,20 @@ impl Progress {
         }
     }
 
+    pub(crate) fn record_status_request(&self, index: usize) {
+        let mut snapshot = self.0.lock();
+        snapshot.upstreams[index].height_at_request = snapshot.final_height;
+    }
+
+    /// Counts a `status` that precedes the result of its poll, but only for the liveness of upstream `index`.
+    pub(crate) fn record_hedged_status(&self, index: usize, status: &UpstreamStatus, request_time: Instant) {
+        let mut snapshot = self.0.lock();
+        if status.final_height <= snapshot.final_height {
+            snapshot
+                .record_live_time(index, status.upstream_age.and_then(|age| request_time.checked_sub(age)));
+        }
+    }
+
     /// Records the result of a status request to upstream `index` that began at `request_time`.
     pub(crate) fn record_status(&self, index: usize, status: Option<UpstreamStatus>, request_time: Instant) {
         let mut snapshot = self.0.lock();
@@ -179,11 +203,14 @@ impl Upstream {
         let may_trail = self.resumption_time.is_some_and(|time| request_time < time + MAX_UNREPORTED_LAG);
         if let Some(status) = status.filter(|_| !may_trail)
             && let Some(time) = status.confirmation_age.and_then(|age| request_time.checked_sub(age))
-            && self.pending_confirmation.is_none_or(|(pending_time, pending_height)| {
-                time >= pending_time && status.final_height <= pending_height
-            })
+            && self
+                .pending_confirmation
+                .is_none_or(|pending| time >= pending.time && status.final_height <= pending.height)
         {
-            self.pending_confirmation = Some((time, status.final_height));
+            let height = status.final_height;
+            let was_current =
+                self.height_at_request.is_some_and(|own| height >= Some(own.saturating_sub(MAX_CURRENT_LAG)));
+            self.pending_confirmation = Some(PendingConfirmation { time, height, was_current });
         }
     }
 }
@@ -267,9 +294,10 @@ impl Snapshot {
             if self.holds_status_height(&self.upstreams[index]) {
                 self.record_live_time(index, self.upstreams[index].status_time);
             }
-            if let Some((time, height)) = self.upstreams[index].pending_confirmation
+            if let Some(PendingConfirmation { time, height, was_current }) =
+                self.upstreams[index].pending_confirmation
                 && height <= self.final_height
-                && self.is_current(index)
+                && (self.is_current(index) || (was_current && self.is_connected(index)))
             {
                 self.confirmation_time = self.confirmation_time.max(Some(time));
                 self.upstreams[index].pending_confirmation = None;

@@ -185,3 +185,16 @@ async fn range_continues_beyond_a_stale_latest_height_up_to_the_fresh_one() {
     let client = create_fresh_client(&[&server.url], 9, Duration::ZERO);
     assert_eq!(client.get_range(1, 30).await.unwrap().len(), 9);
 }
+
+#[tokio::test]
+async fn first_query_of_a_watcher_asks_a_failed_endpoint_again_beside_a_silent_one() {
+    let request_count = AtomicUsize::new(0);
+    let healthy = MockServer::start(move |target| match request_count.fetch_add(1, Ordering::Relaxed) {
+        0 => MockResponse::from_status(503, b""),
+        _ if target.contains("stream") => MockResponse::from_events(&sign_heights(&[3])),
+        _ => encode_response(&sign_heights(&[3])),
+    });
+    let silent = MockServer::start(|_| MockResponse::from_silence());
+    let mut watcher = create_fresh_client(&[&healthy.url, &silent.url], 3, Duration::ZERO).watch(None);
+    assert_eq!(expect_completion(watcher.next_certificate()).await.unwrap().body.height, 3);
+}

@@ -249,6 +249,43 @@ fn balancer_with_some_hung_servers_confirms_a_new_relay() {
     wait_until(|| relay.fetch_latest_height() == 3);
 }
 
+#[test]
+fn upstream_stays_live_in_a_stall_although_every_status_request_hangs() {
+    let proxy = MockServer::start(|target| match target {
+        "/v1/status" => MockResponse::from_silence(),
+        "/v1/certificates/progress" => MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#),
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
+    });
+    let directory = TempDir::new().unwrap();
+    let relay = RunningRelay::start(&directory, &[&proxy.url]);
+    let mut loss_time = std::time::Instant::now();
+    wait_until(|| {
+        if fetch_metric(&relay.url, "pelagic_relay_live_upstreams") == 0 {
+            loss_time = std::time::Instant::now();
+        }
+        loss_time.elapsed() > Duration::from_secs(8)
+    });
+}
+
+#[test]
+fn validator_confirms_although_another_upstream_delivers_the_heights_first() {
+    let (faster, _) = start_validator(json!({"role": "relay"}));
+    faster.publish_certificates(&CHAIN.sign_range(4..=9));
+    // Its certificates are still on their way.
+    let validator = MockServer::start(|target| match target {
+        "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 9}"#),
+        _ if target.contains("stream") => build_idle_stream(),
+        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
+    });
+    let (stale, _) = start_validator(json!({"state": "active", "final_height": 3}));
+    let directory = TempDir::new().unwrap();
+    let unconfirmed = RunningRelay::start(directory.path().join("a"), &[&faster.url, &stale.url]);
+    let confirmed = RunningRelay::start(directory.path().join("b"), &[&faster.url, &validator.url]);
+    wait_until(|| confirmed.fetch_latest_height() == 9);
+    assert_latest_is_withheld(&[unconfirmed], Duration::from_secs(2));
+}
+
 /// A proxy refuses requests also while its validator is paused.
 #[test]
 fn upstream_confirms_nothing_right_after_a_long_series_of_refusals() {
