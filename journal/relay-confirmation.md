@@ -42,4 +42,5 @@ and for 10 s after such an upstream failed to answer. It serves its stored heigh
 ## What remains
 
 An upstream that falsely claims to be current, while no current one is reachable. [Bug 21](bug-021-relay-latest-decreases.md) shows that this cannot be told
-from a start that must succeed. After a snapshot, that includes a correct validator in the 10 s before it notices its lag.
+from a start that must succeed. After a snapshot, that includes a correct validator in the 10 s before it notices its lag, and a trailing relay of 0.2 or
+af20bb4, whose status takes each new height for proof of being current. Below one that trailed by 2.6 s, a tester got a `latest` that was 2 to 3 heights old.

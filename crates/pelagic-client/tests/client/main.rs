@@ -253,7 +253,10 @@ async fn watcher_resumes_after_every_kind_of_bad_stream() {
     let mut watcher =
         create_client_with(&[&urls[..], &[&origin.url]].concat(), options).unwrap().watch(Some(1));
     assert_next_heights(&mut watcher, 1..=8).await;
-    assert_eq!(fetch_metric(&origin.url, "pelagic_http_deliveries_total"), 3);
+    // The server counts a delivery after writing it.
+    let count_deliveries = || fetch_metric(&origin.url, "pelagic_http_deliveries_total");
+    pelagic_test_support::wait_until(|| count_deliveries() >= 3);
+    assert_eq!(count_deliveries(), 3);
 }
 
 #[tokio::test]
