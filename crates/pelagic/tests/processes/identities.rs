@@ -120,7 +120,6 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
     let premature = sign_future_identity(&network, LEAVER);
     let [foreign_joiner, foreign_member, chainless_member] = [(LEAVER, true), (1, true), (1, false)]
         .map(|(index, has_genesis)| sign_foreign_identity(&network, index, has_genesis));
-    assert!(premature["genesis_hash"].is_string());
     let unbound = replace_field(&foreign_member, "genesis_hash", Value::Null);
     for (index, identity, code, message) in [
         (0, &foreign_joiner, "wrong_chain", "is not that of this chain"),
@@ -162,6 +161,7 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
     // The roster names neither the first nor the last of the initial keys that await the leaver's start.
     members[0] = network.renew_identity(LEAVER, "");
     assert_eq!(members[0]["validity"]["first_epoch"], 1);
+    assert!(members[0]["genesis_hash"].is_string());
     network.renew_identity(LEAVER, "");
     let address = members[1]["address"].as_str().unwrap().replace("127.0.0.1", "localhost");
     members[1] = network.renew_identity(1, &format!("--address {address}"));
