@@ -24,14 +24,13 @@ pub(super) struct KnownEpochs<'a> {
 }
 
 impl<'a> KnownEpochs<'a> {
-    /// Reads what `data_directory` and the `previous` identity of `keys` show about the chain `genesis_hash`.
+    /// Reads what `data_directory` shows about `keys` on the chain `genesis_hash`, which could admit `previous`.
     pub(super) fn read_from(
         data_directory: &'a Path,
         genesis_hash: Option<Hash>,
         keys: &IdentityKeys,
         previous: Option<&PublicIdentity>,
     ) -> Result<Self> {
-        let previous = previous.filter(|previous| [None, genesis_hash].contains(&previous.genesis_hash));
         let validity = previous.and_then(|previous| previous.validity);
         Ok(Self {
             data_directory,
@@ -65,13 +64,17 @@ impl<'a> KnownEpochs<'a> {
             );
             return Ok(first_epoch);
         }
-        let first_epoch = requested_epoch.unwrap_or(sealed_epoch.max(self.previous_first_epoch));
+        // The default is an error rather than an identity that the next roster is known to refuse.
+        let is_premature = self.sealed_epoch.is_some_and(|epoch| self.previous_first_epoch > epoch + 1);
+        let default_epoch =
+            if is_premature { sealed_epoch } else { sealed_epoch.max(self.previous_first_epoch) };
+        let first_epoch = requested_epoch.unwrap_or(default_epoch);
         // The earlier of two identities could make the keys a member, and the later one could outlast that departure.
         let later_epoch = first_epoch.max(self.previous_first_epoch);
         ensure!(
             first_epoch == self.previous_first_epoch || later_epoch <= sealed_epoch,
             "first_epoch cannot change from {} to {first_epoch}, because {path} does not show that the chain has reached \
-             first_epoch {later_epoch}. {START_ADVICE}. Unused keys can be replaced by new ones instead",
+             first_epoch {later_epoch}. If it has not, only new keys can join earlier. If it has: {START_ADVICE}",
             self.previous_first_epoch
         );
         Ok(first_epoch)
@@ -89,6 +92,8 @@ mod tests {
             (None, None, 5, None, Some(5)),
             (None, None, 5, Some(4), None),
             (Some(4), None, 5, None, Some(5)),
+            (Some(3), None, 5, None, None),
+            (Some(3), None, 5, Some(5), Some(5)),
             (Some(7), None, 5, None, Some(7)),
             (Some(7), None, 5, Some(4), Some(4)),
             (Some(7), None, 5, Some(8), None),

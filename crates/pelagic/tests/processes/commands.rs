@@ -210,6 +210,24 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
 }
 
 #[test]
+fn keygen_ignores_the_first_epoch_of_a_former_network() {
+    let workspace = Workspace::new();
+    generate_identities(&workspace);
+    workspace.expect_success("keygen --directory keys --address a:1 --first-epoch 500");
+    let genesis =
+        workspace.expect_success(&format!("genesis --chain-id a --first-height 9 {IDENTITY_FILES}"));
+    workspace.write_file("keys/genesis.json", &genesis);
+    let command = "keygen --directory keys --reuse-keys";
+    workspace.expect_failure(&format!("{command} --first-epoch 0"), 2, "has reached first_epoch 500");
+
+    let mut genesis: Value = serde_json::from_str(&genesis).unwrap();
+    genesis["checkpoint_hash"] = "01".repeat(32).into();
+    workspace.write_file("keys/genesis.json", genesis.to_string());
+    let identity: Value = serde_json::from_str(&workspace.expect_success(command)).unwrap();
+    assert_eq!(identity["validity"]["first_epoch"], 0);
+}
+
+#[test]
 fn genesis_and_roster_name_the_file_at_fault() {
     let workspace = Workspace::new();
     generate_identities(&workspace);
