@@ -85,7 +85,7 @@ fn packaged_keygen_stores_no_credential_of_an_unreadable_secret() {
 #[test]
 fn packaged_keygen_finishes_the_encryption_despite_a_signal() {
     for signal in ["HUP", "INT", "PIPE", "TERM"] {
-        run_packaged_keygen(&format!("FAULT='[[ $4 != cat ]] || kill -{signal} $$ $BASHPID' pelagic-keygen"));
+        run_packaged_keygen(&format!("FAULT='kill -{signal} $$ $BASHPID' pelagic-keygen"));
     }
 }
 
