@@ -179,7 +179,7 @@ for (const [description, revision, held, expected] of [
   ["restores a correction after a rollback to an earlier correction", 2, OTHER_CORRECTION, MEMBERS],
   ["keeps an operator's return to the computed roster", 4, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
   ["keeps a roster without a revision", undefined, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
-  ["keeps an unknown roster of a lower revision", 1, MEMBERS.toReversed(), MEMBERS.toReversed()],
+  ["restores a correction after a rollback to an unknown roster", 1, MEMBERS.toReversed(), MEMBERS],
 ] as const) {
   test(description, async (context) => {
     const { state, submitter } = await createFixture(context);

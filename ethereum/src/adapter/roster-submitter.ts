@@ -78,7 +78,7 @@ export class RosterSubmitter {
     const probeFailure = needsProbe ? await this.#probeJoiners(criticalJoiners) : undefined;
     // An operator may have submitted a roster during the probe.
     const held = await validator.getHeldRoster(epoch);
-    const isCurrent = held !== undefined && history.recordRoster(held, roster);
+    const isCurrent = held !== undefined && history.recordRoster(held);
     const correction = history.getCorrection(roster);
     const withholdingCause = held ? undefined : probeFailure;
     if (!isCurrent && withholdingCause === undefined) {
