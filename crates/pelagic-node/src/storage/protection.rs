@@ -63,13 +63,13 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
 pub(crate) fn sync_operator_files(config: &NodeConfig) -> Result<(), FileError> {
     let [identity_path, token_path] = config.locate_credentials();
     let files = [&identity_path, &token_path, &config.genesis_file, &config.anchor_file];
-    let files = files
-        .into_iter()
-        .chain(&config.source_file)
-        .chain(&config.upgrade_binary)
-        .filter(|path| path.is_file());
+    sync_linked_files(files.into_iter().chain(&config.source_file))
+}
+
+/// Syncs those of `files` that exist, and the directory entries that lead to them.
+pub(crate) fn sync_linked_files<'a>(files: impl IntoIterator<Item = &'a PathBuf>) -> Result<(), FileError> {
     let mut paths = BTreeSet::new();
-    for path in files {
+    for path in files.into_iter().filter(|path| path.is_file()) {
         let target = path.canonicalize().unwrap_or_else(|_| path.clone());
         // Each symbolic link has a directory entry, like its target.
         paths.extend(

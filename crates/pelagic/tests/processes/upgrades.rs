@@ -186,3 +186,19 @@ fn reload_is_refused_if_the_sync_of_the_binary_fails() {
     reload_config(&network, 0);
     wait_for_problem(&network, 0, "config_refused", "cannot fsync");
 }
+
+#[test]
+fn next_binary_runs_although_the_sync_of_a_refused_binary_fails() {
+    let mut network = start_network(0..4, 1, "");
+    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/failed_sync.c");
+    let refused_path = network.workspace.join("pelagic-refused");
+    fs::copy(network.workspace.join(BINARY_NAME), &refused_path).unwrap();
+    std::os::unix::fs::symlink(&refused_path, trigger_path).unwrap();
+    network.nodes[0].edit_config(|config| config.upgrade_binary = Some(refused_path));
+    reload_config(&network, 0);
+    wait_for_problem(&network, 0, "config_refused", "cannot fsync");
+    network.submit_block(&derive_main_block(1));
+    wait_for_switch(&mut network);
+    network.finalize_height(2);
+    wait_for_problem(&network, 0, "config_refused", "cannot fsync");
+}

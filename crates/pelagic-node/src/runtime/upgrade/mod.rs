@@ -15,6 +15,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use tokio::process::Command;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 pub use self::accepted_config::AcceptedConfig;
@@ -24,6 +25,7 @@ pub(crate) use self::signals::SignalThread;
 pub use self::signals::{block_node_signals, is_stop_pending, is_stop_requested};
 pub(crate) use self::upgrader::{UpgradeProblems, Upgrader};
 use crate::storage::UpgradeRecord;
+use crate::storage::protection::sync_linked_files;
 use crate::transport::Version;
 use crate::{NodeConfig, NodeError};
 
@@ -37,7 +39,7 @@ pub(crate) struct Upgrade {
 }
 
 impl Upgrade {
-    /// Returns the pending upgrade of `config`, after running its binary with `--version`.
+    /// Returns the pending upgrade of `config`, after syncing its binary and running it with `--version`.
     pub(crate) async fn load(config: &NodeConfig) -> Result<Option<Self>, NodeError> {
         let (Some(height), Some(binary)) = (config.upgrade_height, config.upgrade_binary.clone()) else {
             return Ok(None);
@@ -46,6 +48,10 @@ impl Upgrade {
             |reason| NodeError::Config(format!("`upgrade_binary` {}: {reason}", binary.display()));
         // A path without a directory would be searched in PATH.
         let binary = std::path::absolute(&binary).map_err(|error| create_error(error.to_string()))?;
+        // Also after the switch, which a build without this sync may have made.
+        let path = binary.clone();
+        let result = spawn_blocking(move || sync_linked_files([&path])).await;
+        result.map_err(|error| create_error(error.to_string()))??;
         let version = query_version(&binary).await.map_err(create_error)?;
         if version.wire <= config.wire_version {
             tracing::info!(%version, "no upgrade is pending, because upgrade_binary has no higher wire version");
