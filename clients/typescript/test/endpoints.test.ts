@@ -1,7 +1,7 @@
 /** One healthy endpoint among faulty ones. The healthy one is listed last, and answers last. */
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { PelagicClient } from "pelagic-client";
 import { collectItems, listHeights, waitUntil } from "../../test-support/helpers.ts";
 import {
@@ -355,13 +355,25 @@ test("takes an answer from a trailing endpoint after the leading one has fallen 
   assert.deepEqual(listHeights(await (await createClient()).getRange(120, 2, options)), [120, 121]);
 });
 
-test("repeats a request that a balancer passes to a lagging server again", async (context) => {
+/** Requests the latest height through a balancer that passes the first `staleCount` such requests to a lagging server. */
+async function assertReadsThroughBalancer(context: TestContext, staleCount: number): Promise<void> {
   let requestCount = 0;
   const balanceRequests: Handler = (url, response) => {
-    const isLagging = !url.pathname.endsWith("latest") && requestCount++ < 2;
+    const isLagging = !url.pathname.endsWith("latest") && requestCount++ < staleCount;
     createChainHandler(chain, isLagging ? 4 : 5)(url, response);
   };
   const { client } = await startClient(context, [balanceRequests]);
   await client.getLatest();
   assert.equal((await client.getCertificate(5)).height, 5n);
-});
+}
+
+test("repeats a request that a balancer passes to a lagging server again", (context) =>
+  assertReadsThroughBalancer(context, 2));
+
+test(
+  "reads a verified height although a busy balancer keeps selecting a lagging server",
+  {
+    todo: "expected to fail: the retries end after 1.5 s, in which the backoff allows fewer than 12 requests",
+  },
+  (context) => assertReadsThroughBalancer(context, 12),
+);

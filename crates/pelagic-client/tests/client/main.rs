@@ -311,11 +311,12 @@ async fn refuses_a_document_that_is_far_larger_when_decoded() {
     assert_eq!(result.err(), Some(EndpointError::TooLarge { limit: 16 << 20 }));
 }
 
-#[tokio::test]
-async fn repeats_a_request_that_a_balancer_passes_to_a_lagging_server_again() {
+/// Requests the latest height through a balancer that passes the first `stale_count` such requests to a lagging server.
+async fn assert_reads_through_balancer(stale_count: usize) {
     let request_count = std::sync::atomic::AtomicUsize::new(0);
     let balancer = MockServer::start(move |target| {
-        if !target.contains("latest") && request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < 2
+        if !target.contains("latest")
+            && request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) < stale_count
         {
             return MockResponse::from_error(404, serde_json::json!({"code": "not_final"}));
         }
@@ -324,4 +325,16 @@ async fn repeats_a_request_that_a_balancer_passes_to_a_lagging_server_again() {
     let client = create_client_with(&[&balancer.url], build_options()).unwrap();
     let latest = client.get_latest().await.unwrap();
     assert_eq!(client.get_certificate(5).await.unwrap(), Some(latest));
+}
+
+#[tokio::test]
+async fn repeats_a_request_that_a_balancer_passes_to_a_lagging_server_again() {
+    assert_reads_through_balancer(2).await;
+}
+
+/// Expected to fail: the retries end after 1.5 s, in which the backoff allows fewer than 12 requests.
+#[tokio::test]
+#[should_panic(expected = "Stale { height: 5, high_water_mark: 5 }")]
+async fn reads_a_verified_height_although_a_busy_balancer_keeps_selecting_a_lagging_server() {
+    assert_reads_through_balancer(12).await;
 }
