@@ -12,5 +12,4 @@
 - **Tests.** `receives_the_largest_background_message_from_a_guest` and `drops_a_message_during_which_two_connections_have_ended`.
   `evicts_the_idlest_guest_past_the_guest_limit` now exceeds the new limit by one byte.
 - **Cost.** The unfinished messages of 128 guests can take 160 MiB instead of 64 MiB.
-- **Not changed.** A download expects 160 bytes per member for a table. With that table and 16 members, the tester saw joiners get up to three copies,
-  and a handoff take 23 to 29 s instead of 9 to 10 s.
+- **Not changed.** A download [underestimates the size of such a table](bug-new-identity-table-size-underestimated.md).

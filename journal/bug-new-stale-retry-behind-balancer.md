@@ -8,5 +8,4 @@
   the round robin. All 200 calls then succeeded.
 - **Tests.** `repeats a request that a balancer passes to a lagging server again`, and its twin in Rust.
 - **Cost.** An endpoint that stays stale without waiting delays the error by about 2 s. It delays no other endpoint's complete answer.
-- **Limit.** With other traffic, every retry can reach a relay that lags for longer. At 2.5 s, a tester got the error in 2 of 325 calls if one of two
-  relays lagged, and in 8 of 325 if two of three did.
+- **Limit.** With other traffic, [every retry can reach a relay that lags for longer](bug-new-busy-balancer-exhausts-retries.md).
