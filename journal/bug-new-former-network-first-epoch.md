@@ -10,6 +10,7 @@
 **Fix.** It does not count on a chain with a `checkpoint_hash`, which admits no such joiner. On other chains it may be valid, so lowering stays refused. There the default is
 now an error too, once the node shows that the next roster would refuse the result. That error advises new keys.
 
-**Cost.** None.
+**Cost.** Without a `checkpoint_hash`, such a candidate needs new keys, so the finder's script, whose chain has none, now ends with that error. With one, the
+node [keeps the former initial key](bug-new-former-key-blocks-retirement.md).
 
 **Tests.** `keygen_ignores_the_first_epoch_of_a_former_network` fails without the fix. `first_epoch_changes_only_between_sealed_epochs` has the default.

@@ -413,3 +413,24 @@ fn margin_counts_a_reconnected_member_only_after_its_next_inventory() {
         assert_eq!(get_margin(&simulation), expected, "is_wiped {is_wiped}");
     }
 }
+
+/// Expected to fail: a Background connection makes a non-member's inventory of that peer stale, and brings no other.
+#[test]
+#[should_panic(expected = "known issue")]
+fn margin_of_a_joiner_counts_every_healthy_member() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, 3, joiner);
+    simulation.advance_time(Duration::from_secs(20));
+    let get_margin =
+        |simulation: &Simulation| simulation.nodes[joiner].get_status().unwrap().symptoms.margins[0].0;
+    assert_eq!(get_margin(&simulation), 1);
+    simulation.crash_node(joiner);
+    simulation.start_node(joiner);
+    assert!(simulation.run_until(TIMEOUT, |simulation| get_margin(simulation) == 1));
+    simulation.parameters.max_backlog = 1;
+    let is_too_low = simulation.run_until(Duration::from_secs(2 * EPOCH_LENGTH), |simulation| {
+        get_margin(simulation) < simulation.nodes[joiner].get_status().unwrap().share_holder_margin
+    });
+    assert!(!is_too_low, "known issue: the joiner's margin omits a restored share holder");
+}

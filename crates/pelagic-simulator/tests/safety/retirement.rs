@@ -97,6 +97,22 @@ fn identity_that_a_restored_member_has_lost_cannot_seat_it_again() {
     assert_eq!(result, Err(CommitteeError::InvalidMember { index: LEAVER as u16, cause }.into()));
 }
 
+/// Expected to fail: an initial key's name has no chain, so that of a former network's later range looks unspent.
+#[test]
+#[should_panic(expected = "the leaver is Joining")]
+fn leaver_erases_the_key_of_a_former_identity_with_a_later_range() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let identity = simulation.nodes[LEAVER].identity.clone();
+    simulation.crash_node(LEAVER);
+    renew_identity(&mut simulation, LEAVER, Validity::new(0, 500));
+    simulation.nodes[LEAVER].identity = identity;
+    simulation.start_node(LEAVER);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, LEAVER, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    wait_until_retired(&mut simulation);
+}
+
 #[test]
 fn leaver_erases_the_key_of_an_identity_that_it_signed_as_a_member() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
