@@ -6,10 +6,12 @@ use std::process::Command;
 use crate::support::process::Workspace;
 
 /// These replace the commands that need root or systemd. `unsynced` lists the paths that a power loss could revert, and
-/// `shred` fails while it has any. `FAULT` runs before each command of the validator's user.
+/// `shred` fails while it has any. `FAULT` runs before each command of the validator's user. As in
+/// reality, `runuser` does not keep SIGTERM ignored.
 const STUBS: &str = r#"
     touch unsynced
-    runuser() { eval "${FAULT:-}"; "${@:4}"; }
+    setpriv() { eval "${FAULT:-}"; "${@:4}"; }
+    runuser() (trap - TERM && setpriv "$@")
     install() { :; }
     pelagic() { "$PELAGIC_BINARY" "$@"; }
     systemd-creds() {
@@ -90,7 +92,7 @@ fn packaged_keygen_finishes_the_encryption_despite_a_signal() {
 }
 
 #[test]
-fn packaged_keygen_succeeds_if_runuser_is_terminated_after_the_erasure() {
+fn packaged_keygen_succeeds_if_shred_is_terminated_after_the_erasure() {
     run_packaged_keygen(r#"FAULT='[[ $4 != shred ]] || { "${@:4}"; return 143; }' pelagic-keygen"#);
 }
 
