@@ -205,6 +205,17 @@ test("restores the computed roster after a rollback to a withdrawn correction", 
   assert.deepEqual(state.rosters.get(1), ROSTER_WITH_JOINER);
 });
 
+test("restores a correction after a rollback that sets new modification times", {
+  todo: "expected to fail: an operator's return to the computed roster gives the same reply",
+}, async (context) => {
+  const { state, submitter } = await createFixture(context);
+  for (state.revision of [2, 3]) {
+    state.rosters.set(1, state.revision === 2 ? MEMBERS : ROSTER_WITH_JOINER);
+    await submitter.submitNextRoster();
+  }
+  assert.deepEqual(state.rosters.get(1), MEMBERS);
+});
+
 test("keeps a correction that arrives while it undoes a rollback", async (context) => {
   const { state, submitter } = await createFixture(context);
   const storeRoster = (revision: number, roster: PublicIdentity[]) =>
