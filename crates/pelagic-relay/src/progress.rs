@@ -49,6 +49,7 @@ struct Upstream {
     status_time: Option<Instant>,
     /// The oldest status that awaits its final height to advance `confirmation_time`.
     /// A later one replaces it only without a higher height, so that neither a constant lag nor a false height blocks that.
+    /// One without `was_current` may never count, so any with it replaces that.
     pending_confirmation: Option<PendingConfirmation>,
     /// The relay's final height when the last status request began.
     height_at_request: Option<u64>,
@@ -203,14 +204,15 @@ impl Upstream {
         let may_trail = self.resumption_time.is_some_and(|time| request_time < time + MAX_UNREPORTED_LAG);
         if let Some(status) = status.filter(|_| !may_trail)
             && let Some(time) = status.confirmation_age.and_then(|age| request_time.checked_sub(age))
-            && self
-                .pending_confirmation
-                .is_none_or(|pending| time >= pending.time && status.final_height <= pending.height)
         {
             let height = status.final_height;
             let was_current =
                 self.height_at_request.is_some_and(|own| height >= Some(own.saturating_sub(MAX_CURRENT_LAG)));
-            self.pending_confirmation = Some(PendingConfirmation { time, height, was_current });
+            if self.pending_confirmation.is_none_or(|pending| {
+                time >= pending.time && (height <= pending.height || (was_current && !pending.was_current))
+            }) {
+                self.pending_confirmation = Some(PendingConfirmation { time, height, was_current });
+            }
         }
     }
 }
@@ -317,6 +319,19 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+
+    #[test]
+    fn distant_validator_confirms_although_its_first_status_preceded_the_first_height() {
+        let progress = Progress::new(1, None, None, false);
+        progress.record_report(0, Some(3));
+        for height in [9, 10] {
+            let status = UpstreamStatus::new(&json!({"state": "active", "final_height": height}));
+            progress.record_status_request(0);
+            progress.record_stored_height(height);
+            progress.record_status(0, Some(status), Instant::now());
+        }
+        assert!(progress.get_snapshot().confirmation_time.is_some());
+    }
 
     /// Returns whether an upstream at `height` is live after reporting `status` for a minute, at height 10.
     fn is_live_with(height: u64, status: Value) -> bool {
