@@ -25,6 +25,8 @@ pub struct Outcome {
     pub statistics: Statistics,
     /// The virtual time at the end.
     pub duration: Duration,
+    /// A hash of every effect of every node, with its time.
+    pub effect_hash: u64,
 }
 
 /// Runs the fault phase and the liveness phase.
@@ -54,7 +56,11 @@ pub fn run_seed(parameters: Parameters) -> Outcome {
     }
     simulation.checker.check_history(borrow_cluster!(simulation));
     borrow_cluster!(simulation).add_to_counter("final_heights", count_heights(&simulation));
-    Outcome { statistics: simulation.statistics.into_inner(), duration: simulation.now }
+    Outcome {
+        statistics: simulation.statistics.into_inner(),
+        duration: simulation.now,
+        effect_hash: simulation.effect_hash.get_value(),
+    }
 }
 
 fn count_heights(simulation: &Simulation) -> u64 {

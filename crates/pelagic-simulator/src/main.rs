@@ -190,6 +190,7 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
     }));
     let (next_seed, failure_count) = (AtomicU64::new(seeds.start), AtomicU64::new(0));
     let (totals, started_at) = (Mutex::new(Statistics::new()), Instant::now());
+    let effect_hash = AtomicU64::new(0);
     let run_seeds = || {
         while !(arguments.fail_fast && failure_count.load(Ordering::Relaxed) > 0)
             && let Some(seed) =
@@ -206,6 +207,7 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
                 failure_count.fetch_add(1, Ordering::Relaxed);
                 continue;
             };
+            effect_hash.fetch_xor(outcome.effect_hash, Ordering::Relaxed);
             let mut totals = totals.lock().expect("no thread panics while it holds `totals`");
             outcome
                 .statistics
@@ -219,6 +221,7 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
     let seeds = seeds.start..seeds.end.min(next_seed.into_inner());
     let (seed_count, failure_count) = (seeds.end - seeds.start, failure_count.into_inner());
     println!("totals of the passing seeds: {:?}", totals.into_inner().expect("every thread has ended"));
+    println!("effect hash of the passing seeds: {:016x}", effect_hash.into_inner());
     println!(
         "seeds {seeds:?}: {} passed, {failure_count} failed in {:.1} s",
         seed_count - failure_count,
