@@ -1,7 +1,8 @@
 """Checks vectors/dealings.json against docs/dealings.md and docs/verifiable-encryption.md.
 
 It covers point hints, derived and encrypted sub-shares, complaints and bundle records. It omits the pairing
-check of a genesis term and equations 1 to 6 of an encryption. Run it with `python -m checks.dealings`.
+check of a genesis term and equations 1 to 6 of an encryption. Run it with `python -m checks.dealings`
+in `testing/`.
 """
 
 import hmac
@@ -260,7 +261,7 @@ def expect_verdict(case: Case) -> Iterator[None]:
 
 
 def main() -> None:
-    path = Path(__file__).parent.parent / "vectors/dealings.json"
+    path = Path(__file__).parents[2] / "vectors/dealings.json"
     vectors = msgspec.json.decode(path.read_bytes(), type=Vectors)
     for hint_case in vectors.point_hints:
         with expect_verdict(hint_case):

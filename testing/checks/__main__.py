@@ -15,11 +15,11 @@ from .report import print_measurements, report_mutations, report_promises
 from .runner import probe_with_group_secret, run_network
 from .scenarios import SCENARIOS
 
-TARGET_DIRECTORY = Path(__file__).parent.parent / "target"
+TARGET_DIRECTORY = Path(__file__).parents[2] / "target"
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="checks/run", description=__doc__)
+    parser = argparse.ArgumentParser(prog="testing/checks/run", description=__doc__)
     parser.add_argument(
         "--binary",
         type=Path,

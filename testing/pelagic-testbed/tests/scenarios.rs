@@ -40,7 +40,7 @@ fn reserve_loopback() -> (u8, TcpListener) {
 
 fn locate_scenario(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../scenarios")
+        .join("../scenarios")
         .join(name.replace('_', "-"))
         .with_extension("toml")
 }
