@@ -64,7 +64,7 @@ library Bls12381 {
     }
 
     /// @dev `hash_to_curve` of RFC 9380. Assembly avoids the allocations and copies of ten
-    /// precompile calls; `journal/solidity-verifier.md` has the figures.
+    /// precompile calls; `journal/design/solidity-verifier.md` has the figures.
     function hashToCurve(bytes32 message) internal view returns (bytes memory point) {
         point = new bytes(128);
         // solhint-disable-next-line no-inline-assembly

@@ -1,4 +1,4 @@
-"""The formats of docs/certificate.md and docs/protocol.md, over the arkworks implementation of BLS12-381."""
+"""The formats of docs/certificate.md and docs/protocol/formats.md, over the arkworks implementation of BLS12-381."""
 
 import re
 import struct

@@ -33,7 +33,7 @@ class Parameters(Struct, frozen=True):
 
     @property
     def handoff_timeout(self) -> float:
-        """The windows of P8 in docs/protocol.md, plus an allowance for computation and agreement."""
+        """The windows of P8 in docs/protocol/promises.md, plus an allowance for computation and agreement."""
         candidate_delay_count = 2 * int(math.log2(self.fault_tolerance + 1))
         window_count = 4 + candidate_delay_count + 3 * min(self.fault_tolerance, 6)
         return window_count * PHASE_WINDOW + 2 + 0.1 * self.committee_size

@@ -2,7 +2,7 @@
 //!
 //! A switch is irreversible, and peers follow only with a certificate. So the driver must store its highest final
 //! certificate durably before it switches, and announce that or a higher one afterwards.
-//! [`UpgradeSchedule::decide_switch`] has the rule, and `journal/upgrade-switching-rule.md` its argument.
+//! [`UpgradeSchedule::decide_switch`] has the rule, and `journal/design/upgrade-switching-rule.md` its argument.
 
 mod evidence;
 

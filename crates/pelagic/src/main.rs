@@ -24,7 +24,7 @@ use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 use pelagic_client::redact_url;
 
-/// Returns a ceremony's 20 MiB of dealings to the system, which glibc keeps (`journal/node-runtime.md`).
+/// Returns a ceremony's 20 MiB of dealings to the system, which glibc keeps (`journal/design/node-runtime.md`).
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 

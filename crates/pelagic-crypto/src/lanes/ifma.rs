@@ -90,7 +90,7 @@ wrap_intrinsics! {
 }
 
 /// Emits no instruction, but makes the compiler compute `value` before the operands of later barriers.
-/// Otherwise it orders a product by columns, each a serial dependency chain (journal/verifiable-encryption.md).
+/// Otherwise it orders a product by columns, each a serial dependency chain (journal/design/verifiable-encryption.md).
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn apply_ordering_barrier(mut value: __m512i) -> __m512i {
@@ -307,7 +307,7 @@ fn add_product_and_reduce(mut sum: WideLimbs, left: &IfmaLanes, right: &IfmaLane
 }
 
 /// Defines functions that are compiled once, with the target features. Inlining them into the curve formulas
-/// gains about 10% but multiplies the build time by six (journal/batch-lane-field.md).
+/// gains about 10% but multiplies the build time by six (journal/design/batch-lane-field.md).
 macro_rules! define_kernels {
     ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $output:ty)? $body:block)*) => {$(
         #[inline(never)]

@@ -63,7 +63,7 @@ impl Timing {
         }
     }
 
-    /// Checks, when `height` becomes final, that a due handoff is within the bound of `docs/protocol.md`.
+    /// Checks, when `height` becomes final, that a due handoff is within the bound of `docs/protocol/promises.md`.
     pub fn check_handoff_duration(&mut self, cluster: Cluster<'_>, log: &ControlLog, height: u64) {
         let (schedule, config) = (cluster.genesis.schedule, &cluster.parameters.config);
         let next_epoch = schedule.compute_epoch(height) + 1;

@@ -1,6 +1,6 @@
 //! The cores that the nodes of a host share, and what each kind of work costs.
 //!
-//! The costs add up to those that `journal/overload-model.md` cites for a round and a handoff of 400 validators.
+//! The costs add up to those that `journal/design/overload-model.md` cites for a round and a handoff of 400 validators.
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;

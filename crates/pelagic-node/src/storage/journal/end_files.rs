@@ -25,7 +25,7 @@ pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
 pub(super) const POSITION_FILE: &str = "journal-end";
 
 /// After a commit whose first syncs take this long, the next one does not wait for the sync of its end position.
-/// Finality keeps its 2 s with commits of twice this duration (`journal/journal-copies.md`).
+/// Finality keeps its 2 s with commits of twice this duration (`journal/design/journal-copies.md`).
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
 
 type EndFile = Arc<(PathBuf, File)>;

@@ -1,4 +1,4 @@
-//! When each encoded datagram is sent. `journal/datagrams.md` has the measurements behind the constants.
+//! When each encoded datagram is sent. `journal/design/datagrams.md` has the measurements behind the constants.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -1,4 +1,4 @@
-//! TCP options. `journal/full-mesh-transport.md` and `journal/path-failures.md` give the reasons for their values.
+//! TCP options. `journal/design/full-mesh-transport.md` and `journal/design/path-failures.md` give the reasons for their values.
 
 use std::io;
 use std::mem::offset_of;

@@ -1,0 +1,155 @@
+# Journal
+
+The history of the project's decisions, with the options that failed. The [documentation](../README.md#documentation) describes the present.
+
+| directory | content |
+| --- | --- |
+| `design/` | One file per decision, listed below by component |
+| `measurements/` | Runs, with their methods |
+| `reviews/` | Reviews and independent checks, all by models |
+| [`bugs/`](bugs) | One file per bug: the cause, the fix and its test |
+
+## Agreement and certification
+
+- [Agreement and collection](design/agreement-and-collection.md)
+- [Backlogs, retries and the leader](design/backlogs-and-retries.md)
+- [The first height after a carry-over](design/carry-over-latency.md)
+- [The certification path](design/certification-path.md)
+- [Concurrent collectors](design/concurrent-collectors.md)
+- [Views that cannot finish](design/deadlocked-views.md)
+- [When a failed primary is demoted](design/failover-timers.md)
+- [A primary that announces false deadlocks](design/false-deadlocks.md)
+- [Views that decide an attacked fork](design/fork-views.md)
+- [Fewer rules against a lasting overload](design/lasting-overload.md)
+- [Mistaken blocks](design/mistaken-blocks.md)
+- [Forks without a proposer](design/optimistic-views.md)
+- [Sources, deputies and the cost of a round](design/outcome-sources.md)
+- [Reproducing overload](design/overload-model.md)
+
+## Ceremonies
+
+- [Streaming the transcript archive](design/archive-streaming.md)
+- [One scheduler for background traffic](design/background-scheduler.md)
+- [Budgets for drafts, and the handoff's serial path](design/ceremony-budgets.md)
+- [Keeping ceremonies out of certification's way](design/ceremony-interference.md)
+- [Ceremony state, storage and recovery](design/ceremony-state.md)
+- [Complete dealings, and their cost](design/complete-dealings.md)
+- [Dealing format and verification](design/dealing-verification.md)
+- [Finishing handoffs on busy hosts](design/handoffs-on-busy-hosts.md)
+- [The arithmetic of a reshare](design/reshare-arithmetic.md)
+- [The cost of verifiable encryption](design/verifiable-encryption.md)
+
+## Identities and keys
+
+- [Replacing a trust anchor](design/disaster-recovery.md)
+- [Keeping a former network's identities out of its successor](design/former-network-identities.md)
+- [A member without an anchor](design/genesis-seal.md)
+- [Replay of an identity on another chain](design/identity-replay.md)
+- [Making a restored data directory harmless](design/restored-secrets.md)
+- [Signed identities and the identity table](design/signed-identities.md)
+- [Identities that name no chain or no staker](design/unbound-identities.md)
+
+## Readiness and recovery
+
+- [Restarting the whole committee](design/mass-restart.md)
+- [Operator signals](design/operator-signals.md)
+- [Recovery ends per epoch](design/recovery-per-epoch.md)
+- [One predicate for a restored node](design/restoration.md)
+
+## Storage
+
+- [The scrub of logs, objects and bundles](design/blob-scrub.md)
+- [Durable evidence for every irreversible step](design/durable-evidence.md)
+- [History store](design/history-store.md)
+- [How many syncs a journal commit waits for](design/journal-copies.md)
+- [The signing journal](design/signing-journal.md)
+- [Torn writes and damaged commits](design/torn-writes.md)
+
+## Transport
+
+- [Agreement in datagrams](design/datagrams.md)
+- [A full mesh for the Certification lane](design/full-mesh-transport.md)
+- [Peer transport](design/node-transport.md)
+- [Stalled paths, slow readers and duplicates](design/path-failures.md)
+
+## Node and upgrades
+
+- [The node's threads, priorities and memory](design/node-runtime.md)
+- [Debian packages, and runbooks as tests](design/packages.md)
+- [The structure of the protocol crate](design/protocol-structure.md)
+- [Scheduled upgrades](design/scheduled-upgrades.md)
+- [Upgrading a network of 0.1](design/upgrade-from-0.1.md)
+- [The switching rule of a scheduled upgrade](design/upgrade-switching-rule.md)
+
+## Cryptography
+
+- [The eight-lane field for batch operations](design/batch-lane-field.md)
+- [Batch verification and finding invalid signatures](design/batch-verification.md)
+- [Checking lazy field arithmetic and constant time](design/field-correctness.md)
+- [Point hints, derived sub-shares and proofs in bundles](design/point-hints.md)
+- [The field backend for one signature at a time](design/single-pairing-backend.md)
+- [Combining 267 partial signatures](design/threshold-combination.md)
+- [SHA-256, ChaCha20-Poly1305 and X25519](design/transport-primitives.md)
+- [Verification hints and the table of vote keys](design/verification-hints.md)
+
+## Relays and clients
+
+- [Untrusted endpoints in the Rust client and the relay](design/endpoint-redundancy.md)
+- [When a relay without its history serves `latest`](design/relay-confirmation.md)
+- [Clients and relays on a slow link](design/slow-client-links.md)
+- [Status page](design/status-page.md)
+- [Stream fan-out](design/stream-fan-out.md)
+- [TypeScript client](design/typescript-client.md)
+
+## Ethereum
+
+- [Ethereum adapter and relayer](design/ethereum-adapter.md)
+- [Linking a block to the chain's head](design/header-ancestry.md)
+- [Solidity verifier](design/solidity-verifier.md)
+
+## Test tools
+
+- [One adversary in the simulator](design/coordinated-adversary.md)
+- [Model-checking the ceremony design](design/design-model.md)
+- [Making the search find what a restart takes back](design/shadow-restarts.md)
+- [The simulated chain and the supervisor](design/simulated-chain.md)
+- [The simulator](design/simulator.md)
+- [Searching successive disk losses](design/successive-disk-losses.md)
+- [Checking the promises from outside](design/testbed.md)
+
+## Measurements
+
+- [Full-size runs on the way to 0.3](measurements/cluster-runs-0.3.md)
+- [What the fixes cost against af20bb4](measurements/cost-of-0.3-fixes.md)
+- [Cryptography benchmark and timing-leak test](measurements/cryptography-benchmark.md)
+- [Full-scale runs](measurements/full-scale-runs.md)
+- [400 validators on one machine](measurements/one-machine.md)
+- [Reads against nginx](measurements/range-reads.md)
+- [Measuring on many machines](measurements/regional-measurement.md)
+- [Release check of 0.1.0](measurements/release-check.md)
+- [The full-size runs of version 0.2](measurements/release-runs-0.2.md)
+- [Long searches of seeds](measurements/seed-searches-0.3.md)
+- [Time of the test suite](measurements/test-time.md)
+
+## Reviews
+
+- [Coordinated schedules that grow a backlog](reviews/backlog-review.md)
+- [Review of the checks that changed since 0.2](reviews/changed-checks.md)
+- [An independent attempt to block a handoff](reviews/handoff-review.md)
+- [Independent check](reviews/independent-check.md)
+- [An adversarial review of the 0.2 protocol](reviews/protocol-review.md)
+- [Checks that had been weakened after failing runs](reviews/restored-checks.md)
+- [Review of the protocol and the cryptography](reviews/review.md)
+- [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
+- [Fifth pass over keys and retirement, before 0.3](reviews/safety-review-fifth-pass-keys.md)
+- [Fourth pass over keys and retirement, before 0.3](reviews/safety-review-fourth-pass-keys.md)
+- [Fourth pass over safety, before 0.3](reviews/safety-review-fourth-pass.md)
+- [Review of keys and ceremonies, before 0.3](reviews/safety-review-keys.md)
+- [Second review of keys and ceremonies, before 0.3](reviews/safety-review-second-pass-keys.md)
+- [Second pass over agreement and durability, before 0.3](reviews/safety-review-second-pass.md)
+- [Seventh pass over keys and retirement, before 0.3](reviews/safety-review-seventh-pass-keys.md)
+- [Seventh pass over safety, before 0.3](reviews/safety-review-seventh-pass.md)
+- [Sixth pass over keys and retirement, before 0.3](reviews/safety-review-sixth-pass-keys.md)
+- [Sixth pass over safety, before 0.3](reviews/safety-review-sixth-pass.md)
+- [Third pass over safety, before 0.3](reviews/safety-review-third-pass.md)
+- [Review of the verifiable encryption](reviews/verifiable-encryption-review.md)

@@ -1,47 +1,0 @@
-# Mistaken blocks
-
-## Problem
-
-With round 1,003 final, five blocks with the rounds 4 to 8 went to `f + 1` validators. The first was refused. The others had no
-known parent, so they were stored, and their correct forms then got 409 for good, also after restarts. Sixteen wrong blocks with
-lower rounds or hashes kept the right one out in the same way, with 429.
-
-## Options
-
-- **Refuse rounds below `final round + distance` with 422.** This was built first, and the seeded search failed at once: a valid
-  block of a lost fork can arrive with such a round. It now gets the reply of an orphan, and is not stored. By itself this also
-  misses rounds that are too high.
-- **Keep both forms of a hash as candidates.** The wrong one could then win view 1, which takes the lowest round.
-- **The last submission replaces the earlier one.** Chosen. Replay applies the same rule, so it needs no new record.
-- **At the lowest height, always admit the new block,** and evict the highest other one. The lowest stays, so members still converge.
-
-## Mistakes that got votes
-
-Replacement left two permanent stalls. Both come from S4: a child names its parent by hash, so locks on two versions of that
-hash could add up to one certificate for the child.
-
-- **A wrong parent.** The versions belong to two instances, so neither would have `f + 1` locks, and another block could win
-  their height. A new parent therefore got 409 after a vote under the old one.
-- **Wrong rounds.** A vote quorum formed for a block that the corrected parent's round then ruled out. Nobody could sign it, and
-  its holders never left the view ([safety-review-agreement.md](safety-review-agreement.md)).
-
-| option | result |
-| --- | --- |
-| Name the parent's round and parent in the instance | Unsafe, by reading, although the review proposed it. Two versions of a grandparent then put one parent into two instances, whose locks add up in the same way. |
-| Name the whole uncertified ancestry in each vote | Not built. It changes what votes sign, and members that know different certificates would split view 0. |
-| Let a void lock allow only its own hash | A certified child could get a parent with a higher round. |
-| Sign a child only once its parent is certified | Safe, and ends the overlap of heights. |
-| Vote for a second version only from view 2 (S14) | Chosen. Locks from view 2 allow nothing under S4, so each hash has one version that does. |
-
-With S14, no block with a certified descendant is ever void, so a void block's vote quorum can release the locks up to its view.
-It is kept as the highest quorum and passed on. Dropping it would strand a member with an earlier lock, whose own quorum it has
-replaced. No message changes. A snapshot now keeps the votes of views 0 and 1, which later votes used to supersede.
-
-The cost is two failed views for a corrected block, if too few members remain that have not voted for the mistake.
-
-A mistake that can be signed and has a quorum of votes or timeouts may still be certified after its correction: `f + 1` correct
-chain nodes have consented to it.
-
-The explorer passes 1.5 million states with two parents, two rounds and void blocks. If S14 allows a second version in view 1, it
-finds conflicting certificates for both kinds of mistake. Each block of those two configurations gets votes in only one or two
-views: with all views, the search did not end in 40 s.

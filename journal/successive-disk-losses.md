@@ -1,49 +1,0 @@
-# Searching successive disk losses
-
-## Problem
-
-The simulator counted a lost disk as faulty for good, so no seed had more than `f` losses. The runbook allows the next one as soon as
-a member is ready. Models that tested real processes found key losses there which the seeds could not reach.
-
-## Options
-
-| a node is correct again | result |
-| --- | --- |
-| by a copy of the checks of `/readyz` and of the security assumption | A prototype found two faults in 4,000 seeds. It needed an exemption from P7, and a copy can differ from the product. |
-| while it reports no deficit | Not built. Every restart and Activate causes a deficit, which would exempt correct nodes from P7. |
-| from its first report of no deficit after the loss | Chosen. P7 needs no exemption. |
-
-## Results
-
-All figures are from the model arithmetic. Failures of P7 in 600 seeds, with one part of S15 removed:
-
-| removed | failures |
-| --- | --- |
-| nothing | 0 |
-| `MissingCeremonyKey` and `OpenCeremony` | 19 |
-| `OpenCeremony` | 3 |
-| `MissingInitialKey` | 4 |
-| `MissingInheritedKey` and its refresh | 7 |
-| the lost registration's deficit and refresh | 3 |
-
-Of 20,000 seeds, 19,984 passed.
-
-- In 13, a restored member or its shadow signed again at an open height. In the traced case it had lost a vote that had no quorum, so
-  no answer to its poll reported that height. A directed test got two vote quorums in one view that way, but in two schedules neither
-  two certificates nor a stall.
-- In one, a joiner was restored while the roster named its lost initial key. The members had just restarted. The simulator, unlike the
-  node, stores no rosters, which is the likely cause.
-- In two, a member never got a share. Epochs of 1.6 s and 2.6 s with the slowest message order left no time for a ceremony to end.
-
-After those fixes, seeds 920,000 to 939,999 ran on three successive builds, the last 6,000 with [no joiner ready](bug-new-moved-candidate-ready.md). None failed P1, P4 or P7.
-
-- In one, a former member [never found its membership](bug-new-membership-search-ends.md).
-- In seven, a check inferred from the operator's stop of a retired node that it had not reported a lost key. It had. The check now reads the report, and they pass with only that change.
-
-## Wrong guesses
-
-Corruption under a running process first failed S6, S7 and the check of published heights. A node repeats receipts that it signed
-before the corruption, and does not lower its height, so those checks now allow exactly that.
-
-The comparison of the members' answers first included disqualifications. They differ, because a report has the complaints that its
-node verified.
