@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use pelagic_history::HistoryError;
 use pelagic_protocol::StartError;
+use pelagic_storage::StorageError;
 
 use crate::files::FileError;
 
@@ -25,14 +26,8 @@ pub enum NodeError {
     Start(#[from] StartError),
     #[error("storage failed: {0}")]
     Storage(io::Error),
-    #[error("data_directory {} is in use by another process", path.display())]
-    Locked { path: PathBuf },
-    #[error("{} is not a validator's data directory: it has no format.json", path.display())]
-    NotDataDirectory { path: PathBuf },
-    #[error("data_directory {} was created with another {source_name}", path.display())]
-    ForeignDirectory { path: PathBuf, source_name: &'static str },
-    #[error("{} is corrupt, or data_directory {} was created with another {source_name}", file.display(), path.display())]
-    CorruptOrForeign { file: PathBuf, path: PathBuf, source_name: &'static str },
+    #[error(transparent)]
+    DataDirectory(#[from] StorageError),
     #[error(
         "the journal has a final certificate, but no copy of the trust anchor is left; restore anchor_file {} from another validator or the chain's published anchor",
         path.display()

@@ -22,6 +22,7 @@ use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{ApiError, create_connection_builder};
 use pelagic_protocol::types::store::read_stored_certificate;
 use pelagic_protocol::{Block, BlockError, Orphan, PublicIdentity, RosterError, Verdict, check_peer_address};
+use pelagic_storage::DataDirectory;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
@@ -34,7 +35,6 @@ use crate::api::rosters::{Precondition, Refusal, Rosters};
 use crate::diagnostics::ChainFeed;
 use crate::files::{FileError, read_text_file};
 use crate::runtime::commands::{DriverHandle, Stopped};
-use crate::storage::DataDirectory;
 use crate::transport::{PeerMonitor, accept_connection};
 
 const MIN_TOKEN_LENGTH: usize = 16;

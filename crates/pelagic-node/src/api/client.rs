@@ -7,6 +7,7 @@ use std::time::Duration;
 use pelagic_http::{ApiError, Host};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
+use pelagic_storage::DataDirectory;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -15,7 +16,6 @@ use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
 use crate::diagnostics::{Diagnosis, Diagnostics, MemberProber};
 use crate::runtime::commands::{DriverHandle, Stopped};
-use crate::storage::DataDirectory;
 use crate::telemetry::metrics::Metrics;
 
 /// How long the protocol thread may take to answer before `/healthz` and `/readyz` fail.

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use pelagic_protocol::JournalWrite;
+use pelagic_storage::{DataDirectory, Journal, PositionSync};
 
 use crate::NodeError;
-use crate::storage::{DataDirectory, Journal, PositionSync};
 use crate::telemetry::metrics::Metrics;
 
 /// A durable write.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pelagic_history::{REREAD_INTERVAL, Scrubber};
+use pelagic_storage::{DataDirectory, Owner};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -11,7 +12,6 @@ use super::commands::DriverHandle;
 use super::committer::Committer;
 use crate::NodeError;
 use crate::files::{monitor_access, update_origin};
-use crate::storage::{DataDirectory, Owner};
 
 /// How often the files that no peer can supply are verified.
 const CHECK_INTERVAL: Duration = Duration::from_secs(20);

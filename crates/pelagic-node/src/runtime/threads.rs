@@ -6,12 +6,12 @@ use std::thread::JoinHandle;
 
 use pelagic_http::lower_thread_priority;
 use pelagic_protocol::{Input, Job, JobQueue};
+use pelagic_storage::DataDirectory;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 
 use crate::NodeError;
 use crate::runtime::commands::DriverHandle;
-use crate::storage::DataDirectory;
 
 /// How much nicer than the protocol thread a low-priority thread is.
 const BACKGROUND_NICENESS: u8 = 10;

@@ -8,7 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use pelagic_certificate::compute_final_size;
 use pelagic_node::files::{read_anchor_file, write_anchor_file};
-use pelagic_node::{NodeConfig, NodeError, StoppedNode};
+use pelagic_node::{NodeConfig, NodeError, StoppedNode, StorageError};
 use pelagic_protocol::{Effect, Event, Input, JournalWrite, Lane};
 use pelagic_test_support::{TestChain, fetch_url, wait_until};
 
@@ -45,11 +45,17 @@ fn locks_the_data_directory() {
     let network = Network::create();
     let config = &network.members[0].config;
     let node = ScriptedNode::start(config);
-    assert!(matches!(ScriptedNode::try_start(config, |_| Ok(())), Err(NodeError::Locked { .. })));
-    assert!(matches!(StoppedNode::open(&config.data_directory), Err(NodeError::Locked { .. })));
+    assert!(matches!(
+        ScriptedNode::try_start(config, |_| Ok(())),
+        Err(NodeError::DataDirectory(StorageError::Locked { .. }))
+    ));
+    assert!(matches!(StoppedNode::open(&config.data_directory), Err(StorageError::Locked { .. })));
     drop(node);
     let _stopped = StoppedNode::open(&config.data_directory).unwrap();
-    assert!(matches!(ScriptedNode::try_start(config, |_| Ok(())), Err(NodeError::Locked { .. })));
+    assert!(matches!(
+        ScriptedNode::try_start(config, |_| Ok(())),
+        Err(NodeError::DataDirectory(StorageError::Locked { .. }))
+    ));
 }
 
 #[test]
@@ -77,7 +83,7 @@ fn refuses_the_data_directory_of_another_validator_chain_or_version() {
         ))
     );
     let result = StoppedNode::open(config.identity_file.parent().unwrap());
-    assert!(matches!(result, Err(NodeError::NotDataDirectory { .. })));
+    assert!(matches!(result, Err(StorageError::NotDataDirectory { .. })));
 }
 
 #[test]

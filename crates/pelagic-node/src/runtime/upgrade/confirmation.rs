@@ -12,6 +12,7 @@ use pelagic_certificate::FinalCertificate;
 use pelagic_http::{ApiError, Host, Server, ServerConfig};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{Genesis, IdentityKeys, UpgradeSchedule, read_epoch_report};
+use pelagic_storage::{DataDirectory, UpgradeRecord};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -19,7 +20,6 @@ use tokio::time::{interval, sleep, timeout};
 
 use crate::diagnostics::{Problem, Warnings};
 use crate::runtime::commands::Command;
-use crate::storage::{DataDirectory, UpgradeRecord};
 use crate::transport::{
     ChainState, Credentials, KeyPair, Version, accept_connection, fetch_announced_certificate,
     receive_announced_certificate,

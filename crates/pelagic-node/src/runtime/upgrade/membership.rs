@@ -5,8 +5,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pelagic_certificate::Certificate;
 use pelagic_protocol::{Bytes, Hash, MembershipProof, PeerId};
+use pelagic_storage::DataDirectory;
 
-use crate::storage::DataDirectory;
 use crate::transport::ChainState;
 
 /// The [`ChainState`] of a data directory, with the proofs of one peer.

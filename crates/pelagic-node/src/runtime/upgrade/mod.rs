@@ -24,8 +24,9 @@ pub(crate) use self::membership::MembershipProver;
 pub(crate) use self::signals::SignalThread;
 pub use self::signals::{block_node_signals, is_stop_pending, is_stop_requested};
 pub(crate) use self::upgrader::{UpgradeProblems, Upgrader};
-use crate::storage::UpgradeRecord;
-use crate::storage::protection::sync_linked_files;
+use pelagic_storage::UpgradeRecord;
+
+use crate::protection::sync_linked_files;
 use crate::transport::Version;
 use crate::{NodeConfig, NodeError};
 

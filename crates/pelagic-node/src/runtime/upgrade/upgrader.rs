@@ -9,6 +9,7 @@ use pelagic_certificate::Certificate;
 use pelagic_protocol::{
     Committee, OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
 };
+use pelagic_storage::{DataDirectory, UpgradeRecord};
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -17,9 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Upgrade;
 use super::probe_round::ProbeRound;
 use crate::files::monitor_access;
+use crate::protection::sync_operator_files;
 use crate::runtime::commands::DriverHandle;
-use crate::storage::protection::sync_operator_files;
-use crate::storage::{DataDirectory, UpgradeRecord};
 use crate::transport::{AnnouncedCertificate, ChainState, Credentials, PeerMonitor, PeerReport};
 use crate::{NodeConfig, NodeError};
 

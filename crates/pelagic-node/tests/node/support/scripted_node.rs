@@ -184,7 +184,11 @@ impl ScriptedNode {
         let mut result = None;
         wait_until(|| {
             let launched = result.insert(Self::launch(config, create_script(), |_| Ok(())));
-            !matches!(launched, Err(NodeError::Listen { .. } | NodeError::Locked { .. }))
+            !matches!(
+                launched,
+                Err(NodeError::Listen { .. }
+                    | NodeError::DataDirectory(pelagic_node::StorageError::Locked { .. }))
+            )
         });
         result.unwrap().unwrap()
     }

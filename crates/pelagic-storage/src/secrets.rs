@@ -12,16 +12,16 @@ use parking_lot::Mutex;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use super::blobs::{BlobDirectory, read_file};
-use super::erasure_record::ErasureRecord;
+use crate::blobs::{BlobDirectory, read_file};
+use crate::erasure_record::ErasureRecord;
 use crate::files::{
     BLOCK_SIZE, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, sync_file, sync_parent_directory,
 };
 
 type Secret = Zeroizing<Vec<u8>>;
 
-pub(super) struct SecretDirectory {
-    pub(super) files: BlobDirectory,
+pub(crate) struct SecretDirectory {
+    pub(crate) files: BlobDirectory,
     /// The content of each file, from which [`Self::repair_secrets`] restores it. The lock serializes all access, so
     /// that no repair follows an erasure.
     copies: Mutex<BTreeMap<String, Secret>>,
@@ -30,12 +30,12 @@ pub(super) struct SecretDirectory {
 }
 
 impl SecretDirectory {
-    pub(super) fn new(directory: PathBuf) -> Self {
+    pub(crate) fn new(directory: PathBuf) -> Self {
         Self { files: BlobDirectory::new(directory), copies: Mutex::default(), erasures: Mutex::default() }
     }
 
     /// Erases each secret that the record beside `identity_path` lists, and adds every later erasure to that record.
-    pub(super) fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
+    pub(crate) fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
         let erasures = ErasureRecord::read_from(identity_path)?;
         for (name, content) in self.read_secrets()? {
             if erasures.contains_secret(&name, &content) {
@@ -50,7 +50,7 @@ impl SecretDirectory {
         Ok(())
     }
 
-    pub(super) fn read_secrets(&self) -> Result<Vec<(String, Secret)>, FileError> {
+    pub(crate) fn read_secrets(&self) -> Result<Vec<(String, Secret)>, FileError> {
         let mut copies = self.copies.lock();
         for name in self.files.list_blobs("")? {
             let content = self.files.read_blob(&name).map_err(|error| match error {
@@ -65,19 +65,19 @@ impl SecretDirectory {
         Ok(copies.clone().into_iter().collect())
     }
 
-    pub(super) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+    pub(crate) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let mut copies = self.copies.lock();
         self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.remove_secret(name, content))?;
         copies.insert(name.into(), Zeroizing::new(content.to_vec()));
         self.replace_file(name, content)
     }
 
-    pub(super) fn has_erased_secret(&self, name: &str, content: &[u8]) -> bool {
+    pub(crate) fn has_erased_secret(&self, name: &str, content: &[u8]) -> bool {
         self.erasures.lock().as_ref().is_some_and(|erasures| erasures.contains_secret(name, content))
     }
 
     /// Durably overwrites and deletes `name`, if it exists.
-    pub(super) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
+    pub(crate) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
         let mut copies = self.copies.lock();
         if let (Some(content), Some(erasures)) = (copies.remove(name), &mut *self.erasures.lock()) {
             erasures.add_secret(name, &content);
@@ -86,7 +86,7 @@ impl SecretDirectory {
     }
 
     /// Writes each secret again whose file on the disk is missing or corrupt, and likewise the erasure record.
-    pub(super) fn repair_secrets(&self) -> Result<(), FileError> {
+    pub(crate) fn repair_secrets(&self) -> Result<(), FileError> {
         // Its directory may be read-only, of which each erasure warns.
         let _ = self.erasures.lock().as_mut().map(ErasureRecord::repair_files);
         for (name, expected) in self.copies.lock().iter() {
@@ -113,7 +113,7 @@ impl SecretDirectory {
 }
 
 /// Durably overwrites and deletes `path`, if it exists.
-pub(super) fn erase_file(path: &Path) -> Result<(), FileError> {
+pub(crate) fn erase_file(path: &Path) -> Result<(), FileError> {
     let mut temporary_path = path.to_owned();
     temporary_path.as_mut_os_string().push(TEMPORARY_SUFFIX);
     if allow_missing(fs::rename(path, &temporary_path).add_context("rename", path))?.is_some() {
@@ -123,7 +123,7 @@ pub(super) fn erase_file(path: &Path) -> Result<(), FileError> {
 }
 
 /// Like [`erase_file`], for a file that every start erases.
-pub(super) fn erase_temporary_file(path: &Path) -> Result<(), FileError> {
+pub(crate) fn erase_temporary_file(path: &Path) -> Result<(), FileError> {
     let Some(file) = allow_missing(open_for_overwriting(path))? else { return Ok(()) };
     overwrite_file(file, path)?;
     fs::remove_file(path).add_context("delete", path)?;
@@ -131,7 +131,7 @@ pub(super) fn erase_temporary_file(path: &Path) -> Result<(), FileError> {
 }
 
 /// Erases `path` if it holds only zeros, which an interrupted erasure left before data directory version 4.
-pub(super) fn complete_legacy_erasure(path: &Path) -> Result<(), FileError> {
+pub(crate) fn complete_legacy_erasure(path: &Path) -> Result<(), FileError> {
     let content = Zeroizing::new(read_file(path)?);
     let is_overwritten = !content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0;
     if is_overwritten { erase_temporary_file(path) } else { Ok(()) }

@@ -1,28 +1,4 @@
-//! The data directory.
-//!
-//! | path | content |
-//! | --- | --- |
-//! | `format.json`, `format-copy.json` | the version of everything below, and whose directory it is; written last |
-//! | `journal-0`, `journal-1`, `journal-copy-*`, `journal-end` | the signing state; see [`journal`] |
-//! | `blobs/`, `secrets/` | the files of the protocol's [`Store`] |
-//! | `rosters/` | the rosters that the chain node has submitted |
-//! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
-//! | `upgrade-v1.json` | the last scheduled upgrade; see [`upgrade_record`] |
-//!
-//! A process holds an exclusive lock on the directory for as long as it uses it.
-
-mod anchors;
-mod blobs;
-mod erasure_record;
-pub mod files;
-mod format;
-pub mod identity_file;
-pub mod initial_key;
-mod journal;
-pub(crate) mod protection;
-mod secrets;
-mod stopped_node;
-mod upgrade_record;
+//! A locked data directory, and the protocol's [`Store`] in it.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -34,41 +10,38 @@ use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{Hash, SecretStore, Store};
 use zeroize::Zeroizing;
 
-pub use self::anchors::select_anchor;
-pub(crate) use self::blobs::BlobDirectory;
-pub(crate) use self::format::Owner;
-use self::format::{Format, get_format_path};
-pub(crate) use self::journal::{Journal, PositionSync};
-use self::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_file};
-pub use self::stopped_node::StoppedNode;
-pub(crate) use self::upgrade_record::UpgradeRecord;
-use crate::NodeError;
+use crate::StorageError;
+use crate::anchors::{self, select_anchor};
+use crate::blobs::BlobDirectory;
 use crate::files::{
     DirectoryLock, FileError, IoContext, check_link, delete_file, monitor_access, path_exists, sync_directory,
 };
-
-const HISTORY_DIRECTORY: &str = "history";
+use crate::format::{self, Format, Owner, get_format_path};
+use crate::initial_key;
+use crate::journal::Journal;
+use crate::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_file};
 
 /// A locked data directory.
-pub(crate) struct DataDirectory {
+pub struct DataDirectory {
     path: PathBuf,
     blobs: BlobDirectory,
     secrets: SecretDirectory,
-    pub(crate) rosters: BlobDirectory,
-    history: OnceLock<Arc<History>>,
+    /// The rosters that the chain node has submitted.
+    pub rosters: BlobDirectory,
+    pub(crate) history: OnceLock<Arc<History>>,
     /// It drops last, so that its next holder finds the history unlocked.
     lock: DirectoryLock,
 }
 
 impl DataDirectory {
     /// Opens or initializes the data directory of `owner`, and completes interrupted operations.
-    pub(crate) fn open(path: &Path, owner: Owner) -> Result<Self, NodeError> {
+    pub fn open(path: &Path, owner: Owner) -> Result<Self, StorageError> {
         let directory = Self::lock(path)?;
         let format = Format::read_from(path)?;
         format.iter().try_for_each(|format| format.check_owner(path, owner))?;
         // An operator removes this file to permit an empty journal.
         if !path_exists(&get_format_path(path))? {
-            Journal::create_files(path, crate::create_random_generator().generate_u64())?;
+            Journal::create_files(path, getrandom::u64().expect("the operating system supplies entropy"))?;
         }
         if !format.is_some_and(|format| format.is_outdated()) {
             directory.write_format(owner)?;
@@ -78,12 +51,12 @@ impl DataDirectory {
     }
 
     /// Returns whether a preceding release can still open the directory, which [`Self::convert_format`] ends.
-    pub(crate) fn has_outdated_format(&self) -> Result<bool, FileError> {
+    pub fn has_outdated_format(&self) -> Result<bool, FileError> {
         Ok(Format::read_from(&self.path)?.is_some_and(|format| format.is_outdated()))
     }
 
     /// Converts a directory with an outdated format. [`Self::open_journal`] then converts the journal.
-    pub(crate) fn convert_format(&self, owner: Owner, identity_path: &Path) -> Result<(), FileError> {
+    pub fn convert_format(&self, owner: Owner, identity_path: &Path) -> Result<(), FileError> {
         let secrets = &self.secrets.files;
         let paths = secrets.list_blobs("")?.into_iter().map(|name| secrets.get_path(&name));
         paths
@@ -93,41 +66,43 @@ impl DataDirectory {
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.
-    pub(crate) fn find_genesis_hash(path: &Path) -> Option<Hash> {
+    pub fn find_genesis_hash(path: &Path) -> Option<Hash> {
         Some(Format::read_from(path).ok()??.owner.genesis_hash)
     }
 
-    pub(crate) fn get_path(&self) -> &Path {
+    /// Returns the path with which the directory was opened.
+    pub fn get_path(&self) -> &Path {
         &self.path
     }
 
     /// Erases the secrets that a restored backup has brought back; see [`erasure_record`].
-    pub(crate) fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
+    pub fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
         self.secrets.erase_restored_secrets(identity_path)
     }
 
-    pub(crate) fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
+    /// Opens the journal for writing, and returns its records.
+    pub fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
         Journal::open(&self.path)
     }
 
     /// Returns the history, once [`Self::bind_anchor`] has opened it.
-    pub(crate) fn get_history(&self) -> Option<&Arc<History>> {
+    pub fn get_history(&self) -> Option<&Arc<History>> {
         self.history.get()
     }
 
     /// Returns the directory's copy of the trust anchor.
-    pub(crate) fn read_anchor(&self) -> Result<Option<TrustAnchor>, FileError> {
+    pub fn read_anchor(&self) -> Result<Option<TrustAnchor>, FileError> {
         select_anchor(&[&self.path], None)
     }
 
     /// Stores a copy of `anchor`, or checks the existing one, and opens the history.
-    pub(crate) fn bind_anchor(&self, anchor: &TrustAnchor) -> Result<&Arc<History>, NodeError> {
+    pub fn bind_anchor(&self, anchor: &TrustAnchor) -> Result<&Arc<History>, StorageError> {
         let history = anchors::open_history(&self.path, anchor)?;
         Ok(self.history.get_or_init(|| Arc::new(history)))
     }
 
     /// Restores the subdirectories, the secrets and the format files of a running node, if they are missing or corrupt.
-    pub(crate) fn repair_files(&self, owner: Owner) -> Result<(), FileError> {
+    pub fn repair_files(&self, owner: Owner) -> Result<(), FileError> {
         check_link(self.lock.get_file(), &self.path)?;
         if self.create_subdirectories()? {
             sync_directory(&self.path)?;
@@ -136,9 +111,9 @@ impl DataDirectory {
         self.write_format(owner)
     }
 
-    fn lock(path: &Path) -> Result<Self, NodeError> {
-        let lock =
-            DirectoryLock::try_acquire(path)?.ok_or_else(|| NodeError::Locked { path: path.to_owned() })?;
+    pub(crate) fn lock(path: &Path) -> Result<Self, StorageError> {
+        let lock = DirectoryLock::try_acquire(path)?
+            .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
         let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
         let secrets = SecretDirectory::new(path.join("secrets"));
         Ok(Self { path: path.to_owned(), lock, blobs, secrets, rosters, history: OnceLock::new() })
@@ -233,6 +208,7 @@ mod tests {
     use pelagic_test_support::TestChain;
 
     use super::*;
+    use crate::HISTORY_DIRECTORY;
 
     /// A job's thread can drop the last handle while the next node of this process starts.
     #[test]

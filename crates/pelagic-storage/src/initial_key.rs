@@ -16,14 +16,14 @@ use pelagic_protocol::{
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use super::blobs::BlobDirectory;
-use super::format::Format;
-use super::secrets::{erase_file, erase_temporary_file};
-use crate::NodeError;
+use crate::StorageError;
+use crate::blobs::BlobDirectory;
 use crate::files::{
     FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_secret_file, get_parent_directory,
     read_secret_json_file, read_text_file,
 };
+use crate::format::Format;
+use crate::secrets::{erase_file, erase_temporary_file};
 
 const FILE_STEM: &str = "initial-key";
 const VERSION: u32 = 2;
@@ -105,14 +105,14 @@ fn list_logs(blobs: &BlobDirectory) -> Result<BTreeMap<u64, String>, FileError> 
 }
 
 /// Moves the initial keys beside `identity_path` into `store`.
-pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), NodeError> {
+pub fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), StorageError> {
     for path in list_files(identity_path, &format!(".json{TEMPORARY_SUFFIX}"))? {
         erase_temporary_file(&path)?;
     }
     for path in list_key_files(identity_path)? {
         if let Some((key, validity)) = read_key(&path)? {
             let name = SecretName::from_initial_key(&key, validity).to_string();
-            store.write_secret(&name, &*key.to_bytes()).map_err(NodeError::Storage)?;
+            store.write_secret(&name, &*key.to_bytes()).map_err(StorageError::Store)?;
         }
         erase_file(&path)?;
     }
@@ -120,7 +120,7 @@ pub(crate) fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore)
 }
 
 /// Returns the paths of the initial keys beside `identity_path`.
-pub(super) fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileError> {
+pub fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileError> {
     list_files(identity_path, ".json")
 }
 

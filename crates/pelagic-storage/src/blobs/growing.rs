@@ -13,7 +13,7 @@ const LONGER_EXTENSION: &str = "longer";
 
 impl BlobDirectory {
     /// Like [`Self::read_blob`], but prefers a longer version that is intact.
-    pub(in crate::storage) fn read_growing_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+    pub(crate) fn read_growing_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
         match Self::read_blob_file(&self.get_longer_path(name), name).map_err(FileError::classify_read_error)
         {
             Ok(Some(longer)) => {
@@ -26,7 +26,7 @@ impl BlobDirectory {
     }
 
     /// Like [`Self::write_blob`], but keeps the longest version.
-    pub(in crate::storage) fn write_growing_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+    pub(crate) fn write_growing_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let (path, longer_path) = (self.get_path(name), self.get_longer_path(name));
         let size = (content.len() + size_of::<u32>()) as u64;
         if read_size(&path)? > size.max(read_size(&longer_path)?) {

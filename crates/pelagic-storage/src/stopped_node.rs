@@ -7,11 +7,11 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
 use pelagic_protocol::{Hash, SecretStore};
 
-use super::anchors::{has_history, select_anchor};
-use super::format::Format;
-use super::{DataDirectory, HISTORY_DIRECTORY, Journal};
-use crate::NodeError;
+use crate::StorageError;
+use crate::anchors::{has_history, select_anchor};
 use crate::files::FileError;
+use crate::format::Format;
+use crate::{DataDirectory, HISTORY_DIRECTORY, Journal};
 
 /// The data directory of a node that is not running, locked so that the node cannot start.
 pub struct StoppedNode {
@@ -23,7 +23,7 @@ pub struct StoppedNode {
 
 impl StoppedNode {
     /// Opens `data_directory` and verifies the checksums of its journal.
-    pub fn open(data_directory: &Path) -> Result<Self, NodeError> {
+    pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
         Self::open_with_anchor(data_directory, None)
     }
 
@@ -31,11 +31,11 @@ impl StoppedNode {
     pub fn open_with_anchor(
         data_directory: &Path,
         fallback_anchor: Option<&TrustAnchor>,
-    ) -> Result<Self, NodeError> {
+    ) -> Result<Self, StorageError> {
         let directory = DataDirectory::lock(data_directory)?;
         let Some(genesis_hash) = Format::read_from(data_directory)?.map(|format| format.owner.genesis_hash)
         else {
-            return Err(NodeError::NotDataDirectory { path: data_directory.to_owned() });
+            return Err(StorageError::NotDataDirectory { path: data_directory.to_owned() });
         };
         let has_history = has_history(data_directory)?;
         let history_directory = data_directory.join(HISTORY_DIRECTORY);

@@ -31,7 +31,7 @@ use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
 
-pub(crate) use self::end_files::PositionSync;
+pub use self::end_files::PositionSync;
 use self::end_files::{END_FILES, EndFiles, POSITION_FILE, StoredEnds};
 use self::frames::{
     CommitCopy, HEADER_SIZE, TERMINATOR_GENERATION, contains_frame, decode_frame, decode_records,
@@ -48,7 +48,8 @@ const INITIAL_FILE_SIZE: usize = 128 << 10;
 const MAX_FILE_SIZE: usize = 256 << 20;
 const DIRECT_FLAG: i32 = rustix::fs::OFlags::DIRECT.bits().cast_signed();
 
-pub(crate) struct Journal {
+/// The write-ahead journal of the signing state, open for writing.
+pub struct Journal {
     files: [(PathBuf, File); 2],
     generation: u64,
     end_offset: usize,
@@ -75,7 +76,7 @@ struct StoredJournal {
 
 impl Journal {
     /// Creates an empty journal in `directory`, unless both files exist. One alone may hold an outdated generation.
-    pub(super) fn create_files(directory: &Path, random_number: u64) -> Result<(), FileError> {
+    pub(crate) fn create_files(directory: &Path, random_number: u64) -> Result<(), FileError> {
         let paths = [0, 1].map(|index| get_path(directory, index));
         if path_exists(&paths[0])? && path_exists(&paths[1])? {
             return Ok(());
@@ -93,7 +94,7 @@ impl Journal {
     }
 
     /// Opens the journal for writing and returns its records. It converts the journal of a preceding release.
-    pub(crate) fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
+    pub fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
         let StoredJournal {
             records,
             generation,
@@ -125,14 +126,14 @@ impl Journal {
     }
 
     /// Returns the records without changing any file.
-    pub(super) fn read_records(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
+    pub(crate) fn read_records(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
         Ok(Self::load(directory)?.records)
     }
 
     /// Durably appends `records`, or with `replace` makes them the whole journal (J1).
     /// Returns the sync that must still precede a signature or reply.
     /// After an error the journal must not be used again.
-    pub(crate) fn commit_records(
+    pub fn commit_records(
         &mut self,
         records: &[Vec<u8>],
         replace: bool,

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
 
-use super::HISTORY_DIRECTORY;
-use crate::NodeError;
+use crate::HISTORY_DIRECTORY;
+use crate::StorageError;
 use crate::files::{FileError, allow_missing, path_exists, read_anchor_file, write_anchor_file};
 
 const ANCHOR_FILE: &str = "anchor.json";
@@ -33,20 +33,20 @@ pub fn select_anchor(
 }
 
 /// Returns whether the history of `directory` has its copy or a record file.
-pub(super) fn has_history(directory: &Path) -> Result<bool, NodeError> {
+pub(crate) fn has_history(directory: &Path) -> Result<bool, StorageError> {
     let path = directory.join(HISTORY_DIRECTORY);
     Ok(path_exists(&path)? && (path_exists(&path.join(ANCHOR_FILE))? || History::has_records(&path)?))
 }
 
 /// Opens the history of `directory` with `anchor`, and replaces each copy that is missing or corrupt.
-pub(super) fn open_history(directory: &Path, anchor: &TrustAnchor) -> Result<History, NodeError> {
+pub(crate) fn open_history(directory: &Path, anchor: &TrustAnchor) -> Result<History, StorageError> {
     let ([own, other], [file, _]) = (read_copies(directory)?, locate_copies(directory));
     if own.as_ref().is_some_and(|own| own != anchor) {
         let (path, source_name) = (directory.to_owned(), "anchor_file");
         if own == other {
-            return Err(NodeError::ForeignDirectory { path, source_name });
+            return Err(StorageError::ForeignDirectory { path, source_name });
         } else if other.as_ref() != Some(anchor) {
-            return Err(NodeError::CorruptOrForeign { file, path, source_name });
+            return Err(StorageError::CorruptOrForeign { file, path, source_name });
         }
         tracing::warn!(path = %file.display(), "replacing a corrupt copy of the trust anchor");
     }

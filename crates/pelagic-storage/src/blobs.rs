@@ -20,26 +20,27 @@ use crate::files::{
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
 const MAX_BLOB_SIZE: u64 = 64 << 20;
 
-pub(crate) struct BlobDirectory {
+/// A directory of named files with checksums.
+pub struct BlobDirectory {
     directory: PathBuf,
 }
 
 impl BlobDirectory {
-    pub(super) fn new(directory: PathBuf) -> Self {
+    pub(crate) fn new(directory: PathBuf) -> Self {
         Self { directory }
     }
 
-    pub(super) fn get_directory(&self) -> &Path {
+    pub(crate) fn get_directory(&self) -> &Path {
         &self.directory
     }
 
     /// Returns the content of `name`, or `None` if it does not exist. An unreadable file is invalid.
-    pub(crate) fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+    pub fn read_blob(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
         self.read_blob_unclassified(name).map_err(FileError::classify_read_error)
     }
 
     /// Like [`Self::read_blob`], but an unreadable file gives [`FileError::Io`].
-    pub(crate) fn read_blob_unclassified(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+    pub fn read_blob_unclassified(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
         Self::read_blob_file(&self.get_path(name), name)
     }
 
@@ -61,7 +62,7 @@ impl BlobDirectory {
     }
 
     /// Returns `size` bytes of the content of `name` from `start`, without verifying the checksum.
-    pub(super) fn read_blob_range(
+    pub(crate) fn read_blob_range(
         &self,
         name: &str,
         start: SeekFrom,
@@ -83,12 +84,12 @@ impl BlobDirectory {
     }
 
     /// Atomically and durably creates or replaces `name`, with mode 0600.
-    pub(crate) fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+    pub fn write_blob(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         self.write_blob_parts(name, [content.into()].into_iter())
     }
 
     /// Like [`Self::write_blob`], for the concatenation of `parts`.
-    pub(super) fn write_blob_parts<'a>(
+    pub(crate) fn write_blob_parts<'a>(
         &self,
         name: &str,
         parts: impl Iterator<Item = Cow<'a, [u8]>>,
@@ -97,17 +98,17 @@ impl BlobDirectory {
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.
-    pub(crate) fn delete_blob(&self, name: &str) -> Result<(), FileError> {
+    pub fn delete_blob(&self, name: &str) -> Result<(), FileError> {
         delete_file(&self.get_path(name))
     }
 
     /// Returns the names that start with `prefix`, in any order.
-    pub(crate) fn list_blobs(&self, prefix: &str) -> Result<Vec<String>, FileError> {
+    pub fn list_blobs(&self, prefix: &str) -> Result<Vec<String>, FileError> {
         self.list_files(|name| name.starts_with(prefix) && is_valid_name(name))
     }
 
     /// Calls `remove_file` for the temporary files of interrupted writes, and syncs the renames of a killed process.
-    pub(super) fn recover_directory(
+    pub(crate) fn recover_directory(
         &self,
         remove_file: fn(&Path) -> Result<(), FileError>,
     ) -> Result<(), FileError> {
@@ -126,7 +127,8 @@ impl BlobDirectory {
         Ok(names)
     }
 
-    pub(crate) fn get_path(&self, name: &str) -> PathBuf {
+    /// Returns the file of `name`, which must match `[a-z0-9-]+`.
+    pub fn get_path(&self, name: &str) -> PathBuf {
         assert!(is_valid_name(name), "blob name {name:?} does not match [a-z0-9-]+");
         self.directory.join(name)
     }
@@ -167,7 +169,7 @@ fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
 }
 
 /// Reads `path` without reallocation, which would leave copies of a secret in freed memory.
-pub(super) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
     let mut file = open_uncached(path)?;
     let size = file.metadata().add_context("read", path)?.len();
     if size > MAX_BLOB_SIZE {

@@ -32,7 +32,7 @@ type EndFile = Arc<(PathBuf, File)>;
 
 /// The sync of an end position. It precedes each signature or reply that depends on a commit up to that position (J3).
 #[derive(Clone, Debug)]
-pub(crate) struct PositionSync {
+pub struct PositionSync {
     handle: Arc<PositionHandle>,
     sync: fn(&File) -> std::io::Result<()>,
 }
@@ -46,7 +46,8 @@ struct PositionHandle {
 }
 
 impl PositionSync {
-    pub(crate) fn sync_position(&self) -> Result<(), FileError> {
+    /// Makes the end position durable.
+    pub fn sync_position(&self) -> Result<(), FileError> {
         let PositionHandle { path, file, has_failed } = &*self.handle;
         let mut has_failed = has_failed.lock();
         if *has_failed {

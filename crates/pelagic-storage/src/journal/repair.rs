@@ -12,7 +12,7 @@ use crate::files::{BLOCK_SIZE, FileError, IoContext, get_parent_directory, read_
 
 impl Journal {
     /// Reads the commits from the disk, and writes them again if they are damaged. The read does not delay a commit.
-    pub(crate) fn repair_files(journal: &Mutex<Self>) -> Result<(), FileError> {
+    pub fn repair_files(journal: &Mutex<Self>) -> Result<(), FileError> {
         let guard = journal.lock();
         guard.check_links()?;
         let (path, generation, end_offset) = (guard.get_file().0.clone(), guard.generation, guard.end_offset);

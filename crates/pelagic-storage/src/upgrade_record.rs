@@ -15,8 +15,9 @@ const LEGACY_WIRE_VERSION: u32 = 3;
 
 /// Earlier releases read this file, so fields may only be added.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct UpgradeRecord {
-    pub(crate) final_height: u64,
+pub struct UpgradeRecord {
+    /// The `upgrade_height` that was final at the switch.
+    pub final_height: u64,
     /// The wire version that the node has left.
     wire_version: Option<u32>,
     /// The final certificate of `final_height`, in hexadecimal.
@@ -24,18 +25,20 @@ pub(crate) struct UpgradeRecord {
     /// The wire version to which the node has switched.
     next_wire_version: Option<u32>,
     /// The `upgrade_binary` of that switch.
-    pub(crate) binary: Option<PathBuf>,
+    pub binary: Option<PathBuf>,
 }
 
 impl UpgradeRecord {
-    pub(crate) fn new(wire_version: u32, certificate: &FinalCertificate) -> Self {
+    /// Returns the record of leaving `wire_version` at the height of `certificate`.
+    pub fn new(wire_version: u32, certificate: &FinalCertificate) -> Self {
         Self {
             certificate: Some(encode_hex(&certificate.encode())),
             ..Self::without_certificate(wire_version, certificate.body.height)
         }
     }
 
-    pub(crate) fn without_certificate(wire_version: u32, final_height: u64) -> Self {
+    /// Like [`Self::new`], for a node that has no certificate of `final_height`.
+    pub fn without_certificate(wire_version: u32, final_height: u64) -> Self {
         Self {
             final_height,
             wire_version: Some(wire_version),
@@ -46,12 +49,12 @@ impl UpgradeRecord {
     }
 
     /// JSON cannot hold a `binary` that is not UTF-8, so the record omits it.
-    pub(crate) fn with_successor(self, wire_version: u32, binary: &Path) -> Self {
+    pub fn with_successor(self, wire_version: u32, binary: &Path) -> Self {
         Self { next_wire_version: Some(wire_version), binary: binary.to_str().map(PathBuf::from), ..self }
     }
 
     /// Returns `None` if the record is missing or corrupt. The old binary then refuses converted data by its version.
-    pub(crate) fn read_from(data_directory: &Path) -> Result<Option<Self>, FileError> {
+    pub fn read_from(data_directory: &Path) -> Result<Option<Self>, FileError> {
         let path = get_path(data_directory);
         let check_height = |record: Self| {
             let height = record.decode_certificate().map(|certificate| certificate.body.height);
@@ -71,26 +74,30 @@ impl UpgradeRecord {
         }
     }
 
-    pub(crate) fn write_to(&self, data_directory: &Path) -> Result<(), FileError> {
+    /// Durably replaces the record of `data_directory`.
+    pub fn write_to(&self, data_directory: &Path) -> Result<(), FileError> {
         write_json(&get_path(data_directory), self)
     }
 
-    pub(crate) fn delete_from(data_directory: &Path) -> Result<(), FileError> {
+    /// Durably deletes the record of `data_directory`.
+    pub fn delete_from(data_directory: &Path) -> Result<(), FileError> {
         let path = get_path(data_directory);
         delete_file(&path)?;
         sync_parent_directory(&path)
     }
 
-    pub(crate) fn get_wire_version(&self) -> u32 {
+    /// Returns the wire version that the node has left.
+    pub fn get_wire_version(&self) -> u32 {
         self.wire_version.unwrap_or(LEGACY_WIRE_VERSION)
     }
 
     /// Returns the lowest wire version that the node may run after the recorded switch.
-    pub(crate) fn get_next_wire_version(&self) -> u32 {
+    pub fn get_next_wire_version(&self) -> u32 {
         self.next_wire_version.unwrap_or(self.get_wire_version().saturating_add(1))
     }
 
-    pub(crate) fn decode_certificate(&self) -> Option<Certificate> {
+    /// Returns the certificate of `final_height`, which is not verified.
+    pub fn decode_certificate(&self) -> Option<Certificate> {
         Certificate::decode(&decode_hex(self.certificate.as_ref()?).ok()?).ok()
     }
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use pelagic_crypto::sha256::Sha256;
 
-use super::blobs::read_file;
+use crate::blobs::read_file;
 use crate::files::{FileError, allow_missing, path_exists, replace_file};
 
 const EXTENSIONS: [&str; 2] = ["erased-v1.bin", "erased-v1-copy.bin"];
@@ -17,14 +17,14 @@ const DOMAIN: &[u8] = b"pelagic-erased-secret-v1";
 
 type Digest = [u8; 32];
 
-pub(super) struct ErasureRecord {
+pub(crate) struct ErasureRecord {
     paths: [PathBuf; 2],
     digests: BTreeSet<Digest>,
 }
 
 impl ErasureRecord {
     /// Reads the record beside `identity_path`. Fails if it exists and neither file is readable.
-    pub(super) fn read_from(identity_path: &Path) -> Result<Self, FileError> {
+    pub(crate) fn read_from(identity_path: &Path) -> Result<Self, FileError> {
         let paths = EXTENSIONS.map(|extension| identity_path.with_extension(extension));
         let mut record = Self { paths, digests: BTreeSet::new() };
         let results = record.merge_files();
@@ -45,12 +45,12 @@ impl ErasureRecord {
         Ok(record)
     }
 
-    pub(super) fn contains_secret(&self, name: &str, content: &[u8]) -> bool {
+    pub(crate) fn contains_secret(&self, name: &str, content: &[u8]) -> bool {
         self.digests.contains(&compute_digest(name, content))
     }
 
     /// Durably adds a secret. A failure must not prevent its erasure: the directory may be read-only.
-    pub(super) fn add_secret(&mut self, name: &str, content: &[u8]) {
+    pub(crate) fn add_secret(&mut self, name: &str, content: &[u8]) {
         if self.digests.insert(compute_digest(name, content))
             && let Err(error) = self.repair_files()
         {
@@ -59,7 +59,7 @@ impl ErasureRecord {
     }
 
     /// Durably removes a secret that the node stores again, such as an initial key that is imported twice.
-    pub(super) fn remove_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
+    pub(crate) fn remove_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let digest = compute_digest(name, content);
         if !self.digests.remove(&digest) {
             return Ok(());
@@ -73,7 +73,7 @@ impl ErasureRecord {
     }
 
     /// Writes each file that is unreadable or lacks a digest. A failure of one does not prevent the other.
-    pub(super) fn repair_files(&mut self) -> Result<(), FileError> {
+    pub(crate) fn repair_files(&mut self) -> Result<(), FileError> {
         let (results, expected) = (self.merge_files(), self.encode_digests());
         let mut write_result = Ok(());
         for (path, result) in self.paths.iter().zip(results) {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use pelagic_protocol::{Hash, PeerId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeError;
+use crate::StorageError;
 use crate::files::{FileError, allow_missing, read_json_file, replace_file};
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
@@ -18,9 +18,11 @@ const COPY_FILE: &str = "format-copy.json";
 
 /// The validator to which a data directory belongs.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Owner {
-    pub(crate) genesis_hash: Hash,
-    pub(crate) transport_key: PeerId,
+pub struct Owner {
+    /// The hash of its chain's genesis.
+    pub genesis_hash: Hash,
+    /// Its public transport key.
+    pub transport_key: PeerId,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,14 +47,14 @@ impl FormatFile {
 }
 
 /// A format that this release can open.
-pub(super) struct Format {
+pub(crate) struct Format {
     version: u32,
-    pub(super) owner: Owner,
+    pub(crate) owner: Owner,
 }
 
 impl Format {
     /// Returns the format of `directory`, from the copy if [`FORMAT_FILE`] is missing or corrupt.
-    pub(super) fn read_from(directory: &Path) -> Result<Option<Self>, FileError> {
+    pub(crate) fn read_from(directory: &Path) -> Result<Option<Self>, FileError> {
         let path = get_format_path(directory);
         let file = read_intact_file(&path).or_else(|error| match error {
             FileError::Io { .. } if !error.is_not_found() => Err(error),
@@ -75,12 +77,12 @@ impl Format {
         Ok(Some(Self { version, owner }))
     }
 
-    pub(super) fn is_outdated(&self) -> bool {
+    pub(crate) fn is_outdated(&self) -> bool {
         self.version < FORMAT_VERSION
     }
 
     /// Fails unless `directory`, which has this format, belongs to `owner`.
-    pub(super) fn check_owner(&self, directory: &Path, owner: Owner) -> Result<(), NodeError> {
+    pub(crate) fn check_owner(&self, directory: &Path, owner: Owner) -> Result<(), StorageError> {
         let source_name = if self.owner.genesis_hash != owner.genesis_hash {
             "genesis_file"
         } else if self.owner.transport_key != owner.transport_key {
@@ -90,19 +92,19 @@ impl Format {
         };
         let path = directory.to_owned();
         Err(if self.version < CHECKSUM_VERSION {
-            NodeError::CorruptOrForeign { file: get_format_path(directory), path, source_name }
+            StorageError::CorruptOrForeign { file: get_format_path(directory), path, source_name }
         } else {
-            NodeError::ForeignDirectory { path, source_name }
+            StorageError::ForeignDirectory { path, source_name }
         })
     }
 }
 
-pub(super) fn get_format_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_format_path(directory: &Path) -> PathBuf {
     directory.join(FORMAT_FILE)
 }
 
 /// Marks `directory` with [`FORMAT_VERSION`], in each of the two files that differs.
-pub(super) fn write_format(directory: &Path, owner: Owner) -> Result<(), FileError> {
+pub(crate) fn write_format(directory: &Path, owner: Owner) -> Result<(), FileError> {
     let mut file = FormatFile {
         version: FORMAT_VERSION,
         software_version: Some(SOFTWARE_VERSION.into()),

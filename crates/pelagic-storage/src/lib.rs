@@ -1,0 +1,37 @@
+//! The data directory of a validator.
+//!
+//! | path | content |
+//! | --- | --- |
+//! | `format.json`, `format-copy.json` | the version of everything below, and whose directory it is; written last |
+//! | `journal-0`, `journal-1`, `journal-copy-*`, `journal-end` | the signing state; see [`Journal`] |
+//! | `blobs/`, `secrets/` | the files of the protocol's `Store` |
+//! | `rosters/` | the rosters that the chain node has submitted |
+//! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
+//! | `upgrade-v1.json` | the last scheduled upgrade; see [`UpgradeRecord`] |
+//!
+//! A process holds an exclusive lock on the directory for as long as it uses it.
+
+mod anchors;
+mod blobs;
+mod data_directory;
+mod erasure_record;
+mod error;
+pub mod files;
+mod format;
+pub mod identity_file;
+pub mod initial_key;
+mod journal;
+mod secrets;
+mod stopped_node;
+mod upgrade_record;
+
+pub use anchors::select_anchor;
+pub use blobs::BlobDirectory;
+pub use data_directory::DataDirectory;
+pub use error::StorageError;
+pub use format::Owner;
+pub use journal::{Journal, PositionSync};
+pub use stopped_node::StoppedNode;
+pub use upgrade_record::UpgradeRecord;
+
+const HISTORY_DIRECTORY: &str = "history";
