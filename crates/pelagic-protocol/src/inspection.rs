@@ -6,25 +6,25 @@ use std::sync::Arc;
 use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, CeremonyError, Complaint, ComplaintError, Dealing, DealingError, PublicSharing};
-
-use crate::dkg::{read_archive, read_complaints};
-use crate::monitoring::Reports;
-use crate::types::bytes::{Bytes, Hash, encode_value};
-use crate::types::committee::Committee;
-use crate::types::completion::{CeremonyParameters, Completion};
-use crate::types::derived_sharing::DerivedSharing;
-use crate::types::entry::{
+use pelagic_types::bytes::{Bytes, Hash, encode_value};
+use pelagic_types::committee::Committee;
+use pelagic_types::completion::{CeremonyParameters, Completion};
+use pelagic_types::derived_sharing::DerivedSharing;
+use pelagic_types::entry::{
     Activation, CompleteDealing, Entry, LegacyEntry, Open, OpenHeader, ReceiverKey, compute_ceremony_hash,
 };
-use crate::types::genesis::Schedule;
-use crate::types::identifiers::{CeremonyId, ControlLogId};
-use crate::types::identity_table::IdentityTable;
-use crate::types::log_file::LogFile;
-use crate::types::object::{EncodedObject, ObjectId, ObjectKind, Origin};
-use crate::types::report::{CeremonyKind, CeremonyReport, EpochReport};
-use crate::types::sharing::{Sharing, VersionedTranscript};
-use crate::types::sharing_with_open::SharingWithOpen;
-use crate::types::store::{Store, tolerate_error};
+use pelagic_types::genesis::Schedule;
+use pelagic_types::identifiers::{CeremonyId, ControlLogId};
+use pelagic_types::identity_table::IdentityTable;
+use pelagic_types::log_file::LogFile;
+use pelagic_types::object::{EncodedObject, ObjectId, ObjectKind, Origin};
+use pelagic_types::report::{CeremonyKind, CeremonyReport, EpochReport};
+use pelagic_types::sharing::{Sharing, VersionedTranscript};
+use pelagic_types::sharing_with_open::SharingWithOpen;
+use pelagic_types::store::{Store, tolerate_error};
+
+use crate::ceremony::dkg::{read_archive, read_complaints};
+use crate::monitoring::Reports;
 
 /// Why a transcript does not verify.
 #[derive(Debug, thiserror::Error)]

@@ -9,18 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
+use pelagic_types::bytes::Hash;
+use pelagic_types::committee::{Committee, CommitteeError};
+use pelagic_types::config::Config;
+use pelagic_types::evidence::EvidenceId;
+use pelagic_types::genesis::Genesis;
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::identity::IdentityKeys;
+use pelagic_types::message::Lane;
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::record::JournalWrite;
 
-use crate::config::Config;
 use crate::job::{Job, JobOutput};
-use crate::types::bytes::Hash;
-use crate::types::committee::{Committee, CommitteeError};
-use crate::types::evidence::EvidenceId;
-use crate::types::genesis::Genesis;
-use crate::types::identifiers::PeerId;
-use crate::types::identity::IdentityKeys;
-use crate::types::message::Lane;
-use crate::types::misbehavior::Misbehavior;
-use crate::types::record::JournalWrite;
 
 /// Everything that a validator starts from, besides its [`crate::Store`].
 pub struct Startup {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_types::block::{Block, BlockError, Submission};
+use pelagic_types::committee::Committee;
+use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::report::{MemberList, StatusReport};
+
 use crate::io::{Effect, Input, RosterError};
-use crate::types::block::{Block, BlockError, Submission};
-use crate::types::committee::Committee;
-use crate::types::delivery::NetworkConditions;
-use crate::types::report::{MemberList, StatusReport};
 
 /// What [`crate::Validator`] offers to a driver. It is a trait so that a test harness can wrap a validator.
 pub trait StateMachine: Send + 'static {

@@ -9,10 +9,10 @@ mod evidence;
 use std::collections::BTreeMap;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::PeerId;
 
 pub use self::evidence::{MembershipProof, UpgradeEvidence};
-use crate::types::committee::Committee;
-use crate::types::identifiers::PeerId;
 
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -12,19 +12,19 @@ use std::time::Duration;
 pub(crate) use environment::Environment;
 use outbox::Outbox;
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_safety::{SecretAccess, SecretName, Signer};
+use pelagic_types::hasher::Hasher;
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::{Lane, Message};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::ranking::sample_items;
+use pelagic_types::store::Store;
 pub(crate) use root::RootContext;
 
 use crate::io::{Effect, Event};
-use crate::job::{CeremonyResult, Job, JobQueue, JobResult, SessionResult};
+use crate::job::{Job, JobQueue, JobResult, SecretResult};
 use crate::pacing::Broadcasts;
-use crate::safety::{SecretAccess, SecretName, Signer};
 use crate::timer::Timer;
-use crate::types::completion::CeremonyParameters;
-use crate::types::hasher::Hasher;
-use crate::types::identifiers::PeerId;
-use crate::types::message::{Lane, Message};
-use crate::types::misbehavior::Misbehavior;
-use crate::types::store::Store;
 
 /// Dereferences to the [`Environment`], but not mutably. Only the [`RootContext`] changes it, and drains the outbox.
 pub(crate) struct Context {
@@ -186,55 +186,34 @@ impl Context {
     }
 
     /// Runs `task` in the background. Its result returns as an input.
-    pub fn spawn_job<T: Into<JobResult>>(
+    pub fn spawn_job<T: JobResult>(
         &mut self,
         queue: JobQueue,
         task: impl FnOnce(&dyn Store) -> io::Result<T> + Send + 'static,
     ) {
-        self.outbox
-            .push_effect(Effect::RunJob(Job { queue, task: Box::new(|store, _| task(store).map(T::into)) }));
+        self.outbox.push_effect(Effect::RunJob(Job {
+            queue,
+            task: Box::new(|store, _| task(store).map(|result| Box::new(result) as _)),
+        }));
     }
 
     /// Like [`Self::spawn_job`], for a `task` that has `safety` write or erase secrets.
-    pub fn spawn_secret_job<T: Into<JobResult>>(
+    pub fn spawn_secret_job<T: JobResult>(
         &mut self,
         queue: JobQueue,
         task: impl FnOnce(SecretAccess<'_>) -> io::Result<T> + Send + 'static,
     ) {
         self.outbox.push_effect(Effect::RunJob(Job {
             queue,
-            task: Box::new(|_, secrets| task(secrets).map(T::into)),
+            task: Box::new(|_, secrets| task(secrets).map(|result| Box::new(result) as _)),
         }));
-    }
-
-    /// Runs `task`, the arithmetic of a ceremony with these `parameters`, in the background.
-    pub fn spawn_session_job(
-        &mut self,
-        parameters: &Arc<CeremonyParameters>,
-        task: impl FnOnce(&CeremonyParameters, &mut RandomGenerator) -> SessionResult + Send + 'static,
-    ) {
-        self.spawn_session_job_with_store(parameters, |parameters, _, rng| Ok(task(parameters, rng)));
-    }
-
-    /// Like [`Self::spawn_session_job`], for a `task` that reads or writes blobs.
-    pub fn spawn_session_job_with_store(
-        &mut self,
-        parameters: &Arc<CeremonyParameters>,
-        task: impl FnOnce(&CeremonyParameters, &dyn Store, &mut RandomGenerator) -> io::Result<SessionResult>
-        + Send
-        + 'static,
-    ) {
-        let (parameters, mut rng) = (parameters.clone(), self.rng.fork());
-        self.spawn_job(JobQueue::Arithmetic, move |store| {
-            Ok(CeremonyResult::Session(parameters.get_id(), task(&parameters, store, &mut rng)?))
-        });
     }
 
     /// Has `signer` generate the secret `name`, and stores it in the background.
     pub fn generate_secret(&mut self, signer: &mut Signer, name: SecretName) {
         if let Some(secret) = signer.get_keys_mut().generate_secret(name, &mut self.rng) {
             self.spawn_secret_job(JobQueue::Storage, |store| {
-                secret.write_to(store).map(JobResult::SecretStored)
+                secret.write_to(store).map(SecretResult::Stored)
             });
         }
     }
@@ -263,16 +242,6 @@ impl Context {
     }
 }
 
-/// Returns up to `count` uniformly random elements of `items`, in random order.
-pub(crate) fn sample_items<T>(rng: &mut RandomGenerator, mut items: Vec<T>, count: usize) -> Vec<T> {
-    for index in 0..count.min(items.len()) {
-        let offset = rng.generate_u64() % (items.len() - index) as u64;
-        items.swap(index, index + offset as usize);
-    }
-    items.truncate(count);
-    items
-}
-
 /// A unit test has the role of the validator.
 #[cfg(test)]
 impl std::ops::DerefMut for Context {
@@ -298,10 +267,11 @@ impl Context {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_types::config::Config;
+    use pelagic_types::memory_store::MemoryStore;
+
     use super::*;
-    use crate::Config;
     use crate::test_support::{Fixture, take_messages};
-    use crate::types::memory_store::MemoryStore;
 
     #[test]
     fn inventory_is_paced_only_after_recovery() {

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Message;
+
 use crate::io::Effect;
 use crate::timer::{Timer, TimerTable};
-use crate::types::identifiers::PeerId;
-use crate::types::message::Message;
 
 #[derive(Default)]
 pub(crate) struct Outbox {

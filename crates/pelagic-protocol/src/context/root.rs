@@ -49,7 +49,7 @@ impl RootContext {
     }
 
     /// Adapts the pace to the current queueing delay.
-    pub fn update_brake(&mut self) {
+    pub fn update_pace_limit(&mut self) {
         let (queueing_delay, throttled_at) = (self.get_queueing_delay(), self.pace.get_throttled_time());
         let Environment { pace, now, config, .. } = self.get_environment_mut();
         pace.record_delay(*now, queueing_delay, config.target_queueing_delay);

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::CertificateBody;
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::{Height, PeerId};
+use pelagic_types::ranking::rank_collectors;
+use pelagic_types::statement::contains_index;
 
-use crate::collector::rank_collectors;
 use crate::context::Context;
-use crate::types::committee::Committee;
-use crate::types::identifiers::{Height, PeerId};
-use crate::types::statement::contains_index;
 
 /// With fewer samples, one missed height would look like an absence.
 const MIN_SAMPLE_COUNT: u32 = 4;

@@ -6,6 +6,6 @@ mod proof;
 mod reports;
 
 pub(crate) use activity::Activity;
-pub(crate) use offenses::Offenses;
+pub(crate) use offenses::{EvidenceStored, Offenses};
 pub use proof::{EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence};
 pub(crate) use reports::Reports;

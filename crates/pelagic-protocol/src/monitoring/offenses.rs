@@ -4,26 +4,32 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_types::bytes::encode_value;
+use pelagic_types::committee::Committee;
+use pelagic_types::evidence::{DoubleVote, EvidenceId, OFFENSE_PREFIX, Offense, SiblingVote, SignedVote};
+use pelagic_types::identifiers::{ControlLogId, Position};
+use pelagic_types::statement::QuorumCertificate;
+use pelagic_types::store::read_intact_blob;
+
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
 use crate::timer::Timer;
-use crate::types::bytes::encode_value;
-use crate::types::committee::Committee;
-use crate::types::evidence::{DoubleVote, EvidenceId, OFFENSE_PREFIX, Offense, RivalVote, SignedVote};
-use crate::types::identifiers::{ControlLogId, Position};
-use crate::types::statement::QuorumCertificate;
-use crate::types::store::read_intact_blob;
 
 /// Exceeds both kinds of offense by `f` members of the largest committee.
 const MAX_STORED_COUNT: usize = 1000;
 /// Bounds the verifications and writes that faulty members can cause.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The result of the job that stores an offense: its name, unless it was not stored.
+pub(crate) struct EvidenceStored(pub Option<EvidenceId>);
+
+impl JobResult for EvidenceStored {}
+
 #[derive(Default)]
 struct PositionVotes {
     /// Each member's last unverified vote.
     votes: BTreeMap<u16, Box<SignedVote>>,
-    quorum: Option<RivalVote>,
+    quorum: Option<SiblingVote>,
 }
 
 #[derive(Default)]
@@ -34,10 +40,10 @@ pub(crate) struct Offenses {
     write_at: Duration,
 }
 
-fn compare_votes(index: u16, vote: &SignedVote, rival: &RivalVote) -> Option<Offense> {
+fn compare_votes(index: u16, vote: &SignedVote, sibling: &SiblingVote) -> Option<Offense> {
     let create_offense =
-        || Offense::DoubleVote(Box::new(DoubleVote { index, vote: *vote, rival: rival.clone() }));
-    rival.excludes_vote(index, &vote.0).then(create_offense)
+        || Offense::DoubleVote(Box::new(DoubleVote { index, vote: *vote, sibling: sibling.clone() }));
+    sibling.excludes_vote(index, &vote.0).then(create_offense)
 }
 
 impl Offenses {
@@ -51,9 +57,9 @@ impl Offenses {
     ) {
         let position = vote.0.instance.get_position();
         let PositionVotes { votes, quorum } = self.positions.entry(position).or_default();
-        let previous = votes.insert(index, Box::new(vote)).map(|previous| RivalVote::Single(*previous));
+        let previous = votes.insert(index, Box::new(vote)).map(|previous| SiblingVote::Single(*previous));
         if let Some(offense) =
-            previous.iter().chain(&*quorum).find_map(|rival| compare_votes(index, &vote, rival))
+            previous.iter().chain(&*quorum).find_map(|sibling| compare_votes(index, &vote, sibling))
         {
             self.queue_offense(context.genesis.schedule.compute_log(position), committee, offense);
         }
@@ -68,8 +74,8 @@ impl Offenses {
     ) {
         let position = quorum.statement.get_instance().get_position();
         let state = self.positions.entry(position).or_default();
-        let rival = state.quorum.insert(RivalVote::Quorum(quorum.clone()));
-        let offenses = state.votes.iter().filter_map(|(index, vote)| compare_votes(*index, vote, rival));
+        let sibling = state.quorum.insert(SiblingVote::Quorum(quorum.clone()));
+        let offenses = state.votes.iter().filter_map(|(index, vote)| compare_votes(*index, vote, sibling));
         for offense in Vec::from_iter(offenses) {
             self.queue_offense(context.genesis.schedule.compute_log(position), committee, offense);
         }
@@ -98,24 +104,25 @@ impl Offenses {
                 Offense::InvalidDealing { .. } => true,
             };
             if read_intact_blob(store, &id.to_string())?.is_some() || !is_valid() {
-                return Ok(JobResult::Done);
+                return Ok(EvidenceStored(None));
             }
             store.write_blob(&id.to_string(), &encode_value(&offense))?;
             let mut names = store.list_blobs(OFFENSE_PREFIX)?;
             names.sort_unstable();
             names.iter().rev().skip(MAX_STORED_COUNT).try_for_each(|name| store.delete_blob(name))?;
-            Ok(JobResult::EvidenceStored(id))
+            Ok(EvidenceStored(Some(id)))
         });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use pelagic_types::statement::Statement;
+    use pelagic_types::store::Store;
+
     use super::*;
-    use crate::Store;
     use crate::monitoring::list_evidence;
     use crate::test_support::{Fixture, MemoryStore, run_jobs};
-    use crate::types::statement::Statement;
 
     /// Delivers votes as `(sender, signer, branch, view)` at height 101, and writes the offenses to `store`.
     fn deliver_votes(store: &MemoryStore, votes: &[(u16, usize, u8, u32)]) {
@@ -126,7 +133,7 @@ mod tests {
             let signature = fixture.sign_statement(signer, &Statement::Vote(vote)).point;
             offenses.record_vote(&context, &fixture.genesis.committee, sender, (vote, signature));
             offenses.write_offenses(&mut context);
-            run_jobs(&mut context, store);
+            run_jobs::<()>(&mut context, store);
             context.now += WRITE_INTERVAL;
         }
     }
@@ -160,7 +167,7 @@ mod tests {
             offenses.write_offenses(&mut context);
             context.now += WRITE_INTERVAL;
         }
-        run_jobs(&mut context, &store);
+        run_jobs::<()>(&mut context, &store);
         assert_eq!(
             list_evidence(&store).unwrap(),
             [2, 1].map(|index| EvidenceId::DoubleVote { epoch: 0, index })

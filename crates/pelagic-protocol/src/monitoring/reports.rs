@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_dkg::Complaint;
+use pelagic_types::entry::{Entry, LegacyEntry};
+use pelagic_types::identifiers::CeremonyId;
+use pelagic_types::report::{CeremonyKind, CeremonyReport, Disqualification, Phase};
 
+use crate::ceremony::reconfiguration::AppliedChange;
 use crate::context::Context;
 use crate::io::Event;
-use crate::reconfiguration::AppliedChange;
-use crate::types::entry::{Entry, LegacyEntry};
-use crate::types::identifiers::CeremonyId;
-use crate::types::report::{CeremonyKind, CeremonyReport, Disqualification, Phase};
 
 const REPORTED_CEREMONY_COUNT: usize = 8;
 

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
+
 use super::Pace;
-use crate::types::identifiers::PeerId;
-use crate::types::message::Lane;
 
 struct Broadcast {
     recipients: Vec<PeerId>,
@@ -61,8 +62,9 @@ impl Broadcasts {
 mod tests {
     use std::collections::BTreeMap;
 
+    use pelagic_types::config::Config;
+
     use super::*;
-    use crate::config::Config;
 
     #[test]
     fn spreads_messages_over_time_and_keeps_their_order_per_recipient() {

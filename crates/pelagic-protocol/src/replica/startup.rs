@@ -5,21 +5,21 @@ use std::ops::RangeInclusive;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
+use pelagic_safety::Signer;
+use pelagic_safety::finality::{Blocks, Ledger};
+use pelagic_safety::migration::{convert_records, erase_legacy_keys};
+use pelagic_types::bytes::Bytes;
+use pelagic_types::evidence::CONFLICT_PREFIX;
+use pelagic_types::genesis::Genesis;
+use pelagic_types::identifiers::{ControlLogId, Height, Position};
+use pelagic_types::record::Record;
+use pelagic_types::store::{SecretStore, Store};
 
 use super::Replica;
+use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::RootContext;
-use crate::finality::{Blocks, Ledger};
 use crate::io::{Effect, StartError, Startup};
-use crate::migration::{convert_records, erase_legacy_keys};
-use crate::reconfiguration::ControlLog;
-use crate::safety::Signer;
 use crate::sync::Objects;
-use crate::types::bytes::Bytes;
-use crate::types::evidence::CONFLICT_PREFIX;
-use crate::types::genesis::Genesis;
-use crate::types::identifiers::{ControlLogId, Height, Position};
-use crate::types::record::Record;
-use crate::types::store::{SecretStore, Store};
 
 const KEY_MISMATCH: StartError = StartError::AnchorMismatch { field: "group_public_key" };
 

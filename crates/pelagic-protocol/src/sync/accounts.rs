@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use pelagic_types::identifiers::{LogPosition, PeerId};
+
 use super::download::{Download, Priority};
-use crate::types::identifiers::{LogPosition, PeerId};
 
 /// Retries go first in one of this many requests. So neither items that nobody serves, nor ever new
 /// announcements, take the whole rate.
@@ -51,10 +52,11 @@ impl Accounts {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_types::bytes::Hash;
+    use pelagic_types::message::Request;
+
     use super::*;
     use crate::test_support::Fixture;
-    use crate::types::bytes::Hash;
-    use crate::types::message::Request;
 
     #[test]
     fn retry_of_an_announced_item_precedes_a_draft_item_in_four_requests_of_five() {

@@ -5,19 +5,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_types::bytes::{Hash, encode_value};
+use pelagic_types::committee::Committee;
+use pelagic_types::entry::Entry;
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Request;
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::object::{EncodedObject, Object, ObjectId, ObjectKind, Origin};
+use pelagic_types::sharing_with_open::SharingWithOpen;
+use pelagic_types::store::Store;
+
+use super::SyncResult;
 use super::download::{Download, Priority};
 use super::downloader::Downloader;
 use crate::context::Context;
-use crate::job::{JobQueue, JobResult};
-use crate::types::bytes::{Hash, encode_value};
-use crate::types::committee::Committee;
-use crate::types::entry::Entry;
-use crate::types::identifiers::PeerId;
-use crate::types::message::Request;
-use crate::types::misbehavior::Misbehavior;
-use crate::types::object::{EncodedObject, Object, ObjectId, ObjectKind, Origin};
-use crate::types::sharing_with_open::SharingWithOpen;
-use crate::types::store::Store;
+use crate::job::JobQueue;
 
 const IDLE_LIFETIME: Duration = Duration::from_secs(20);
 
@@ -184,7 +186,7 @@ impl Objects {
         task: impl FnOnce(&dyn Store) -> io::Result<Option<Object>> + Send + 'static,
     ) {
         self.set_content(context.now, id, Content::Pending);
-        context.spawn_job(JobQueue::Storage, move |store| Ok(JobResult::ObjectLoaded(id, task(store)?)));
+        context.spawn_job(JobQueue::Storage, move |store| Ok(SyncResult::ObjectLoaded(id, task(store)?)));
     }
 
     fn set_content(&mut self, now: Duration, id: ObjectId, content: Content) {
@@ -196,10 +198,11 @@ impl Objects {
 
 #[cfg(test)]
 mod tests {
+    use pelagic_types::entry::LegacyEntry;
+    use pelagic_types::message::Message;
+
     use super::*;
     use crate::test_support::{Fixture, MemoryStore, run_jobs, take_messages};
-    use crate::types::entry::LegacyEntry;
-    use crate::types::message::Message;
 
     #[test]
     fn fetches_and_replaces_a_corrupt_blob() {
@@ -212,7 +215,7 @@ mod tests {
         let load_entry = |objects: &mut Objects, context: &mut Context| {
             objects.request_object::<Entry>(context, hash, None);
             for result in run_jobs(context, &store) {
-                let JobResult::ObjectLoaded(id, object) = result else { panic!("unexpected job result") };
+                let SyncResult::ObjectLoaded(id, object) = result else { panic!("unexpected job result") };
                 objects.handle_loaded(context.now, id, object);
             }
             objects.request_object::<Entry>(context, hash, None)

@@ -4,11 +4,12 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use pelagic_safety::RecoveryPoll;
+use pelagic_types::identifiers::{LogPosition, PeerId};
+use pelagic_types::message::{Lane, Message, PeerStatus};
+
 use crate::context::Context;
-use crate::safety::RecoveryPoll;
 use crate::timer::Timer;
-use crate::types::identifiers::{LogPosition, PeerId};
-use crate::types::message::{Lane, Message, PeerStatus};
 
 /// Polls back off, because on an overloaded cluster the repeats would crowd out the replies.
 const MAX_INTERVAL_MULTIPLE: u32 = 4;

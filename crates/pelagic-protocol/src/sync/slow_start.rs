@@ -1,12 +1,13 @@
-//! Limits the bytes in flight when the downloads of a handoff or refresh begin (B4). The brake knows nothing about a link that has been idle, and a
+//! Limits the bytes in flight when the downloads of a handoff or refresh begin (B4). The congestion controller knows nothing about a link that has been idle, and a
 //! queue reaches its signal only after about a second.
 
 use std::time::Duration;
 
+use pelagic_types::bytes::Hash;
+use pelagic_types::message::Request;
+
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::types::bytes::Hash;
-use crate::types::message::Request;
 
 /// The first window is this fraction of a ceremony's completions, so even one that never grows needs few round trips.
 const INITIAL_WINDOW_DIVISOR: usize = 16;
@@ -14,7 +15,7 @@ const INITIAL_WINDOW_DIVISOR: usize = 16;
 const DOUBLING_ROUND_TRIP_COUNT: u32 = 4;
 /// A ceremony uploads one window in this many round trips.
 const UPLOAD_ROUND_TRIP_COUNT: u32 = 2;
-/// It may always upload this many bytes per second, unless the brake leaves less.
+/// It may always upload this many bytes per second, unless the congestion controller leaves less.
 const MIN_UPLOAD_LIMIT: f64 = 32e3;
 
 #[derive(Default)]

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use pelagic_types::identifiers::PeerId;
+
 use crate::context::Context;
-use crate::types::identifiers::PeerId;
 
 /// About how many round trips a transfer needs, each of which waits in this validator's queues.
 const ROUND_TRIP_COUNT: u32 = 4;

@@ -6,12 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::{
     Certificate, FinalCertificate, TrustAnchor, compute_member_path, compute_path_root,
 };
-
-use crate::types::bytes::{Bytes, Hash, encode_value};
-use crate::types::identifiers::PeerId;
-use crate::types::identity::PublicIdentity;
-use crate::types::object::{EncodedObject, ObjectId};
-use crate::types::store::Store;
+use pelagic_types::bytes::{Bytes, Hash, encode_value};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::identity::PublicIdentity;
+use pelagic_types::object::{EncodedObject, ObjectId};
+use pelagic_types::store::Store;
 
 /// A leaf of a `committee_root` with its Merkle path. Every wire version reads this encoding, so it cannot change.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]

@@ -1,14 +1,15 @@
 //! Keeps the admitted peers equal to the members of the committees in use.
 
-use crate::reconfiguration::ControlLog;
 use std::sync::Arc;
 
+use pelagic_types::bytes::Hash;
+use pelagic_types::committee::{Committee, collect_addresses};
+
+use crate::ceremony::reconfiguration::ControlLog;
 use crate::context::RootContext;
 use crate::io::Effect;
 use crate::job::JobQueue;
 use crate::sync::Peers;
-use crate::types::bytes::Hash;
-use crate::types::committee::{Committee, collect_addresses};
 
 #[derive(Default)]
 pub(super) struct Admission {

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use pelagic_safety::finality::Ledger;
+use pelagic_types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
+use pelagic_types::message::{Lane, PeerStatus, Request};
+
+use crate::ceremony::reconfiguration::Scrubber;
 use crate::context::{Context, RootContext};
-use crate::finality::Ledger;
 use crate::io::{Effect, Event};
 use crate::replica::{ControlState, Replica};
-use crate::sync::{
-    Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery, Scrubber,
-};
+use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery};
 use crate::timer::Timer;
-use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
-use crate::types::message::{Lane, PeerStatus, Request};
 
 /// How long a recovered validator waits for a seal before it takes the committee from a certificate.
 const JUMP_DELAY: Duration = Duration::from_secs(1);

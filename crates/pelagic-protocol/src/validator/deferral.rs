@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use pelagic_types::identifiers::{ControlLogId, PeerId};
+use pelagic_types::sharing::Sharing;
+
+use crate::ceremony::reconfiguration::is_overdue;
 use crate::context::Context;
-use crate::reconfiguration::is_overdue;
 use crate::replica::Replica;
 use crate::sync::Peers;
 use crate::timer::Timer;
-use crate::types::identifiers::{ControlLogId, PeerId};
-use crate::types::sharing::Sharing;
 
 /// A member that has only restarted is restored within fewer logs.
 const MIN_UNRESTORED_LOG_COUNT: u32 = 8;

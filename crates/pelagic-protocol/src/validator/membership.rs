@@ -3,16 +3,24 @@
 use std::time::Duration;
 
 use pelagic_certificate::Certificate;
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::committee::Committee;
+use pelagic_types::record::Record;
 
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
 use crate::replica::{ControlState, Replica};
-use crate::types::bytes::{Bytes, Hash};
-use crate::types::committee::Committee;
-use crate::types::record::Record;
 
 /// The pause before a certificate is read again. A corrupt one is fetched from peers meanwhile.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The `committee_root` that the history names for `epoch`, unless its certificate is missing.
+pub(super) struct CommitteeRootRead {
+    pub epoch: u64,
+    pub committee_root: Option<Hash>,
+}
+
+impl JobResult for CommitteeRootRead {}
 
 pub(super) struct Membership {
     has_been_member: bool,
@@ -107,10 +115,10 @@ impl MembershipSearch {
                     .read_history(height, 1)?
                     .pop()
                     .and_then(|encoded| Certificate::decode(&encoded).ok());
-                Ok(certificate.map_or(JobResult::Done, |certificate| JobResult::CommitteeRootRead {
+                Ok(CommitteeRootRead {
                     epoch,
-                    committee_root: Bytes(certificate.body.committee_root),
-                }))
+                    committee_root: certificate.map(|certificate| Bytes(certificate.body.committee_root)),
+                })
             });
         }
         false

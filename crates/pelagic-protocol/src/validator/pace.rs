@@ -1,10 +1,11 @@
 //! Derives the pace of background traffic from the replica's progress.
 
+use pelagic_types::identifiers::Height;
+
 use crate::context::RootContext;
 use crate::pacing::{ChainProgress, Planner};
 use crate::replica::Replica;
 use crate::sync::Downloader;
-use crate::types::identifiers::Height;
 
 pub(super) fn describe_progress(replica: &Replica, lacks_bundles: bool) -> ChainProgress {
     let (log, ledger, blocks) = (replica.get_log(), replica.get_ledger(), replica.get_blocks());
@@ -33,6 +34,6 @@ pub(super) fn update_pace(
         plan.upload_limit = plan.upload_limit.min(downloader.compute_upload_limit(context));
     }
     context.get_environment_mut().pace.set_plan(plan);
-    context.update_brake();
+    context.update_pace_limit();
     context.get_environment_mut().adapt_batching(outstanding_size);
 }

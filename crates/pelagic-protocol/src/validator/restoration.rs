@@ -6,21 +6,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::dkg::Ceremonies;
-use crate::finality::Epoch;
-use crate::job::JobQueue;
-use crate::reconfiguration::{
+use pelagic_safety::finality::Epoch;
+use pelagic_types::bytes::Bytes;
+use pelagic_types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
+use pelagic_types::identity_table::IdentityTable;
+use pelagic_types::message::{Inventory, PeerStatus};
+use pelagic_types::report::{CeremonyKind, Deficit, State};
+use pelagic_types::sharing_with_open::SharingWithOpen;
+
+use crate::ceremony::dkg::Ceremonies;
+use crate::ceremony::reconfiguration::{
     ControlLog, is_registration_open, is_registration_scheduled, list_entry_candidates,
 };
+use crate::context::Context;
+use crate::job::JobQueue;
 use crate::replica::{ControlState, Replica};
 use crate::sync::Peers;
-use crate::types::bytes::Bytes;
-use crate::types::identifiers::{ControlLogId, Height, LogPosition, PeerId, Position};
-use crate::types::identity_table::IdentityTable;
-use crate::types::message::{Inventory, PeerStatus};
-use crate::types::report::{CeremonyKind, Deficit, State};
-use crate::types::sharing_with_open::SharingWithOpen;
 
 /// A validator whose journal write takes this long signs nothing that its committee can wait for.
 const JOURNAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);

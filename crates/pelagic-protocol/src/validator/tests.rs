@@ -1,9 +1,10 @@
 //! One validator without peers, which gets its certificates as downloads.
 
+use pelagic_types::identifiers::Height;
+use pelagic_types::message::{Message, PeerStatus, Request, WireCertificate};
+
 use super::*;
 use crate::test_support::{Fixture, MemoryStore, create_position};
-use crate::types::identifiers::Height;
-use crate::types::message::{Message, PeerStatus, WireCertificate};
 
 struct Harness {
     fixture: Fixture,
@@ -22,12 +23,12 @@ impl Harness {
     fn insert_page(&mut self, blocks: &[Block]) {
         let anchor = self.fixture.create_startup().anchor.unwrap();
         let certificates = blocks.iter().map(|block| self.fixture.finalize_block(block).into_inner());
-        let result = JobResult::HistoryVerified {
+        let result = crate::sync::SyncResult::HistoryVerified {
             peer: self.fixture.get_peer(1),
             request: Request::History { from_height: Height(blocks[0].height), limit: 64 },
             result: certificates.map(|certificate| certificate.verify_final(&anchor)).collect(),
         };
-        self.validator.handle_job_result(result);
+        self.validator.handle_job_result(Box::new(result));
         self.validator.flush_ledger();
     }
 

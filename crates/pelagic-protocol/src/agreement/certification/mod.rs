@@ -1,0 +1,474 @@
+//! Runs agreement at every open position: routes its messages, and steps the consensus, the signer and the collector.
+//!
+//! ```text
+//! block:      vote -> vote quorum -> partial signature -> certificate -> partial receipt -> final certificate
+//! log entry:  endorsement quorum -> vote -> vote quorum -> commit -> decision
+//! ```
+
+mod branches;
+mod pacemaker;
+mod position_state;
+mod variants;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use branches::{find_extended_candidate, find_followed_value, list_children};
+use pelagic_certificate::Certificate;
+use pelagic_safety::finality::OutcomeStatus;
+use pelagic_types::bytes::Hash;
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
+use pelagic_types::message::{AgreementMessage, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::statement::Value;
+use position_state::PositionState;
+
+use crate::agreement::collector::Collector;
+use crate::agreement::consensus::{Instance, Proposal, StableProposer, ViewId};
+use crate::agreement::overload::{compute_queueing_delay, is_overloaded};
+use crate::ceremony::reconfiguration::list_entry_candidates;
+use crate::context::Context;
+use crate::io::Event;
+use crate::replica::{Replica, VerifiedOutcome};
+use crate::timer::Timer;
+
+/// An endorsement quorum, a vote quorum and the proof of a view.
+const MAX_ATTACHED_OUTCOMES: usize = 3;
+/// How many higher heights join a retry.
+const JOINING_HEIGHT_COUNT: u64 = 2;
+/// Finality stops lagging when at most this many heights are pending, and no queue remains (C9).
+const STEADY_DEPTH: u64 = 2;
+/// It starts to lag with more than this many, which at 500 ms a round is P6's limit.
+const LAG_DEPTH: u64 = 4;
+
+#[derive(Default)]
+pub(crate) struct Certifier {
+    collector: Collector,
+    positions: BTreeMap<Position, PositionState>,
+    deferred: BTreeMap<PeerId, VecDeque<AgreementMessage>>,
+    stable_proposer: StableProposer,
+    final_height: Height,
+    /// When `final_height` last rose.
+    finalized_at: Duration,
+    is_lagging: bool,
+    /// The heights whose blocks have waited outside the pipeline for a view change.
+    delayed_heights: BTreeSet<Height>,
+    /// The final height when this process first could sign.
+    recovered_height: Option<Height>,
+    /// Certificates of long final heights, with their senders.
+    unaudited: Vec<(PeerId, Certificate)>,
+}
+
+impl Certifier {
+    pub fn get_collector(&self) -> &Collector {
+        &self.collector
+    }
+
+    /// Returns whether no height is in progress.
+    pub fn is_idle(&self) -> bool {
+        self.positions.is_empty()
+    }
+
+    pub fn take_unaudited(&mut self) -> Vec<(PeerId, Certificate)> {
+        std::mem::take(&mut self.unaudited)
+    }
+
+    /// Takes in a `message` from a member or joiner.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sender: PeerId,
+        message: AgreementMessage,
+    ) -> Result<(), Misbehavior> {
+        let position = message.get_position();
+        if is_premature(replica, &message) {
+            let messages = self.deferred.entry(sender).or_default();
+            messages.truncate(context.config.limits.max_deferred_messages - 1);
+            messages.push_front(message.clone());
+        }
+        // A message above the window is handled now as well, since its certificates show what to fetch.
+        if awaits_log(replica, &message) {
+            return Ok(());
+        }
+        let epoch = if replica.is_open(position) { replica.find_epoch(position) } else { None };
+        let sender_index = epoch.and_then(|epoch| {
+            self.collector.open_position(context, position, &epoch.committee);
+            epoch.committee.find_index(&sender)
+        });
+        match message {
+            AgreementMessage::Outcome { outcome, hint, claim } => {
+                if let (None, Some(claim)) = (replica.get_certifying_epoch().own_index, claim) {
+                    // A joiner gets only final outcomes, and another collector's copy may have closed the position.
+                    self.collector.follow_leader(sender, claim);
+                } else if let (Some(index), Some(claim)) = (sender_index, claim) {
+                    self.collector.record_claim(position, index, claim);
+                }
+                if sender_index.is_none() || replica.classify_outcome(&outcome) != OutcomeStatus::Variant {
+                    return self.handle_outcome(context, replica, sender, outcome, hint);
+                }
+                if let Outcome::Certificate(WireCertificate(certificate)) = &outcome {
+                    context.report_event(Event::Variant { height: certificate.body.height });
+                }
+                self.collector.include_all_members(context, position);
+                self.positions.entry(position).or_default().variants.insert_variant(sender, outcome);
+            }
+            AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry } => {
+                Misbehavior::check_count("sources", sources.len(), MAX_SOURCE_COUNT)?;
+                if !subject.is_well_formed(context.get_committee_size()) {
+                    return Err(Misbehavior::InvalidSubject);
+                }
+                self.handle_attachments(context, replica, sender, outcomes)?;
+                self.handle_attachments(context, replica, sender, Vec::from_iter(subject.to_outcome()))?;
+                if is_retry && sender != context.own_peer {
+                    self.send_newest_outcomes(context, replica, position, sender, subject.to_outcome());
+                }
+                if let Some(index) = sender_index {
+                    self.collector.record_sources(position, index, sources);
+                    self.collector.add_signature(context, index, subject, signature);
+                }
+                return Ok(());
+            }
+            AgreementMessage::Backup { draw, ticket, .. } => {
+                let Some(index) = sender_index else { return Ok(()) };
+                self.collector.handle_backup(context, position, index, draw, ticket);
+            }
+            AgreementMessage::Deputy { height } => {
+                self.collector.record_regional_collector(sender, height, self.final_height);
+                return Ok(());
+            }
+            AgreementMessage::ViewEntry { outcomes, .. } => {
+                return self.handle_attachments(context, replica, sender, outcomes);
+            }
+            AgreementMessage::Proposal { instance, view, ticket, value, outcomes } => {
+                let Some(index) = sender_index else { return Ok(()) };
+                let proposal = Proposal::new(ViewId { instance, view }, ticket, value, &outcomes);
+                self.positions.entry(position).or_default().consensus.handle_proposal(index, proposal);
+                self.handle_attachments(context, replica, sender, outcomes)?;
+            }
+        }
+        context.trigger_timer(Timer::Agreement);
+        Ok(())
+    }
+
+    /// Takes in `outcome` if it is the first of its step.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sender: PeerId,
+        outcome: Outcome,
+        hint: Option<Box<Hint>>,
+    ) -> Result<(), Misbehavior> {
+        match (replica.classify_outcome(&outcome), outcome) {
+            (OutcomeStatus::New, outcome) => {
+                let outcome = replica.verify_outcome(context, outcome, hint.as_deref())?;
+                self.adopt_outcome(context, replica, outcome, hint, Some(sender));
+            }
+            (OutcomeStatus::Variant, outcome) => {
+                self.collector.include_all_members(context, outcome.get_position())
+            }
+            (OutcomeStatus::Historical, Outcome::Certificate(certificate)) => {
+                self.unaudited.push((sender, certificate.0))
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether an open position has needed more than one retry.
+    pub fn is_stalled(&self) -> bool {
+        self.positions.values().any(PositionState::is_stalled)
+    }
+
+    /// Sends `peer` again what its previous connection may have lost. A queue may have closed that, and a whole backlog
+    /// would then close the next one, so its higher heights rely on their retries (C10).
+    pub fn handle_reconnection(&mut self, context: &mut Context, replica: &Replica, peer: PeerId) {
+        let mut positions = Vec::from_iter(self.positions.keys().copied());
+        // Jitter within `max_round_trip` can count as an overload, but closes no connection.
+        if self.is_lagging && compute_queueing_delay(context) > context.config.max_round_trip {
+            let max_height = self.final_height + 1 + JOINING_HEIGHT_COUNT;
+            positions
+                .retain(|position| !matches!(position, Position::Height(height) if *height > max_height));
+        }
+        for position in positions {
+            self.positions.entry(position).and_modify(|state| state.forget_recipient(&peer));
+            if self.collector.repeat_announcement(context, position, peer) {
+                self.send_newest_outcomes(context, replica, position, peer, None);
+            }
+        }
+        context.trigger_timer(Timer::Agreement);
+    }
+
+    /// Makes the next pass sign the receipts again, as far as S6 and S7 allow.
+    pub fn forget_receipts(&mut self) {
+        self.positions.values_mut().for_each(PositionState::forget_receipts);
+    }
+
+    /// Forgets the positions that are final or decided, after the ledger or the control log has advanced.
+    pub fn close_positions(&mut self, context: &mut Context, replica: &mut Replica) {
+        let final_height = replica.get_ledger().get_final_height();
+        if final_height != self.final_height {
+            (self.final_height, self.finalized_at) = (final_height, context.now);
+        }
+        replica.prune_decided();
+        for (position, position_state) in
+            self.positions.extract_if(.., |position, _| !replica.is_open(*position))
+        {
+            if let Position::Height(height) = position
+                && let Some(event) = position_state.build_timing_event(height.0, context.now)
+            {
+                context.report_event(event);
+            }
+        }
+        self.collector.close_positions(context, |position| replica.is_open(*position));
+        self.collector.retain_sharings(replica.get_certifying_epoch().get_live_sharings());
+        [Timer::Collection, Timer::Agreement, Timer::Control]
+            .into_iter()
+            .for_each(|timer| context.trigger_timer(timer));
+    }
+
+    /// Takes in the messages that arrived before the control log or the window had reached their position (C14).
+    pub fn replay_deferred(&mut self, context: &mut Context, replica: &mut Replica) {
+        let final_height = replica.get_ledger().get_final_height();
+        for (sender, messages) in std::mem::take(&mut self.deferred) {
+            if context.admitted_peers.binary_search(&sender).is_err() {
+                continue;
+            }
+            let is_final = |position| matches!(position, Position::Height(height) if height <= final_height);
+            let (premature, due): (VecDeque<_>, VecDeque<_>) = messages
+                .into_iter()
+                .filter(|message| !is_final(message.get_position()))
+                .partition(|message| is_premature(replica, message));
+            self.deferred.extend((!premature.is_empty()).then_some((sender, premature)));
+            if let Err(misbehavior) = due
+                .into_iter()
+                .rev()
+                .try_for_each(|message| self.handle_message(context, replica, sender, message))
+            {
+                context.report_misbehavior(sender, misbehavior);
+            }
+        }
+    }
+
+    /// Combines the next result that is complete.
+    pub fn advance_collections(&mut self, context: &mut Context, replica: &mut Replica) {
+        if let Some((outcome, hint)) = self.collector.poll_outcome(context, replica) {
+            self.adopt_outcome(context, replica, outcome, hint, None);
+            context.trigger_timer(Timer::Collection);
+        }
+    }
+
+    /// Votes and signs along the branch that this validator follows, and at the head of the control log.
+    pub fn advance_agreement(&mut self, context: &mut Context, replica: &mut Replica) {
+        if !replica.get_signer().can_sign_at(Position::Height(replica.get_ledger().get_final_height() + 1)) {
+            return;
+        }
+        self.advance_heights(context, replica);
+        self.advance_log_head(context, replica);
+    }
+
+    /// Applies C9.
+    fn advance_heights(&mut self, context: &mut Context, replica: &mut Replica) {
+        let final_height = replica.get_ledger().get_final_height();
+        let max_pending_count = if self.is_lagging { STEADY_DEPTH } else { LAG_DEPTH };
+        let has_backlog = replica.get_blocks().has_branch(final_height + 1, max_pending_count + 1);
+        // A long route counts as a queue in a lag (C10), and must not prolong it.
+        context.set_lagging(has_backlog);
+        self.is_lagging = has_backlog || self.is_lagging && is_overloaded(context);
+        context.set_lagging(self.is_lagging);
+        let overtaken_heights = self.list_overtaken_heights(replica);
+        let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
+        let pipeline_depth =
+            if is_first_height && self.is_lagging { 1 } else { context.config.pipeline_depth };
+        let mut parent = replica.get_ledger().find_certified_value(final_height);
+        let (mut is_parent_signable, mut has_switched_branch, mut is_joint_retry) = (true, false, false);
+        let mut has_failed_ancestor = false;
+        // The blocks of one height on the other branches of forks that have no quorum.
+        let mut siblings = Vec::new();
+        self.delayed_heights.retain(|height| *height > final_height);
+        for depth in 1..=context.config.limits.window_size {
+            let height = final_height + depth;
+            let certified = replica.get_ledger().find_certified_value(height);
+            let parent_hash = match parent.map(|parent| parent.hash).or(certified.map(|value| value.parent)) {
+                _ if height.0 == replica.get_schedule().first_height => Hash::ZERO,
+                Some(hash) => hash,
+                None => continue,
+            };
+            let id = InstanceId::Block { height, parent: parent_hash };
+            let mut candidates = Vec::new();
+            if depth <= pipeline_depth && height > replica.get_ledger().get_highest_final_height() {
+                candidates = replica.get_blocks().list_candidates(id, parent.map(|parent| parent.round));
+            }
+            siblings = match certified.is_none() && !candidates.is_empty() {
+                true => list_children(replica, height, &siblings),
+                false => Vec::new(),
+            };
+            let extended_candidate = find_extended_candidate(context, replica, height, &candidates);
+            if let Some(committee) = &find_active_committee(replica, &id, &candidates) {
+                let instance = Instance {
+                    id,
+                    committee,
+                    candidates: candidates.clone(),
+                    is_parent_signable,
+                    has_failed_ancestor,
+                    is_vote_late: has_switched_branch || self.delayed_heights.contains(&height),
+                };
+                let (state, collector) =
+                    (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
+                state.open_position(context, collector, &instance, self.is_lagging);
+                state.run_consensus(context, replica, collector, &instance, &mut self.stable_proposer);
+                let has_expired = depth == 1 && state.poll_retry(context, replica, self.finalized_at);
+                if state.poll_overtaken(context, overtaken_heights.contains(&height)) || is_joint_retry {
+                    state.restore_targets(context, replica, collector, &instance);
+                }
+                let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
+                state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
+                is_joint_retry |= has_expired && !is_overloaded(context);
+            }
+            parent = certified.or_else(|| find_followed_value(replica, &id, extended_candidate));
+            has_switched_branch = candidates.first().is_some_and(|first| Some(*first) != parent);
+            let state = replica.get_signer().get_state(&id);
+            if certified.is_none() && state.iterate_quorum_values().next().is_none() {
+                siblings.extend(candidates.into_iter().filter(|value| Some(*value) != parent));
+            }
+            has_failed_ancestor =
+                certified.is_none() && (has_failed_ancestor || state.rules.get_view() > View(1));
+            // Each further `pipeline_depth` heights of a burst of forks would otherwise add `vote_timeout` again.
+            let delayed_height = height + context.config.pipeline_depth;
+            if state.rules.get_view() > View(0)
+                && !replica.get_blocks().get_blocks(delayed_height).is_empty()
+                && !is_overloaded(context)
+            {
+                self.delayed_heights.insert(delayed_height);
+            }
+            is_parent_signable = certified.is_some()
+                || is_parent_signable
+                    && state.get_current_quorum().is_some()
+                    && state.rules.get_extensible_value() == parent;
+        }
+    }
+
+    /// Returns the open heights that have completed fewer steps than a higher one.
+    fn list_overtaken_heights(&self, replica: &Replica) -> Vec<Height> {
+        let (mut overtaken, mut max_step_count) = (Vec::new(), 0);
+        for (position, state) in self.positions.iter().rev() {
+            let Position::Height(height) = *position else { continue };
+            let step_count = replica.count_completed_steps(height, state.get_instance());
+            if step_count < max_step_count || height < replica.get_ledger().get_highest_final_height() {
+                overtaken.push(height);
+            }
+            max_step_count = max_step_count.max(step_count);
+        }
+        overtaken
+    }
+
+    /// Log entries run concurrently with heights, so they have no incumbent, and their retries wait for no height.
+    fn advance_log_head(&mut self, context: &mut Context, replica: &mut Replica) {
+        let (id, next_height) =
+            (InstanceId::Entry(replica.get_log().get_head()), replica.get_ledger().get_final_height() + 1);
+        let candidates = list_entry_candidates(
+            replica.get_log(),
+            replica.get_schedule(),
+            next_height,
+            replica.is_carry_over_deferred,
+        );
+        let Some(committee) = &find_active_committee(replica, &id, &candidates) else { return };
+        let instance = Instance {
+            id,
+            committee,
+            candidates,
+            is_parent_signable: true,
+            has_failed_ancestor: false,
+            is_vote_late: false,
+        };
+        let (state, collector) = (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
+        state.open_position(context, collector, &instance, false);
+        state.run_consensus(context, replica, collector, &instance, &mut StableProposer::default());
+        let has_expired = state.poll_retry(context, replica, Duration::ZERO);
+        state.send_signatures(context, replica, collector, &instance, &[], has_expired);
+    }
+
+    fn handle_attachments(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        sender: PeerId,
+        outcomes: Vec<Outcome>,
+    ) -> Result<(), Misbehavior> {
+        Misbehavior::check_count("outcomes", outcomes.len(), MAX_ATTACHED_OUTCOMES)?;
+        outcomes
+            .into_iter()
+            .try_for_each(|outcome| self.handle_outcome(context, replica, sender, outcome, None))
+    }
+
+    /// Sends `peer` this validator's newest outcomes at `position`, except the one that it is `known` to have (C4).
+    fn send_newest_outcomes(
+        &self,
+        context: &mut Context,
+        replica: &Replica,
+        position: Position,
+        peer: PeerId,
+        known: Option<Outcome>,
+    ) {
+        let instance = self.positions.get(&position).and_then(PositionState::get_instance);
+        for outcome in replica.list_newest_outcomes(position, instance) {
+            if Some(&outcome) != known.as_ref() {
+                context.send_message([peer], outcome);
+            }
+        }
+    }
+
+    /// Applies the first result of a step, from `sender` or from this validator's collector, and passes it on (C3).
+    fn adopt_outcome(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        outcome: VerifiedOutcome,
+        hint: Option<Box<Hint>>,
+        sender: Option<PeerId>,
+    ) {
+        let message = outcome.to_outcome();
+        let position = message.get_position();
+        self.collector.broadcast_outcome(context, message, hint);
+        self.collector.record_outcome(position);
+        replica.apply_outcome(outcome, sender);
+        context.trigger_timer(Timer::Agreement);
+        if !replica.is_open(position) {
+            context.trigger_timer(Timer::Control);
+        }
+    }
+}
+
+/// Returns whether only a longer control log can verify `message`.
+fn awaits_log(replica: &Replica, message: &AgreementMessage) -> bool {
+    replica.is_ahead(message.get_position())
+        && !matches!(message, AgreementMessage::Outcome { outcome: Outcome::Certificate(_), .. })
+}
+
+/// Returns whether the control log or the window has yet to reach the position of `message`.
+fn is_premature(replica: &Replica, message: &AgreementMessage) -> bool {
+    let ledger = replica.get_ledger();
+    let is_above_window = |height| height > ledger.get_final_height() && !ledger.is_in_window(height);
+    awaits_log(replica, message)
+        || matches!(message.get_position(), Position::Height(height) if is_above_window(height))
+}
+
+/// Returns the committee of `instance`, if this validator signs as its member and the instance has a value waiting.
+fn find_active_committee(
+    replica: &Replica,
+    instance: &InstanceId,
+    candidates: &[Value],
+) -> Option<Arc<Committee>> {
+    let (position, state) = (instance.get_position(), replica.get_signer().get_state(instance));
+    let is_waiting = !candidates.is_empty()
+        || state.timeout_quorum.is_some()
+        || state.highest_quorum.is_some()
+        || state.rules.get_vote().is_some()
+        || replica.find_certified(position).is_some();
+    let epoch = replica.find_epoch(position)?;
+    let is_signer = epoch.own_index.is_some() && replica.get_signer().can_sign_at(position);
+    (is_waiting && is_signer && replica.is_open(position)).then(|| epoch.committee.clone())
+}

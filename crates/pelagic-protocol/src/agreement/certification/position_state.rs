@@ -1,0 +1,341 @@
+//! This validator as a signer at one position (C2).
+//!
+//! Each pass derives the signatures of the newest step, and sends each to the targets that have not been sent it.
+//! That one rule covers a new step, view, branch, sharing, backup or leader, a reconnection, a retry and a restart.
+
+use std::time::Duration;
+
+use pelagic_safety::finality::Epoch;
+use pelagic_safety::{Delivery, SigningRequest};
+use pelagic_types::bytes::Hash;
+use pelagic_types::identifiers::{InstanceId, PeerId, Position, View};
+use pelagic_types::message::AgreementMessage;
+use pelagic_types::statement::{Value, Vote};
+
+use super::pacemaker::Pacemaker;
+use super::variants::Variants;
+use crate::agreement::collector::Collector;
+use crate::agreement::consensus::{Consensus, Instance, StableProposer};
+use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::context::Context;
+use crate::io::Event;
+use crate::replica::{Replica, VerifiedOutcome};
+use crate::timer::Timer;
+
+#[derive(Default)]
+pub(super) struct PositionState {
+    pub consensus: Consensus,
+    pub variants: Variants,
+    /// The instance on the branch that this validator follows.
+    instance: Option<InstanceId>,
+    /// The values whose timeout is due in the current view.
+    timeout_values: Vec<Value>,
+    pacemaker: Pacemaker,
+    /// Since when a higher height has completed more steps.
+    overtaken_at: Option<Duration>,
+    /// Whether fewer targets might not suffice, even in a backlog.
+    needs_all_targets: bool,
+    /// The current signatures, and who has been sent each.
+    sent: Vec<(SigningRequest, Vec<PeerId>)>,
+    /// When this validator first signed a vote, the certificate and the receipt.
+    step_times: [Option<Duration>; 3],
+}
+
+/// Returns the sharings under which to sign, newest first. The first final height under a refreshed sharing erases the
+/// old one, so that waits until its receivers have their shares, unless there is nothing else to sign with (K7).
+fn list_signing_sharings(epoch: &Epoch, replica: &Replica, pacemaker: &Pacemaker) -> Vec<Hash> {
+    let keys = replica.get_signer().get_keys();
+    let mut held = epoch.get_live_sharings().iter().copied().filter(|root| keys.has_share(root));
+    let (oldest, newest) = (held.next(), held.next_back());
+    if newest.is_some() && newest == replica.exclusive_sharing && pacemaker.get_attempt() == 0 {
+        Vec::from_iter(newest)
+    } else if epoch.is_refreshed_sharing_enabled || pacemaker.is_stalled() {
+        newest.into_iter().chain(oldest).collect()
+    } else {
+        Vec::from_iter(oldest)
+    }
+}
+
+fn broadcast_newest_outcomes(context: &mut Context, replica: &Replica, instance: &Instance<'_>) {
+    for outcome in replica.list_newest_outcomes(instance.id.get_position(), Some(instance.id)) {
+        context.send_message(instance.committee.iterate_peers(), outcome);
+    }
+}
+
+impl PositionState {
+    pub fn get_instance(&self) -> Option<InstanceId> {
+        self.instance
+    }
+
+    pub fn forget_recipient(&mut self, peer: &PeerId) {
+        self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|other| other != peer));
+    }
+
+    pub fn forget_receipts(&mut self) {
+        self.sent.retain(|(request, _)| !matches!(request, SigningRequest::Receipt { .. }));
+    }
+
+    /// Returns the durations of the steps of `height`, which has just become final.
+    pub fn build_timing_event(&self, height: u64, now: Duration) -> Option<Event> {
+        let [voted_at, signed_at, stored_at] = self.step_times;
+        let (voted_at, signed_at, stored_at) = (voted_at?, signed_at?, stored_at.unwrap_or(now));
+        Some(Event::HeightFinal {
+            height,
+            vote_step: signed_at.checked_sub(voted_at)?,
+            sign_step: stored_at.checked_sub(signed_at)?,
+            store_step: now - stored_at,
+        })
+    }
+
+    /// Follows `instance`. A position in a backlog has fewer targets (C9).
+    pub fn open_position(
+        &mut self,
+        context: &mut Context,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+        is_in_backlog: bool,
+    ) {
+        let position = instance.id.get_position();
+        self.instance = Some(instance.id);
+        collector.open_position(context, position, instance.committee);
+        self.pacemaker.start_timer(context.now);
+        if is_in_backlog && !self.needs_all_targets {
+            collector.set_reduced(context, position, true);
+        }
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.pacemaker.is_stalled()
+    }
+
+    /// Returns whether the retry timer has expired.
+    pub fn poll_retry(&mut self, context: &mut Context, replica: &Replica, finalized_at: Duration) -> bool {
+        let Some(instance) = self.instance else { return false };
+        let step_count = match replica.find_certified(instance.get_position()) {
+            Some(_) => 2,
+            None => replica.get_signer().get_state(&instance).iterate_quorum_values().next().is_some().into(),
+        };
+        self.pacemaker.poll_expiry(context, finalized_at, step_count)
+    }
+
+    /// Returns whether the position `is_overtaken`, and has been for a round trip with its queueing delay. Heights
+    /// have different collectors, so unequal queues alone reorder them.
+    pub fn poll_overtaken(&mut self, context: &mut Context, is_overtaken: bool) -> bool {
+        self.overtaken_at = is_overtaken.then(|| self.overtaken_at.unwrap_or(context.now));
+        let delay = context.config.max_round_trip;
+        self.overtaken_at.is_some_and(|start| poll_scaled_delay(context, Timer::Agreement, start, delay))
+    }
+
+    /// Undoes the reduction of the targets and sources. A member that becomes a target broadcasts what it has not (C3).
+    pub fn restore_targets(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+    ) {
+        collector.include_all_members(context, instance.id.get_position());
+        if collector.set_reduced(context, instance.id.get_position(), false) {
+            broadcast_newest_outcomes(context, replica, instance);
+        }
+        self.needs_all_targets = true;
+    }
+
+    /// Sends the signatures of the newest step to the targets that lack them (C2), or to all again in a retry (C7).
+    /// `siblings` are the blocks of this height on other branches, whose timeouts are due with any of `instance` (V2).
+    pub fn send_signatures(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+        siblings: &[Value],
+        is_retry: bool,
+    ) {
+        let position = instance.id.get_position();
+        let certificate = replica.find_certified(position).cloned().map(VerifiedOutcome::Certificate);
+        // Without a fork, a view that expires under overload indicates a queue, which more targets would lengthen.
+        let is_queued = || instance.candidates.len() == 1 && is_overloaded(context);
+        if is_retry || !self.timeout_values.is_empty() && !is_queued() {
+            self.restore_targets(context, replica, collector, instance);
+        }
+        let random_peers =
+            if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };
+
+        let targets = collector.list_targets(context, position, instance.committee);
+        let mut targets: Vec<PeerId> =
+            targets.into_iter().map(|index| instance.committee.get_peer(index)).collect();
+        let state = replica.get_signer().get_state(&instance.id);
+        let first = certificate.or_else(|| state.get_current_quorum().cloned().map(VerifiedOutcome::Quorum));
+        let variants =
+            first.as_ref().map(|first| self.variants.verify_variants(context, replica, first, &targets));
+        targets.extend(random_peers);
+        let mut requests = Vec::new();
+        if let Some(first) = first {
+            let variants = variants.into_iter().flatten().map(|(target, variant)| (variant, vec![target]));
+            for (outcome, recipients) in [(first, targets)].into_iter().chain(variants) {
+                let outcome_requests = self.list_requests(replica, position, &outcome).into_iter();
+                requests.extend(outcome_requests.map(|request| (request, recipients.clone())));
+            }
+        } else {
+            let (instance, view) = (instance.id, state.rules.get_view());
+            let vote = state
+                .rules
+                .get_current_vote()
+                .map(|value| SigningRequest::Vote(Vote { instance, view, value }));
+            // Versions 0.1 and 0.2 left view 0 without a proof, so other members may still be in it.
+            let first_view = if state.timeout_quorum.is_some() { view.0 } else { 0 };
+            let timeout = (first_view..=view.0).map(View).flat_map(|view| {
+                self.timeout_values.iter().map(move |&value| SigningRequest::Timeout {
+                    instance,
+                    view,
+                    value,
+                })
+            });
+            // Members on different branches would otherwise meet at one height per round trip.
+            let sibling_timeouts = siblings.iter().filter_map(|&value| match position {
+                Position::Height(height) if !self.timeout_values.is_empty() => {
+                    let instance = InstanceId::Block { height, parent: value.parent };
+                    Some(SigningRequest::Timeout { instance, view: View(0), value })
+                }
+                _ => None,
+            });
+            let signatures = vote.into_iter().chain(timeout).chain(sibling_timeouts);
+            requests.extend(signatures.map(|request| (request, targets.clone())));
+        }
+        self.send_requests(context, replica, collector, requests, position, is_retry);
+    }
+
+    /// Applies the view rules to `instance`, unless its position is certified.
+    pub fn run_consensus(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+        stable_proposer: &mut StableProposer,
+    ) {
+        let (id, committee, position) = (instance.id, instance.committee, instance.id.get_position());
+        if replica.find_certified(position).is_some() {
+            return;
+        }
+        let output =
+            self.consensus.advance_instance(context, replica.get_signer_mut(), instance, stable_proposer);
+        let view = replica.get_signer().get_state(&id).rules.get_view();
+        // Without a fork, a vote was probably lost, and timeouts alone would start a needless view.
+        if self.timeout_values.is_empty()
+            && !output.timeout_values.is_empty()
+            && instance.candidates.len() == 1
+        {
+            self.sent.clear();
+        }
+        self.timeout_values = output.timeout_values;
+        if let Some(index) = output.proposer {
+            collector.set_proposer(context, position, index);
+        }
+        if let Some((ticket, value)) = output.proposal {
+            let outcomes = replica.list_newest_outcomes(position, self.instance);
+            let message = AgreementMessage::Proposal { instance: id, view, ticket, value, outcomes };
+            context.send_message(committee.iterate_peers(), message);
+        }
+        let targets = collector.list_targets(context, position, committee);
+        let recipients = self.consensus.take_uninformed(&targets, replica.get_signer().get_state(&id));
+        if !recipients.is_empty() {
+            let outcomes = replica.list_newest_outcomes(position, self.instance);
+            let message = AgreementMessage::ViewEntry { instance: id, view, outcomes };
+            context.send_message(recipients.into_iter().map(|index| committee.get_peer(index)), message);
+        }
+    }
+
+    /// Starts over with the targets, which answer with their variants, and may make this validator a backup.
+    /// Returns the further recipients of the retry.
+    fn start_retry(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        collector: &mut Collector,
+        instance: &Instance<'_>,
+    ) -> Vec<PeerId> {
+        self.pacemaker.join_retry();
+        (self.sent, self.variants) = Default::default();
+        let (position, attempt) = (instance.id.get_position(), self.pacemaker.get_attempt());
+        context.report_event(Event::Retried { attempt });
+        if self.pacemaker.is_stalled() {
+            collector.clear_quarantine();
+        } else if is_overloaded(context) {
+            // The others' tickets suffice if this member errs, so finality need not lag.
+            return Vec::new();
+        }
+        if collector
+            .start_attempt(context, position, attempt, |claim| replica.get_signer().create_ticket(claim))
+        {
+            broadcast_newest_outcomes(context, replica, instance);
+        }
+        context.sample_peers(instance.committee.iterate_peers(), context.config.retry_fan_out)
+    }
+
+    /// Returns the signatures that follow from a vote quorum or certificate.
+    fn list_requests(
+        &self,
+        replica: &Replica,
+        position: Position,
+        outcome: &VerifiedOutcome,
+    ) -> Vec<SigningRequest> {
+        let Some(epoch) = replica.find_epoch(position) else { return Vec::new() };
+        let sharings = list_signing_sharings(epoch, replica, &self.pacemaker).into_iter();
+        match (outcome, position) {
+            (VerifiedOutcome::Quorum(quorum), Position::Entry(_)) => {
+                vec![SigningRequest::Commit(quorum.clone())]
+            }
+            (VerifiedOutcome::Quorum(quorum), Position::Height(_)) => sharings
+                .map(|sharing| SigningRequest::Certificate { quorum: quorum.clone(), sharing })
+                .collect(),
+            (VerifiedOutcome::Certificate(certificate), _) => sharings
+                .map(|sharing| SigningRequest::Receipt { certificate: certificate.clone(), sharing })
+                .collect(),
+        }
+    }
+
+    /// Signs each distinct request once, for those of its recipients that lack it.
+    fn send_requests(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        collector: &Collector,
+        mut requests: Vec<(SigningRequest, Vec<PeerId>)>,
+        position: Position,
+        is_retry: bool,
+    ) {
+        let mut previous = std::mem::take(&mut self.sent);
+        while !requests.is_empty() {
+            let request = requests[0].0.clone();
+            let take_recipients = |list: &mut Vec<(SigningRequest, Vec<PeerId>)>| -> Vec<PeerId> {
+                list.extract_if(.., |(other, _)| *other == request).flat_map(|(_, peers)| peers).collect()
+            };
+            let (mut covered, mut recipients) = (take_recipients(&mut previous), Vec::new());
+            for peer in take_recipients(&mut requests) {
+                recipients.extend((!covered.contains(&peer) && !recipients.contains(&peer)).then_some(peer));
+            }
+            let step = match request {
+                SigningRequest::Certificate { .. } => 1,
+                SigningRequest::Receipt { .. } => 2,
+                _ => 0,
+            };
+            if !recipients.is_empty() {
+                // The subjects of the later steps contain their outcome.
+                let outcomes = if step == 0 {
+                    replica.list_newest_outcomes(position, self.instance)
+                } else {
+                    Vec::new()
+                };
+                let sources = collector.list_sources(context, position);
+                let delivery = Delivery { recipients: recipients.clone(), outcomes, sources, is_retry };
+                if replica.request_signature(context, &request, delivery) {
+                    covered.extend(recipients);
+                    self.step_times[step].get_or_insert(context.now);
+                }
+            }
+            self.sent.push((request, covered));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! How agreement reacts to queues (C10). Each of its timeouts causes further messages, so they all
+//! grow with the queueing delay.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::timer::Timer;
+
+/// The highest multiple of its configured value that a delay reaches.
+const MAX_FACTOR: f64 = 16.0;
+
+/// A validator that starts behind a standing queue takes that for part of each route. So while finality lags, no route
+/// counts as longer than `max_round_trip`.
+fn compute_quorum_delay(context: &Context) -> Duration {
+    context.compute_quorum_delay(if context.is_lagging() {
+        context.config.max_round_trip
+    } else {
+        Duration::MAX
+    })
+}
+
+/// A view change may need every correct member, so within P6's limit no single member's queue delays one.
+pub(crate) fn compute_queueing_delay(context: &Context) -> Duration {
+    let own_delay = if context.is_lagging() { context.compute_shared_delay() } else { Duration::ZERO };
+    compute_quorum_delay(context).max(own_delay)
+}
+
+/// Returns whether additional messages would lengthen a queue, of this validator or of one that the quorum needs.
+pub(crate) fn is_overloaded(context: &Context) -> bool {
+    let max_round_trip = context.config.max_round_trip;
+    context.compute_shared_delay() > max_round_trip / 5 || compute_quorum_delay(context) > max_round_trip / 2
+}
+
+/// Returns whether `delay` has passed since `start`, and otherwise sets `timer`. `delay` is scaled as if the queueing
+/// delay were part of `max_round_trip`.
+pub(crate) fn poll_scaled_delay(
+    context: &mut Context,
+    timer: Timer,
+    start: Duration,
+    delay: Duration,
+) -> bool {
+    if !context.poll_deadline(timer, start + delay) {
+        return false;
+    }
+    let max_round_trip = context.config.max_round_trip;
+    let factor = (1.0 + compute_queueing_delay(context).div_duration_f64(max_round_trip)).min(MAX_FACTOR);
+    // The queue may drain before the scaled deadline.
+    context.poll_deadline(timer, (start + delay.mul_f64(factor)).min(context.now + max_round_trip / 5))
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_types::identifiers::PeerId;
+
+    use super::*;
+    use crate::test_support::Fixture;
+
+    #[test]
+    fn queue_extends_a_delay_up_to_a_limit_if_it_delays_the_quorum_or_finality_lags() {
+        let (fixture, peers) = (Fixture::new(61), Vec::from_iter((0..60).map(|byte| PeerId([byte; 32]))));
+        let list_samples = |count: usize, round_trip_ms| {
+            Vec::from_iter(peers[..count].iter().map(|peer| (*peer, Duration::from_millis(round_trip_ms))))
+        };
+        for (queueing_ms, slow_count, is_lagging, expected_ms) in
+            [(500, 20, false, 400), (500, 20, true, 1200), (500, 40, false, 1200), (9000, 40, true, 6400)]
+        {
+            let (mut context, start) = (fixture.create_context(0), Duration::from_secs(3));
+            context.set_lagging(is_lagging);
+            context.set_admitted_peers(peers.clone().into());
+            context.record_round_trips(&list_samples(peers.len(), 0));
+            let expiry_ms = (0..).step_by(50).find(|elapsed_ms| {
+                context.now = start + Duration::from_millis(*elapsed_ms);
+                context.record_round_trips(&list_samples(slow_count, queueing_ms));
+                poll_scaled_delay(&mut context, Timer::Agreement, start, Duration::from_millis(400))
+            });
+            assert_eq!(expiry_ms, Some(expected_ms));
+        }
+    }
+
+    #[test]
+    fn queue_that_precedes_the_first_sample_is_an_overload_while_finality_lags() {
+        let fixture = Fixture::new(4);
+        for (round_trip_ms, is_lagging, expected_ms) in [(550, true, 300), (550, false, 0), (250, true, 0)] {
+            let mut context = fixture.create_context(0);
+            context.set_lagging(is_lagging);
+            let samples =
+                [1, 2, 3].map(|index| (fixture.get_peer(index), Duration::from_millis(round_trip_ms)));
+            (0..2).for_each(|_| context.record_round_trips(&samples));
+            assert_eq!(compute_queueing_delay(&context).as_millis(), expected_ms);
+            assert_eq!(is_overloaded(&context), expected_ms > 0);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Obtains the dealings and completions that a pass requires, each at the expense of the peer that named it (R4).
+
+use std::sync::Arc;
+
+use pelagic_dkg::{Complaint, Dealing};
+use pelagic_safety::{CheckedCompletion, Exemption};
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::completion::CeremonyParameters;
+use pelagic_types::entry::CompleteDealing;
+use pelagic_types::message::Request;
+
+use super::item_store::{ItemStatus, ItemStore};
+use super::verifier::{Proofs, Verifier};
+use crate::ceremony::reconfiguration::Preparation;
+use crate::context::Context;
+use crate::sync::{Download, Downloader, Priority, Progress};
+
+/// The complete dealings and the accused dealings that a draft names.
+pub(super) struct Evidence {
+    pub complete: Vec<CheckedCompletion>,
+    pub accused: Vec<(Arc<Dealing>, Complaint)>,
+}
+
+pub(super) struct Board {
+    pub items: ItemStore,
+    verifier: Verifier,
+    /// What this pass has required for the own selection.
+    selected: Vec<CompleteDealing>,
+    /// What it has required for drafts. That goes first, so that a slow member verifies only what it will endorse.
+    required: Vec<(CompleteDealing, Proofs)>,
+    accused_dealings: Vec<Hash>,
+}
+
+fn list_requests(named: &CompleteDealing) -> [(u16, Request); 2] {
+    [Request::Dealing(named.dealing_hash), Request::Completion(named.completion_hash)]
+        .map(|request| (named.dealer, request))
+}
+
+impl Board {
+    pub fn new(parameters: Arc<CeremonyParameters>, exemption: Exemption) -> Self {
+        Self {
+            items: ItemStore::new(parameters),
+            verifier: Verifier::new(exemption),
+            selected: Vec::new(),
+            required: Vec::new(),
+            accused_dealings: Vec::new(),
+        }
+    }
+
+    pub fn handle_verified_dealings(&mut self, verdicts: Vec<(Hash, Option<Arc<Dealing>>)>) {
+        self.verifier.finish_job();
+        verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_dealing(hash, verdict));
+    }
+
+    pub fn handle_verified_completions(&mut self, verdicts: Vec<(Hash, Option<CheckedCompletion>)>) {
+        self.verifier.finish_job();
+        verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_completion(hash, verdict));
+    }
+
+    /// K2: downloads every announced dealing.
+    pub fn require_dealings(&self, context: &Context, downloader: &mut Downloader) {
+        for (dealer, announcement) in self.items.iterate_announcements() {
+            if let Some(hash) = announcement.dealing {
+                self.require_from_dealer(context, downloader, dealer, Request::Dealing(hash));
+            }
+        }
+    }
+
+    /// Downloads and verifies the items that their dealer has announced as `named`. Returns whether they have failed.
+    pub fn require_announced(
+        &mut self,
+        context: &Context,
+        downloader: &mut Downloader,
+        named: CompleteDealing,
+    ) -> bool {
+        if self.items.find_complete(&named).is_some() {
+            return false;
+        }
+        if self.items.is_name_invalid(&named) {
+            return true;
+        }
+        self.selected.push(named);
+        list_requests(&named)
+            .map(|(dealer, request)| self.require_from_dealer(context, downloader, dealer, request))
+            != [Progress::Pending; 2]
+    }
+
+    /// R2: verifies the proofs of `names` that this validator has skipped, and then those of the possible replacements.
+    pub fn require_all_proofs(&mut self, names: &[CompleteDealing]) -> Preparation<()> {
+        let announced = self
+            .items
+            .iterate_announcements()
+            .filter_map(|(dealer, _)| self.items.find_announced_name(dealer));
+        self.required.extend(names.iter().copied().chain(announced).map(|named| (named, Proofs::All)));
+        if names.iter().any(|named| self.items.find_complete(named).is_none()) {
+            return Preparation::Invalid;
+        }
+        match names
+            .iter()
+            .filter_map(|named| self.items.find_complete(named))
+            .all(CheckedCompletion::is_proof_verified)
+        {
+            true => Preparation::Ready(()),
+            false => Preparation::Waiting,
+        }
+    }
+
+    /// R4: downloads and verifies what a draft of the member `proposer` names. The first invalid item ends the draft.
+    pub fn require_evidence(
+        &mut self,
+        context: &Context,
+        downloader: &mut Downloader,
+        names: &[CompleteDealing],
+        complaints: &[Complaint],
+        proposer: Option<u16>,
+    ) -> Preparation<Evidence> {
+        let accused = complaints.iter().map(|complaint| (complaint.dealer, Bytes(complaint.dealing_hash)));
+        if names.iter().any(|named| self.items.is_name_invalid(named))
+            || accused.clone().any(|(dealer, hash)| self.items.is_dealing_invalid(dealer, &hash))
+        {
+            return Preparation::Invalid;
+        }
+        self.required.extend(names.iter().map(|named| (*named, Proofs::Assigned)));
+        self.accused_dealings.extend(accused.clone().map(|(_, hash)| hash));
+        // Each proposer of the same items is asked for other ones first.
+        let (lower, higher) = names.split_at(usize::from(proposer.unwrap_or(0)) % names.len().max(1));
+        let requests = higher.iter().chain(lower).flat_map(list_requests);
+        let requests = requests.chain(accused.map(|(dealer, hash)| (dealer, Request::Dealing(hash))));
+        self.require_named_items(context, downloader, requests, proposer);
+        self.find_evidence(names, complaints).map_or(Preparation::Waiting, Preparation::Ready)
+    }
+
+    /// Starts the verification of what this pass has required, and evicts the rest.
+    pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
+        self.required.extend(self.selected.drain(..).map(|named| (named, Proofs::Assigned)));
+        self.verifier.verify_items(context, downloader, &self.items, &self.required);
+        let hashes =
+            self.required.drain(..).flat_map(|(named, _)| [named.dealing_hash, named.completion_hash]);
+        self.items.evict_unused(hashes.chain(self.accused_dealings.drain(..)));
+    }
+
+    /// Charges each item to its dealer if that has announced it and serves it, and otherwise to `proposer`, for whom at
+    /// most `max_unverified_items` are being downloaded or await their verdict.
+    fn require_named_items(
+        &self,
+        context: &Context,
+        downloader: &mut Downloader,
+        requests: impl Iterator<Item = (u16, Request)>,
+        proposer: Option<u16>,
+    ) {
+        let sponsor = proposer.map(|index| self.items.get_parameters().dealers.get_peer(index));
+        let mut credit = context.config.limits.max_unverified_items;
+        for (dealer, request) in requests {
+            let (status, announcement) =
+                (self.items.get_status(&request), self.items.get_announcement(dealer));
+            let announced = [
+                announcement.dealing.map(Request::Dealing),
+                announcement.completion.map(Request::Completion),
+            ];
+            let is_charged_to_dealer = announced.contains(&Some(request))
+                && self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending;
+            if status != ItemStatus::Verified && !is_charged_to_dealer && credit > 0 {
+                credit -= 1;
+                if status == ItemStatus::Missing {
+                    downloader.require_item(Download {
+                        sponsor,
+                        is_draft_item: true,
+                        ..Download::new(context, request, Priority::Ceremony, sponsor)
+                    });
+                }
+            }
+        }
+    }
+
+    fn require_from_dealer(
+        &self,
+        context: &Context,
+        downloader: &mut Downloader,
+        dealer: u16,
+        request: Request,
+    ) -> Progress {
+        if self.items.get_status(&request) != ItemStatus::Missing {
+            return Progress::Pending;
+        }
+        let peer = self.items.get_parameters().dealers.get_peer(dealer);
+        let mut download = Download::from_announcement(context, request, peer);
+        if let (Request::Completion(_), Some(size)) =
+            (request, self.items.get_announcement(dealer).completion_size)
+        {
+            download.size = download.size.min(size as usize);
+        }
+        downloader.require_item(download)
+    }
+
+    fn find_evidence(&self, names: &[CompleteDealing], complaints: &[Complaint]) -> Option<Evidence> {
+        let attach_dealing = |complaint: &Complaint| {
+            Some((self.items.find_dealing(&Bytes(complaint.dealing_hash))?.clone(), complaint.clone()))
+        };
+        Some(Evidence {
+            complete: names
+                .iter()
+                .map(|named| self.items.find_complete(named).cloned())
+                .collect::<Option<_>>()?,
+            accused: complaints.iter().map(attach_dealing).collect::<Option<_>>()?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ceremony::dkg::test_ceremony::TestCeremony;
+    use crate::test_support;
+
+    fn count_requests(ceremony: &mut TestCeremony, names: &[CompleteDealing]) -> usize {
+        let requests = test_support::list_requests(&mut ceremony.context, |context, downloader| {
+            ceremony.board.require_evidence(context, downloader, names, &[], Some(3));
+        });
+        requests.len()
+    }
+
+    #[test]
+    fn limits_the_unverified_items_of_a_draft() {
+        let mut ceremony = TestCeremony::new(4);
+        ceremony.context.config.limits.max_unverified_items = 3;
+        let all = [0, 1, 2].map(|dealer| ceremony.create_items(dealer, true));
+        let names = all.each_ref().map(|items| items.name);
+        assert_eq!(count_requests(&mut ceremony, &names), 3);
+        ceremony.deliver_items(&all[0]);
+        assert_eq!(count_requests(&mut ceremony, &names), 1);
+        ceremony.run_passes(|context, downloader, board| {
+            board.require_evidence(context, downloader, &names, &[], Some(3))
+        });
+        assert_eq!(count_requests(&mut ceremony, &names), 3);
+    }
+
+    #[test]
+    fn downloads_nothing_for_a_draft_with_the_dealing_of_another_dealer() {
+        let mut ceremony = TestCeremony::new(4);
+        let [first, second] = [0, 2].map(|dealer| ceremony.create_items(dealer, true));
+        ceremony.deliver_items(&first);
+        ceremony.run_passes(|_, _, _| ());
+        let counts = [0, 1].map(|dealer| {
+            count_requests(&mut ceremony, &[CompleteDealing { dealer, ..first.name }, second.name])
+        });
+        assert_eq!(counts, [2, 0]);
+    }
+}

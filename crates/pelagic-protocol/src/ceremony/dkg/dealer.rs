@@ -1,0 +1,274 @@
+//! This validator as a dealer: deals, gathers acknowledgements, and completes its dealing (K2, K4).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_dkg::Dealing;
+use pelagic_safety::{CheckedCompletion, DealerKey, SecretName, Signer};
+use pelagic_types::bytes::Bytes;
+use pelagic_types::combiner::{Combiner, Keys};
+use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
+use pelagic_types::identifiers::{Height, PeerId};
+use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
+use pelagic_types::report::CeremonyKind;
+use pelagic_types::statement::Claim;
+use pelagic_types::store::{Store, read_intact_blob};
+
+use super::item_store::{Announcement, ItemStore};
+use super::jobs::{SessionResult, spawn_session_job_with_store};
+use super::registry::compute_window;
+use super::window::Window;
+use crate::context::Context;
+use crate::io::{CeremonyStep, Event};
+
+/// Holds this dealer's newest completion. K10 confirms only the first one that a dealer announces.
+const COMPLETION_BLOB_NAME: &str = "own-completion";
+/// The time per peer over which a dealing is announced.
+const DEALING_SPACING: Duration = Duration::from_millis(15);
+/// That takes at most this many phase windows.
+const MAX_DEALING_WINDOW_COUNT: u32 = 3;
+/// It applies while at most one in this many receivers is absent.
+const MEMBERS_PER_ABSENT_RECEIVER: usize = 16;
+
+enum Phase {
+    /// The share or seed to deal is not durable yet.
+    AwaitingSecret,
+    Dealing,
+    Gathering(Arc<Dealing>),
+    Completing(Arc<Dealing>),
+    /// With the announcement.
+    Complete(Box<Contribution>),
+}
+
+pub(super) struct Dealer {
+    parameters: Arc<CeremonyParameters>,
+    index: u16,
+    phase: Phase,
+    /// By receiver: its unverified acknowledgement, or `None` if that has turned out to be invalid.
+    acknowledgements: BTreeMap<u16, Option<Bytes<96>>>,
+    /// The keys of `acknowledgements`, in the order of their arrival.
+    arrival_order: Vec<u16>,
+    window: Window,
+}
+
+/// Returns the stored completion, if it is intact and completes `dealing`.
+fn read_completion(
+    store: &dyn Store,
+    parameters: &CeremonyParameters,
+    dealing: &Arc<Dealing>,
+    rng: &mut RandomGenerator,
+) -> io::Result<Option<CheckedCompletion>> {
+    let stored =
+        read_intact_blob(store, COMPLETION_BLOB_NAME)?.and_then(|blob| HashedCompletion::decode(&blob).ok());
+    Ok(stored.filter(|completion| completion.dealing_hash.0 == dealing.get_hash()).and_then(|completion| {
+        CheckedCompletion::check_completions(parameters, [(dealing.clone(), completion, None)], rng).pop()?
+    }))
+}
+
+impl Dealer {
+    pub fn new(parameters: Arc<CeremonyParameters>, index: u16) -> Self {
+        Self {
+            parameters,
+            index,
+            phase: Phase::AwaitingSecret,
+            acknowledgements: BTreeMap::new(),
+            arrival_order: Vec::new(),
+            window: Window::default(),
+        }
+    }
+
+    pub fn handle_acknowledgement(&mut self, receiver: u16, signature: Bytes<96>) {
+        self.acknowledgements.entry(receiver).or_insert_with(|| {
+            self.arrival_order.push(receiver);
+            Some(signature)
+        });
+    }
+
+    pub fn has_acknowledgement(&self) -> bool {
+        !self.acknowledgements.is_empty()
+    }
+
+    pub fn is_gathering(&self) -> bool {
+        matches!(self.phase, Phase::Gathering(_))
+    }
+
+    pub fn build_announcement(&self) -> Contribution {
+        let dealing = match &self.phase {
+            Phase::AwaitingSecret | Phase::Dealing => None,
+            Phase::Gathering(dealing) | Phase::Completing(dealing) => Some(Bytes(dealing.get_hash())),
+            Phase::Complete(announcement) => return (**announcement).clone(),
+        };
+        Contribution { ceremony: self.parameters.get_id(), dealing, ..Contribution::default() }
+    }
+
+    /// Returns the receivers whose acknowledgements would still count.
+    pub fn iterate_missing(&self) -> impl Iterator<Item = u16> {
+        let receivers = self.parameters.iterate_keyed_receivers();
+        receivers.filter(|receiver| self.is_gathering() && !self.acknowledgements.contains_key(receiver))
+    }
+
+    /// K2: derives the dealing from the durable share or seed. Then it completes the dealing.
+    pub fn advance_phase(
+        &mut self,
+        context: &mut Context,
+        signer: &mut Signer,
+        next_height: Height,
+        absent: &BTreeSet<PeerId>,
+    ) {
+        let (header, index) = (self.parameters.open.header, self.index);
+        match (&self.phase, signer.get_keys().find_dealer_key(&header)) {
+            (Phase::AwaitingSecret, None) if header.kind == CeremonyKind::Genesis => {
+                context.generate_secret(signer, SecretName::DealerSeed(header.ceremony));
+            }
+            (Phase::AwaitingSecret, Some(key)) => {
+                self.phase = Phase::Dealing;
+                spawn_session_job_with_store(context, &self.parameters, move |parameters, store, rng| {
+                    let dealing = Arc::new(key.derive_dealing(parameters, index));
+                    let completion = read_completion(store, parameters, &dealing, rng)?;
+                    Ok(SessionResult::Dealt(dealing, completion))
+                });
+            }
+            (Phase::Gathering(dealing), Some(key)) => {
+                self.complete_dealing(context, next_height, absent, key, dealing.clone())
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_dealt(
+        &mut self,
+        context: &mut Context,
+        items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
+        dealing: Arc<Dealing>,
+        stored_completion: Option<CheckedCompletion>,
+    ) {
+        items.set_dealing(Bytes(dealing.get_hash()), Some(dealing.clone()));
+        context.report_event(Event::CeremonyStep(CeremonyStep::Dealt));
+        if let Some(completion) = stored_completion {
+            self.phase = Phase::Completing(dealing);
+            return self.handle_completed(context, items, absent, Ok(completion));
+        }
+        self.phase = Phase::Gathering(dealing);
+        let spacing = self.compute_dealing_spacing(context, absent.len());
+        self.announce_progress(context, items, absent, spacing);
+    }
+
+    pub fn handle_completed(
+        &mut self,
+        context: &mut Context,
+        items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
+        result: Result<CheckedCompletion, Vec<u16>>,
+    ) {
+        let Phase::Completing(dealing) = &self.phase else { return };
+        match result {
+            Ok(completion) => {
+                let absent_count =
+                    self.parameters.list_unacknowledged(&completion.get_completion().bitmap).len();
+                context.report_event(Event::CeremonyStep(CeremonyStep::Completed { absent_count }));
+                self.phase = Phase::Complete(Box::new(self.describe_completion(completion.get_completion())));
+                items.set_completion(completion.get_name().completion_hash, Some(completion));
+                self.announce_progress(context, items, absent, Duration::ZERO);
+            }
+            Err(invalid_senders) => {
+                self.phase = Phase::Gathering(dealing.clone());
+                self.acknowledgements.extend(invalid_senders.into_iter().map(|receiver| (receiver, None)));
+            }
+        }
+    }
+
+    /// K4: starts the completion once all present receivers have answered, or a quorum has for a phase window.
+    fn complete_dealing(
+        &mut self,
+        context: &mut Context,
+        next_height: Height,
+        absent: &BTreeSet<PeerId>,
+        key: DealerKey,
+        dealing: Arc<Dealing>,
+    ) {
+        let arrived_count = self.acknowledgements.values().flatten().count();
+        let missing_count = self
+            .iterate_missing()
+            .filter(|receiver| !absent.contains(&self.parameters.receivers.get_peer(*receiver)))
+            .count();
+        if !self.window.poll_close(
+            context,
+            next_height,
+            arrived_count,
+            missing_count,
+            compute_window(context, &self.parameters.open.header),
+        ) {
+            return;
+        }
+        let signatures = self.acknowledgements.iter().filter_map(|(receiver, point)| {
+            Some((*receiver, MemberSignature { point: (*point)?, share_key: None }))
+        });
+        let signatures: Vec<_> = signatures.collect();
+        let late_receivers = self.list_late_receivers();
+        self.phase = Phase::Completing(dealing.clone());
+        spawn_session_job_with_store(context, &self.parameters, move |parameters, store, rng| {
+            let claim = Claim::Acknowledgement { dealing_hash: Bytes(dealing.get_hash()) };
+            let (keys, message) =
+                (Keys::Votes(&parameters.receivers), claim.hash_to_curve(&parameters.genesis_hash));
+            let (combination, invalid_senders) =
+                Combiner { keys, message, creates_hint: false, rng }.combine_signatures(&signatures);
+            let completion = combination.and_then(|sum| {
+                key.complete_dealing(parameters, dealing, late_receivers, sum.bitmap, sum.signature, rng)
+            });
+            if let Some(checked) = &completion {
+                store.write_blob(COMPLETION_BLOB_NAME, &checked.get_completion().encode())?;
+            }
+            Ok(SessionResult::Completed(completion.ok_or(invalid_senders)))
+        });
+    }
+
+    /// R3: returns the endorsers that acknowledged last. They are probably the slowest, so they should skip the proof.
+    fn list_late_receivers(&self) -> Vec<u16> {
+        let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
+        let is_endorser = |receiver: &u16| dealers.find_index(&receivers.get_peer(*receiver)).is_some();
+        let endorsers = self.arrival_order.iter().rev().copied().filter(is_endorser);
+        endorsers.take(Completion::count_max_late_receivers(receivers)).collect()
+    }
+
+    fn describe_completion(&self, completion: &HashedCompletion) -> Contribution {
+        let encoded = completion.encode();
+        Contribution {
+            completion: Some(completion.get_hash()),
+            completion_size: Some(encoded.len() as u32),
+            encoded_completion: (encoded.len() <= MAX_INLINE_COMPLETION_SIZE).then_some(encoded),
+            ..self.build_announcement()
+        }
+    }
+
+    /// K2: all dealings at once would delay heights. The lead has time to spread them, unless it needs that time for
+    /// the encryptions to `absent_count` receivers.
+    fn compute_dealing_spacing(&self, context: &Context, absent_count: usize) -> Duration {
+        let member_count = context.get_committee_size();
+        if self.parameters.open.header.kind == CeremonyKind::Genesis
+            || absent_count * MEMBERS_PER_ABSENT_RECEIVER > member_count.into()
+        {
+            return Duration::ZERO;
+        }
+        DEALING_SPACING.min(context.get_phase_window() * MAX_DEALING_WINDOW_COUNT / member_count.into())
+    }
+
+    /// The `absent` receivers get the announcement once they send anything (K9).
+    fn announce_progress(
+        &self,
+        context: &mut Context,
+        items: &mut ItemStore,
+        absent: &BTreeSet<PeerId>,
+        spacing: Duration,
+    ) {
+        let announcement = self.build_announcement();
+        let Contribution { dealing, completion, completion_size, .. } = announcement;
+        items.handle_announcement(self.index, Announcement { dealing, completion, completion_size });
+        let recipients =
+            Vec::from_iter(context.admitted_peers.iter().copied().filter(|peer| !absent.contains(peer)));
+        context.send_spaced(recipients, announcement, spacing);
+    }
+}

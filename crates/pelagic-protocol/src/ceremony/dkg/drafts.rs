@@ -1,0 +1,199 @@
+//! Builds and checks the drafts of an Open (K1) and of an Activate (K5, K10).
+
+use std::collections::BTreeMap;
+
+use pelagic_dkg::Complaint;
+use pelagic_safety::{CheckedCompletion, CheckedEntry, OpenInputs};
+use pelagic_types::entry::{CompleteDealing, Draft, Open, ReceiverKey};
+use pelagic_types::identifiers::Height;
+use pelagic_types::identity::PublicIdentity;
+use pelagic_types::report::CeremonyKind;
+
+use super::board::{Board, Evidence};
+use super::confirmations::Confirmations;
+use super::registry::Registry;
+use super::selection::DealerSelection;
+use super::window::Timestamp;
+use crate::ceremony::reconfiguration::{DraftSource, OpenPlan, Preparation};
+use crate::context::Context;
+use crate::sync::Downloader;
+
+pub(super) struct OpenDrafts<'a> {
+    pub plan: &'a OpenPlan,
+    /// What the header of `plan` names.
+    pub inputs: OpenInputs,
+    /// Whether this validator knows a reason for the Open. It endorses one that carries its own reason either way.
+    pub is_due: bool,
+    pub registry: &'a mut Registry,
+    pub next_height: Height,
+}
+
+pub(super) struct ActivateDrafts<'a> {
+    pub board: &'a mut Board,
+    pub selection: &'a mut DealerSelection,
+    pub confirmations: &'a mut Confirmations,
+    /// The valid complaints, by dealer.
+    pub complaints: &'a BTreeMap<u16, Complaint>,
+}
+
+impl DraftSource for OpenDrafts<'_> {
+    fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
+        if !self.is_due {
+            return false;
+        }
+        self.registry.record_due_open(self.plan.header, Timestamp::new(context, self.next_height));
+        self.registry.poll_registrations(context, downloader, self.plan, self.next_height)
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
+        let choose_key =
+            |member: &PublicIdentity| match self.registry.find_registration(&member.transport_key) {
+                Some(registration) => ReceiverKey::Fresh(registration.clone()),
+                None => self.inputs.find_inherited_key(member),
+            };
+        let open = Open {
+            header: self.plan.header,
+            keys: self.plan.receivers.get_members().iter().map(choose_key).collect(),
+        };
+        self.plan.is_due(open.iterate_requesters()).then_some(Draft::Open(open))
+    }
+
+    fn poll_validity(&mut self, _: &Draft) -> Preparation<()> {
+        Preparation::Ready(())
+    }
+
+    fn prepare_check(
+        &mut self,
+        context: &mut Context,
+        _: &mut Downloader,
+        draft: &Draft,
+        _: u16,
+    ) -> Preparation {
+        let Draft::Open(open) = draft else { return Preparation::Invalid };
+        if open.header != self.plan.header || !self.plan.is_due(open.iterate_requesters()) {
+            return Preparation::Invalid;
+        }
+        // A verdict is final, so the check of a roster waits for the source's identity table.
+        let lacks_table = open.header.kind == CeremonyKind::Handoff
+            && self.inputs.source.as_ref().is_some_and(|source| source.find_sealed_table().is_none());
+        if !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height)
+            || lacks_table
+        {
+            return Preparation::Waiting;
+        }
+        let known: Vec<_> = self
+            .plan
+            .receivers
+            .iterate_peers()
+            .map(|peer| self.registry.find_verified(&peer).cloned())
+            .collect();
+        let (open, inputs) = (open.clone(), self.inputs.clone());
+        let (genesis_hash, mut rng) = (context.genesis.hash, context.get_rng().fork());
+        Preparation::Ready(Box::new(move |store| {
+            CheckedEntry::check_open(store, &genesis_hash, open, &inputs, &known, &mut rng)
+        }))
+    }
+}
+
+/// Returns whether `names` has `quorum` dealers, and `complaints` others, both ascending.
+fn is_well_formed(names: &[CompleteDealing], complaints: &[Complaint], quorum: usize) -> bool {
+    names.len() == quorum
+        && names.is_sorted_by(|left, right| left.dealer < right.dealer)
+        && complaints.is_sorted_by(|left, right| left.dealer < right.dealer)
+        && complaints
+            .iter()
+            .all(|complaint| names.binary_search_by_key(&complaint.dealer, |named| named.dealer).is_err())
+}
+
+impl DraftSource for ActivateDrafts<'_> {
+    fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
+        let is_qualified = |dealer| !self.complaints.contains_key(&dealer);
+        self.selection.poll_dealings(context, downloader, self.board, is_qualified)
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
+        let dealings = self
+            .selection
+            .find_dealings(&self.board.items, |dealer| !self.complaints.contains_key(&dealer))?;
+        Some(Draft::Activate { dealings, complaints: self.complaints.values().cloned().collect() })
+    }
+
+    fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
+        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        // This validator can serve only those accused dealings for good that their dealers announced to it.
+        let is_announced = |complaint: &Complaint| {
+            self.board
+                .items
+                .find_announced_dealing(complaint.dealer)
+                .is_some_and(|dealing| dealing.get_hash() == complaint.dealing_hash)
+        };
+        if !complaints.iter().all(is_announced) {
+            return Preparation::Invalid;
+        }
+        self.board.require_all_proofs(dealings)
+    }
+
+    fn poll_replacement(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        draft: &Draft,
+    ) -> Option<Draft> {
+        let Draft::Activate { dealings, complaints } = draft else { return None };
+        let (items, quorum) = (&self.board.items, context.get_quorum());
+        let is_confirmed = |named: &CompleteDealing| self.confirmations.is_confirmed(items, named);
+        if !self.confirmations.has_conflict() || (complaints.is_empty() && dealings.iter().all(is_confirmed))
+        {
+            return None;
+        }
+        let qualified =
+            (0..context.get_committee_size()).filter(|dealer| !self.complaints.contains_key(dealer));
+        let names = Vec::from_iter(
+            qualified.filter_map(|dealer| items.find_announced_name(dealer)).filter(is_confirmed),
+        );
+        let is_verified = |named: &CompleteDealing| {
+            items.find_complete(named).is_some_and(CheckedCompletion::is_proof_verified)
+        };
+        let dealings = Vec::from_iter(names.iter().copied().filter(is_verified).take(quorum));
+        if dealings.len() == quorum {
+            return Some(Draft::Activate { dealings, complaints: Vec::new() });
+        }
+        let obtainable =
+            names.into_iter().filter(|named| !self.board.require_announced(context, downloader, *named));
+        if obtainable.count() < quorum {
+            self.confirmations.require_lists(context, downloader, &self.board.items);
+        }
+        None
+    }
+
+    fn prepare_check(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        draft: &Draft,
+        proposer: u16,
+    ) -> Preparation {
+        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        if !is_well_formed(dealings, complaints, context.get_quorum()) {
+            return Preparation::Invalid;
+        }
+        self.confirmations.record_draft(&self.board.items, dealings, complaints);
+        let Evidence { complete, mut accused } =
+            match self.board.require_evidence(context, downloader, dealings, complaints, Some(proposer)) {
+                Preparation::Ready(evidence) => evidence,
+                Preparation::Waiting => return Preparation::Waiting,
+                Preparation::Invalid => return Preparation::Invalid,
+            };
+        accused.retain(|(_, complaint)| self.complaints.get(&complaint.dealer) != Some(complaint));
+        let (parameters, complaints) = (self.board.items.get_parameters().clone(), complaints.clone());
+        Preparation::Ready(Box::new(move |store| {
+            if accused
+                .iter()
+                .any(|(dealing, complaint)| parameters.ceremony.verify_complaint(complaint, dealing).is_err())
+            {
+                return Ok(None);
+            }
+            CheckedEntry::check_activation(store, &parameters, &complete, complaints)
+        }))
+    }
+}

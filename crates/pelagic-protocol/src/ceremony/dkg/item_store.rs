@@ -1,0 +1,274 @@
+//! The dealings and completions of one ceremony, by hash, and what each dealer has announced.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use pelagic_crypto::sha256::compute_sha256;
+use pelagic_dkg::Dealing;
+use pelagic_safety::CheckedCompletion;
+use pelagic_types::bytes::{Hash, encode_value};
+use pelagic_types::completion::{CeremonyParameters, HashedCompletion};
+use pelagic_types::entry::CompleteDealing;
+use pelagic_types::message::Request;
+use pelagic_types::misbehavior::Misbehavior;
+
+/// Beyond this many items per member, those that no announcement or current draft names are dropped.
+const MAX_ITEMS_PER_MEMBER: usize = 3;
+
+/// Every pass looks up each item. The fixed seed keeps the order of iteration repeatable.
+type Items<Unverified, T> = HashMap<Hash, Item<Unverified, T>, FixedState>;
+
+enum Item<Unverified, T> {
+    Unverified(Unverified),
+    Valid(T),
+    Invalid,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum ItemStatus {
+    Missing,
+    Unverified,
+    /// It has a verdict.
+    Verified,
+}
+
+#[derive(Default, Clone, Copy)]
+pub(super) struct Announcement {
+    pub dealing: Option<Hash>,
+    pub completion: Option<Hash>,
+    pub completion_size: Option<u32>,
+}
+
+pub(super) struct ItemStore {
+    parameters: Arc<CeremonyParameters>,
+    /// By dealer.
+    announcements: Vec<Announcement>,
+    /// By dealer. Unlike an announcement, an entry is never replaced.
+    first_completions: Vec<Option<Hash>>,
+    dealings: Items<Arc<Vec<u8>>, Arc<Dealing>>,
+    completions: Items<HashedCompletion, CheckedCompletion>,
+}
+
+impl<Unverified, T> Item<Unverified, T> {
+    fn new(item: Unverified, is_oversized: bool) -> Self {
+        if is_oversized { Self::Invalid } else { Self::Unverified(item) }
+    }
+
+    fn get_valid(&self) -> Option<&T> {
+        if let Self::Valid(item) = self { Some(item) } else { None }
+    }
+
+    fn get_unverified(&self) -> Option<&Unverified> {
+        if let Self::Unverified(item) = self { Some(item) } else { None }
+    }
+
+    fn get_status(&self) -> ItemStatus {
+        if let Self::Unverified(_) = self { ItemStatus::Unverified } else { ItemStatus::Verified }
+    }
+}
+
+impl ItemStore {
+    pub fn new(parameters: Arc<CeremonyParameters>) -> Self {
+        Self {
+            announcements: vec![Announcement::default(); parameters.dealers.get_size().into()],
+            first_completions: vec![None; parameters.dealers.get_size().into()],
+            parameters,
+            dealings: Items::default(),
+            completions: Items::default(),
+        }
+    }
+
+    pub fn get_parameters(&self) -> &Arc<CeremonyParameters> {
+        &self.parameters
+    }
+
+    /// A dealer has one dealing. After losing its stored completion it has another, which replaces one that was not downloaded.
+    pub fn handle_announcement(&mut self, dealer: u16, announcement: Announcement) {
+        let first = &mut self.first_completions[usize::from(dealer)];
+        *first = first.or(announcement.completion);
+        let known = &mut self.announcements[usize::from(dealer)];
+        known.dealing = known.dealing.or(announcement.dealing);
+        if announcement.completion.is_some()
+            && !known.completion.is_some_and(|hash| self.completions.contains_key(&hash))
+        {
+            *known = Announcement { dealing: known.dealing, ..announcement };
+        }
+    }
+
+    /// Stores `payload` if it has the hash that `request` names. A correct peer may serve an item of another ceremony,
+    /// so an oversized one is invalid, but no misbehavior.
+    pub fn insert_payload(&mut self, request: Request, payload: Vec<u8>) -> Result<(), Misbehavior> {
+        match request {
+            Request::Dealing(hash) if compute_sha256(&payload) == hash.0 => {
+                let is_oversized = payload.len() > self.parameters.dealing_size;
+                self.dealings.entry(hash).or_insert(Item::new(Arc::new(payload), is_oversized));
+            }
+            Request::Completion(hash) => {
+                let is_oversized = payload.len() > self.parameters.max_completion_size;
+                let completion = HashedCompletion::decode(&payload)?;
+                if completion.get_hash() == hash {
+                    self.completions.entry(hash).or_insert(Item::new(completion, is_oversized));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Records a verdict, which is `None` for an invalid dealing.
+    pub fn set_dealing(&mut self, hash: Hash, verdict: Option<Arc<Dealing>>) {
+        self.dealings.insert(hash, verdict.map_or(Item::Invalid, Item::Valid));
+    }
+
+    /// Records a verdict, which is `None` for an invalid completion.
+    pub fn set_completion(&mut self, hash: Hash, verdict: Option<CheckedCompletion>) {
+        self.completions.insert(hash, verdict.map_or(Item::Invalid, Item::Valid));
+    }
+
+    pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
+        match request {
+            Request::Dealing(hash) => Some(self.find_dealing(hash)?.encode()),
+            Request::Completion(hash) => {
+                Some(self.completions.get(hash)?.get_valid()?.get_completion().encode())
+            }
+            Request::CompletionList { ceremony, .. } if *ceremony == self.parameters.get_id() => {
+                Some(encode_value(&self.first_completions))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn get_status(&self, request: &Request) -> ItemStatus {
+        let status = match request {
+            Request::Dealing(hash) => self.dealings.get(hash).map(Item::get_status),
+            Request::Completion(hash) => self.completions.get(hash).map(Item::get_status),
+            _ => None,
+        };
+        status.unwrap_or(ItemStatus::Missing)
+    }
+
+    pub fn get_announcement(&self, dealer: u16) -> Announcement {
+        self.announcements.get(usize::from(dealer)).copied().unwrap_or_default()
+    }
+
+    pub fn get_first_completions(&self) -> &[Option<Hash>] {
+        &self.first_completions
+    }
+
+    /// Returns each dealer with what it has announced.
+    pub fn iterate_announcements(&self) -> impl Iterator<Item = (u16, &Announcement)> {
+        (0..).zip(&self.announcements)
+    }
+
+    /// Returns the dealing and the completion that `dealer` has announced, if it has both.
+    pub fn find_announced_name(&self, dealer: u16) -> Option<CompleteDealing> {
+        let Announcement { dealing, completion, .. } = self.get_announcement(dealer);
+        Some(CompleteDealing { dealer, dealing_hash: dealing?, completion_hash: completion? })
+    }
+
+    pub fn find_dealing(&self, hash: &Hash) -> Option<&Arc<Dealing>> {
+        self.dealings.get(hash)?.get_valid()
+    }
+
+    /// Returns the valid dealing that `dealer` has announced.
+    pub fn find_announced_dealing(&self, dealer: u16) -> Option<&Arc<Dealing>> {
+        self.find_dealing(&self.get_announcement(dealer).dealing?)
+            .filter(|dealing| dealing.get_dealer() == dealer)
+    }
+
+    /// Returns the items that `named` names, if they are valid and belong together.
+    pub fn find_complete(&self, named: &CompleteDealing) -> Option<&CheckedCompletion> {
+        self.completions
+            .get(&named.completion_hash)?
+            .get_valid()
+            .filter(|checked| checked.get_name() == *named)
+    }
+
+    /// Returns whether `hash` is known not to be that of a valid dealing of `dealer`.
+    pub fn is_dealing_invalid(&self, dealer: u16, hash: &Hash) -> bool {
+        match self.dealings.get(hash) {
+            Some(Item::Valid(dealing)) => dealing.get_dealer() != dealer,
+            Some(Item::Invalid) => true,
+            Some(Item::Unverified(_)) | None => dealer >= self.parameters.dealers.get_size(),
+        }
+    }
+
+    /// Returns whether [`Self::find_complete`] is known never to succeed for `named`.
+    pub fn is_name_invalid(&self, named: &CompleteDealing) -> bool {
+        self.is_dealing_invalid(named.dealer, &named.dealing_hash)
+            || match self.completions.get(&named.completion_hash) {
+                Some(Item::Unverified(completion)) => completion.dealing_hash != named.dealing_hash,
+                Some(Item::Valid(checked)) => checked.get_name() != *named,
+                Some(Item::Invalid) => true,
+                None => false,
+            }
+    }
+
+    pub fn iterate_unverified_dealings(&self) -> impl Iterator<Item = (Hash, &Arc<Vec<u8>>)> {
+        self.dealings.iter().filter_map(|(hash, item)| Some((*hash, item.get_unverified()?)))
+    }
+
+    pub fn find_unverified_completion(&self, hash: &Hash) -> Option<&HashedCompletion> {
+        self.completions.get(hash)?.get_unverified()
+    }
+
+    /// Bounds the memory of the items that neither a dealer has announced nor `used` names.
+    pub fn evict_unused(&mut self, used: impl Iterator<Item = Hash>) {
+        if self.dealings.len() + self.completions.len() > MAX_ITEMS_PER_MEMBER * self.announcements.len() {
+            let announced = self.announcements.iter().flat_map(|known| [known.dealing, known.completion]);
+            let used: BTreeSet<Hash> = announced.flatten().chain(used).collect();
+            self.dealings.retain(|hash, _| used.contains(hash));
+            self.completions.retain(|hash, _| used.contains(hash));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_types::bytes::Bytes;
+
+    use super::*;
+    use crate::ceremony::dkg::test_ceremony::TestCeremony;
+
+    #[test]
+    fn replaces_an_announced_completion_only_until_it_is_downloaded() {
+        let mut ceremony = TestCeremony::new(4);
+        let [first, second, third] = [(); 3].map(|()| ceremony.create_items(1, true));
+        ceremony.announce_items(&first, true);
+        ceremony.announce_items(&second, true);
+        ceremony.deliver_items(&second);
+        ceremony.announce_items(&third, true);
+        assert_eq!(ceremony.board.items.find_announced_name(1), Some(second.name));
+    }
+
+    #[test]
+    fn ignores_a_payload_with_another_hash() {
+        let mut ceremony = TestCeremony::new(4);
+        let [first, second] = [1, 2].map(|dealer| ceremony.create_items(dealer, true));
+        for ((request, _), (_, payload)) in first.responses.into_iter().zip(second.responses) {
+            ceremony.board.items.insert_payload(request, payload).unwrap();
+            assert_eq!(ceremony.board.items.get_status(&request), ItemStatus::Missing);
+        }
+    }
+
+    #[test]
+    fn rejects_an_oversized_dealing_without_blaming_its_server() {
+        let items = &mut TestCeremony::new(4).board.items;
+        let payload = vec![0; items.parameters.dealing_size + 1];
+        let hash = Bytes(compute_sha256(&payload));
+        assert_eq!(items.insert_payload(Request::Dealing(hash), payload), Ok(()));
+        assert!(items.is_dealing_invalid(0, &hash));
+    }
+
+    #[test]
+    fn evicts_only_items_that_are_neither_announced_nor_used() {
+        let mut ceremony = TestCeremony::new(4);
+        let all = [(); 4 * MAX_ITEMS_PER_MEMBER].map(|()| ceremony.create_items(1, true));
+        ceremony.announce_items(&all[0], true);
+        all.iter().for_each(|items| ceremony.deliver_items(items));
+        ceremony.board.items.evict_unused([all[1].name.completion_hash].into_iter());
+        let kept = BTreeSet::from_iter(ceremony.board.items.completions.keys().copied());
+        assert_eq!(kept, [0, 1].map(|index| all[index].name.completion_hash).into());
+    }
+}

@@ -1,0 +1,185 @@
+//! The life cycle of the session: it starts when an Open is applied, and lingers after the ceremony's end.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_safety::Signer;
+use pelagic_types::completion::CeremonyParameters;
+use pelagic_types::identifiers::{CeremonyId, PeerId};
+use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::sharing::Sharing;
+
+use super::jobs::CeremonyResult;
+use super::session::Session;
+use crate::ceremony::reconfiguration::{ControlLog, RunningCeremony};
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::sync::{Downloader, Objects};
+
+/// About this many members keep the dealings for `verify-transcript` without being configured to. No promise needs them.
+const DEFAULT_ARCHIVE_COUNT: u16 = 24;
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// A job is decoding the keys of the Open.
+    Preparing(CeremonyId),
+    Running(Box<Session>),
+    /// Slower peers may still ask for dealings, and complaints may still arrive.
+    Lingering {
+        session: Box<Session>,
+        until: Duration,
+        needs_archive: bool,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Participation {
+    retain_transcripts: bool,
+    stage: Stage,
+    /// What each peer has sent for its newest ceremony, until that has a session.
+    mailbox: BTreeMap<PeerId, Contribution>,
+}
+
+impl Participation {
+    pub fn new(retain_transcripts: bool) -> Self {
+        Self { retain_transcripts, ..Self::default() }
+    }
+
+    pub fn get_session(&mut self) -> Option<&mut Session> {
+        match &mut self.stage {
+            Stage::Running(session) | Stage::Lingering { session, .. } => Some(session),
+            Stage::Idle | Stage::Preparing(_) => None,
+        }
+    }
+
+    pub fn get_running_session(&mut self) -> Option<&mut Session> {
+        if let Stage::Running(session) = &mut self.stage { Some(session) } else { None }
+    }
+
+    pub fn handle_contribution(
+        &mut self,
+        context: &Context,
+        sender: PeerId,
+        mut contribution: Contribution,
+    ) -> Result<(), Misbehavior> {
+        Misbehavior::check_count(
+            "complaints",
+            contribution.complaints.len(),
+            context.get_committee_size().into(),
+        )?;
+        let inline_size = contribution.encoded_completion.as_ref().map_or(0, Vec::len);
+        Misbehavior::check_count("encoded_completion", inline_size, MAX_INLINE_COMPLETION_SIZE)?;
+        if let Some(session) = self.get_session().filter(|session| session.get_id() == contribution.ceremony)
+        {
+            return session.handle_contribution(sender, contribution);
+        }
+        if let Some(earlier) =
+            self.mailbox.remove(&sender).filter(|earlier| earlier.ceremony == contribution.ceremony)
+        {
+            contribution.dealing = contribution.dealing.or(earlier.dealing);
+            if contribution.completion.is_none() {
+                contribution.completion = earlier.completion;
+                contribution.completion_size = earlier.completion_size;
+                contribution.encoded_completion = earlier.encoded_completion;
+            }
+            contribution.acknowledgement = contribution.acknowledgement.or(earlier.acknowledgement);
+            contribution.complaints.extend(earlier.complaints);
+            contribution.complaints.truncate(context.get_committee_size().into());
+        }
+        self.mailbox.insert(sender, contribution);
+        Ok(())
+    }
+
+    pub fn handle_prepared(
+        &mut self,
+        context: &mut Context,
+        signer: &Signer,
+        parameters: Arc<CeremonyParameters>,
+    ) {
+        if matches!(self.stage, Stage::Preparing(ceremony) if ceremony == parameters.get_id()) {
+            self.stage = Stage::Running(Box::new(Session::new(
+                parameters,
+                &context.own_keys,
+                signer.create_exemption(),
+            )));
+            for (sender, contribution) in std::mem::take(&mut self.mailbox) {
+                if context.admitted_peers.binary_search(&sender).is_ok()
+                    && let Err(misbehavior) = self.handle_contribution(context, sender, contribution)
+                {
+                    context.report_misbehavior(sender, misbehavior);
+                }
+            }
+        }
+    }
+
+    pub fn advance_stage(&mut self, context: &mut Context, log: &ControlLog, objects: &mut Objects) {
+        let running = log.get_running();
+        let is_running = |ceremony| running.is_some_and(|running| running.open.header.ceremony == ceremony);
+        self.stage = match (std::mem::take(&mut self.stage), running) {
+            (Stage::Preparing(ceremony), _) if is_running(ceremony) => Stage::Preparing(ceremony),
+            (Stage::Running(session), _) if is_running(session.get_id()) => Stage::Running(session),
+            (_, Some(running)) => {
+                prepare_session(context, log, objects, running).map_or(Stage::Idle, Stage::Preparing)
+            }
+            (Stage::Running(session), None) => Stage::Lingering {
+                session,
+                until: context.now + context.config.ceremony_linger,
+                needs_archive: self.retain_transcripts
+                    || log.get_current_epoch().own_index.is_some_and(|index| {
+                        index % context.get_committee_size().div_ceil(DEFAULT_ARCHIVE_COUNT) == 0
+                    }),
+            },
+            (Stage::Lingering { until, .. }, None) if context.now >= until => Stage::Idle,
+            (Stage::Preparing(_), None) => Stage::Idle,
+            (stage, None) => stage,
+        };
+    }
+
+    /// Starts the session's downloads and jobs that are due.
+    pub fn finish_pass(
+        &mut self,
+        context: &mut Context,
+        log: &ControlLog,
+        objects: &Objects,
+        downloader: &mut Downloader,
+    ) {
+        if let Stage::Lingering { session, needs_archive: needs_archive @ true, .. } = &mut self.stage
+            && let Some(sharing) =
+                objects.find_object::<Sharing>(log.get_current_epoch().get_newest_sharing())
+            && sharing.ceremony == session.get_id()
+            && let Some(transcript) = sharing.get_transcript()
+        {
+            *needs_archive = !session.archive_dealings(context, downloader, &transcript.dealings);
+        }
+        if let Some(session) = self.get_session() {
+            session.finish_pass(context, downloader);
+        }
+    }
+}
+
+/// Starts the job that builds the parameters of `running`, if this validator takes part and has the source sharing.
+fn prepare_session(
+    context: &mut Context,
+    log: &ControlLog,
+    objects: &mut Objects,
+    running: &RunningCeremony,
+) -> Option<CeremonyId> {
+    let (dealers, receivers) = (log.get_current_epoch().committee.clone(), running.receivers.clone());
+    dealers.find_member(&context.own_keys).or(receivers.find_member(&context.own_keys))?;
+    let source = match running.open.header.get_source() {
+        Some(root) => Some(objects.request_object::<Sharing>(context, root, None)?.public.clone()),
+        None => None,
+    };
+    let (open, genesis_hash) = (running.open.clone(), context.genesis.hash);
+    context.spawn_job(JobQueue::Arithmetic, move |_| {
+        let parameters = CeremonyParameters::new(genesis_hash, open, dealers, receivers, source);
+        Ok(CeremonyResult::Prepared(Arc::new(
+            parameters.expect("the endorsers verified the keys of the Open"),
+        )))
+    });
+    Some(running.open.header.ceremony)
+}

@@ -1,0 +1,303 @@
+//! This validator's part in one ceremony, from its Open until shortly after its end.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use pelagic_dkg::Complaint;
+use pelagic_safety::{Exemption, Signer};
+use pelagic_types::committee::Committee;
+use pelagic_types::completion::CeremonyParameters;
+use pelagic_types::entry::{CompleteDealing, ReceiverKey};
+use pelagic_types::evidence::Offense;
+use pelagic_types::identifiers::{CeremonyId, Height, PeerId};
+use pelagic_types::identity::PublicKeys;
+use pelagic_types::message::{Contribution, Request};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::report::{DealingStatus, Phase};
+
+use super::board::{Board, Evidence};
+use super::complaints::Complaints;
+use super::confirmations::Confirmations;
+use super::dealer::Dealer;
+use super::drafts::ActivateDrafts;
+use super::item_store::Announcement;
+use super::jobs::SessionResult;
+use super::overdue::{MissingSenders, OverdueMessages};
+use super::receiver::Receiver;
+use super::selection::DealerSelection;
+use super::transcript::write_archive;
+use crate::ceremony::reconfiguration::Preparation;
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::sync::Downloader;
+
+/// What a session has seen of its dealers.
+pub(crate) struct DealerObservations {
+    pub ceremony: CeremonyId,
+    pub dealers: Arc<Committee>,
+    pub phase: Phase,
+    pub complaints: Vec<Complaint>,
+    pub statuses: Vec<DealingStatus>,
+    /// Those since the last observations.
+    pub offenses: Vec<Offense>,
+}
+
+pub(super) struct Session {
+    parameters: Arc<CeremonyParameters>,
+    board: Board,
+    selection: DealerSelection,
+    confirmations: Confirmations,
+    complaints: Complaints,
+    dealer: Option<Dealer>,
+    receiver: Option<Receiver>,
+    /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
+    absent: BTreeSet<PeerId>,
+    /// Those that have left `absent` since the last pass, and so lack the own announcements.
+    returned: Vec<PeerId>,
+    overdue: OverdueMessages,
+    own_complaints: Vec<Complaint>,
+    offenses: Vec<Offense>,
+}
+
+impl Session {
+    pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys, exemption: Exemption) -> Self {
+        let CeremonyParameters { dealers, receivers, .. } = &*parameters;
+        let unregistered = receivers
+            .iterate_peers()
+            .zip(&parameters.open.keys)
+            .filter(|(_, key)| matches!(key, ReceiverKey::Inherited(_)));
+        Self {
+            absent: unregistered.map(|(peer, _)| peer).collect(),
+            board: Board::new(parameters.clone(), exemption),
+            selection: DealerSelection::default(),
+            confirmations: Confirmations::default(),
+            complaints: Complaints::new(parameters.clone()),
+            dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
+            receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
+            returned: Vec::new(),
+            overdue: OverdueMessages::default(),
+            own_complaints: Vec::new(),
+            offenses: Vec::new(),
+            parameters,
+        }
+    }
+
+    pub fn get_id(&self) -> CeremonyId {
+        self.parameters.get_id()
+    }
+
+    pub fn take_observations(&mut self) -> DealerObservations {
+        let (items, dealers) = (&self.board.items, self.parameters.dealers.clone());
+        let find_status =
+            |(dealer, announcement): (u16, &Announcement)| match items.find_announced_dealing(dealer) {
+                _ if self.complaints.get_valid().contains_key(&dealer) => DealingStatus::Disqualified,
+                Some(_) if announcement.completion.is_some() => DealingStatus::Complete,
+                Some(_) => DealingStatus::Dealt,
+                None => DealingStatus::Missing,
+            };
+        let complete =
+            items.iterate_announcements().filter(|(_, announcement)| announcement.completion.is_some());
+        let phase = if complete.count() >= dealers.get_quorum() {
+            Phase::Derive
+        } else if self.dealer.as_ref().is_some_and(Dealer::has_acknowledgement) {
+            Phase::Respond
+        } else {
+            Phase::Deal
+        };
+        DealerObservations {
+            ceremony: self.get_id(),
+            dealers,
+            phase,
+            complaints: self.list_valid_complaints(),
+            statuses: items.iterate_announcements().map(find_status).collect(),
+            offenses: std::mem::take(&mut self.offenses),
+        }
+    }
+
+    pub fn handle_contribution(
+        &mut self,
+        sender: PeerId,
+        contribution: Contribution,
+    ) -> Result<(), Misbehavior> {
+        let Contribution {
+            dealing,
+            completion,
+            completion_size,
+            encoded_completion,
+            acknowledgement,
+            complaints,
+            ..
+        } = contribution;
+        self.returned.extend(self.absent.take(&sender));
+        if let Some(dealer) = self.parameters.dealers.find_index(&sender) {
+            let items = &mut self.board.items;
+            items.handle_announcement(dealer, Announcement { dealing, completion, completion_size });
+            if let Some((hash, payload)) = items.get_announcement(dealer).completion.zip(encoded_completion) {
+                items.insert_payload(Request::Completion(hash), payload)?;
+            }
+        }
+        if let Some(receiver) = self.parameters.receivers.find_index(&sender) {
+            if let Some((dealer, signature)) = self.dealer.as_mut().zip(acknowledgement) {
+                dealer.handle_acknowledgement(receiver, signature);
+            }
+            for complaint in complaints {
+                self.complaints.handle_complaint(sender, complaint);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that `peer` takes part.
+    pub fn record_presence(&mut self, peer: &PeerId) {
+        self.absent.remove(peer);
+    }
+
+    /// K9: sends `peer` again all that it may have missed.
+    pub fn repeat_contribution(&self, context: &mut Context, signer: &mut Signer, peer: PeerId) {
+        let announcement = self.dealer.as_ref().map(Dealer::build_announcement).unwrap_or_default();
+        let complaints = self.own_complaints.clone();
+        context.send_message([peer], Contribution { ceremony: self.get_id(), complaints, ..announcement });
+        if let Some((receiver, dealer)) =
+            self.receiver.as_ref().zip(self.parameters.dealers.find_index(&peer))
+        {
+            receiver.send_acknowledgement(signer, dealer);
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        request: Request,
+        payload: Vec<u8>,
+    ) -> Result<(), Misbehavior> {
+        let Request::CompletionList { ceremony, member } = request else {
+            return self.board.items.insert_payload(request, payload);
+        };
+        Misbehavior::check_count(
+            "completion list",
+            payload.len(),
+            request.estimate_response_size(context.get_committee_size()),
+        )?;
+        if ceremony == self.get_id() {
+            let list: Vec<_> = borsh::from_slice(&payload)?;
+            self.confirmations.handle_list(context.now, &self.board.items, member, &list);
+        }
+        Ok(())
+    }
+
+    pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
+        self.board.items.encode_item(request)
+    }
+
+    pub fn handle_job_result(&mut self, context: &mut Context, signer: &mut Signer, result: SessionResult) {
+        match (result, &mut self.dealer, &mut self.receiver) {
+            (SessionResult::Dealt(dealing, completion), Some(dealer), _) => {
+                dealer.handle_dealt(context, &mut self.board.items, &self.absent, dealing, completion)
+            }
+            (SessionResult::Completed(result), Some(dealer), _) => {
+                dealer.handle_completed(context, &mut self.board.items, &self.absent, result);
+            }
+            (SessionResult::SubSharesChecked(acknowledgements, complaints), _, Some(receiver)) => {
+                receiver.handle_checked(signer, acknowledgements);
+                self.send_complaints(context, complaints);
+            }
+            (SessionResult::DealingsVerified(verdicts), ..) => self.board.handle_verified_dealings(verdicts),
+            (SessionResult::CompletionsVerified(verdicts), ..) => {
+                self.board.handle_verified_completions(verdicts)
+            }
+            (SessionResult::ComplaintsVerified { valid, false_accusers }, ..) => {
+                self.offenses.extend(valid.iter().filter_map(|complaint| {
+                    Some(Offense::InvalidDealing {
+                        open_hash: self.parameters.open_hash,
+                        dealing: self.board.items.find_announced_dealing(complaint.dealer)?.encode(),
+                        complaint: Box::new(complaint.clone()),
+                    })
+                }));
+                self.complaints.handle_verified(context, valid, false_accusers);
+            }
+            _ => unreachable!("a role that started a job exists"),
+        }
+    }
+
+    /// Deals, responds and completes (K2 to K4), while the ceremony is to be activated.
+    pub fn advance_roles(
+        &mut self,
+        context: &mut Context,
+        signer: &mut Signer,
+        downloader: &mut Downloader,
+        next_height: Height,
+    ) {
+        for peer in std::mem::take(&mut self.returned) {
+            self.repeat_contribution(context, signer, peer);
+        }
+        if let Some(dealer) = &mut self.dealer {
+            dealer.advance_phase(context, signer, next_height, &self.absent);
+        }
+        if let Some(receiver) = &mut self.receiver {
+            receiver.check_dealings(context, signer, &self.board.items);
+        }
+        let (request, missing) = (Request::Contribution(self.get_id()), self.list_missing_senders());
+        let interval = context.get_repeat_interval() + context.get_broadcast_duration();
+        self.overdue.require_messages(context, downloader, request, missing, interval);
+    }
+
+    pub fn borrow_drafts(&mut self) -> ActivateDrafts<'_> {
+        let Self { board, selection, confirmations, complaints, .. } = self;
+        ActivateDrafts { board, selection, confirmations, complaints: complaints.get_valid() }
+    }
+
+    /// Starts the downloads and verifications that are due. Complaints count even after the ceremony's end.
+    pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
+        self.board.require_dealings(context, downloader);
+        self.complaints.verify_complaints(context, &self.board.items);
+        self.board.finish_pass(context, downloader);
+    }
+
+    /// Starts the job that archives the dealings `names` and the accused ones. Returns whether it has them all.
+    pub fn archive_dealings(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        names: &[CompleteDealing],
+    ) -> bool {
+        let (ceremony, complaints) = (self.get_id(), self.list_valid_complaints());
+        let preparation = self.board.require_evidence(context, downloader, names, &complaints, None);
+        let Preparation::Ready(Evidence { complete, accused }) = preparation else { return false };
+        context.spawn_job(JobQueue::Arithmetic, move |store| {
+            write_archive(store, ceremony, &complete, &accused)
+        });
+        true
+    }
+
+    /// K3: sends everyone the own `complaints` against dealers that are still qualified.
+    fn send_complaints(&mut self, context: &mut Context, mut complaints: Vec<Complaint>) {
+        complaints.retain(|complaint| !self.complaints.get_valid().contains_key(&complaint.dealer));
+        if !complaints.is_empty() {
+            self.own_complaints.extend_from_slice(&complaints);
+            let contribution =
+                Contribution { ceremony: self.get_id(), complaints, ..Contribution::default() };
+            context.send_paced([&context.admitted_peers[..], &[context.own_peer]].concat(), contribution);
+        }
+    }
+
+    fn list_valid_complaints(&self) -> Vec<Complaint> {
+        self.complaints.get_valid().values().cloned().collect()
+    }
+
+    /// Returns the sender of each dealing, acknowledgement and completion that this validator awaits.
+    fn list_missing_senders(&self) -> MissingSenders {
+        let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
+        // While this dealer gathers acknowledgements, so do the others.
+        let needs_completions = self.dealer.as_ref().is_some_and(|dealer| !dealer.is_gathering())
+            && self.selection.count_usable() < dealers.get_quorum();
+        let silent_dealers = self.board.items.iterate_announcements().filter(|(dealer, known)| {
+            (known.dealing.is_none() && !self.absent.contains(&dealers.get_peer(*dealer)))
+                || (needs_completions && (known.completion.is_none() || self.selection.has_failed(*dealer)))
+        });
+        let silent_receivers = self.dealer.iter().flat_map(Dealer::iterate_missing);
+        let senders = silent_dealers.map(|(dealer, _)| dealers.get_peer(dealer));
+        let senders = senders.chain(silent_receivers.map(|receiver| receivers.get_peer(receiver)));
+        let (absent, present) = senders.partition(|peer| self.absent.contains(peer));
+        MissingSenders { present, absent }
+    }
+}

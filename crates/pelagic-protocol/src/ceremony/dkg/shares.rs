@@ -1,0 +1,141 @@
+//! Derives this validator's shares of the live sharings, and erases what they have superseded (K6, K7).
+//!
+//! The same steps serve a member that took part in the ceremony and one that returns after any absence.
+
+use std::collections::BTreeMap;
+
+use pelagic_dkg::ShareSources;
+use pelagic_safety::Signer;
+use pelagic_types::bytes::Hash;
+use pelagic_types::entry::compute_ceremony_hash;
+use pelagic_types::object::{Object, ObjectId};
+use pelagic_types::report::CeremonyKind;
+use pelagic_types::sharing_with_open::SharingWithOpen;
+
+use super::bundles::Bundles;
+use super::jobs::CeremonyResult;
+use crate::ceremony::reconfiguration::ControlLog;
+use crate::context::Context;
+use crate::job::{JobQueue, SecretResult};
+use crate::sync::Objects;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Derivation {
+    Running,
+    Impossible,
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    derivations: BTreeMap<Hash, Derivation>,
+    /// By live sharing whose Open is loaded: whether this validator holds the key that the Open names for it.
+    held_keys: BTreeMap<Hash, bool>,
+    pub bundles: Bundles,
+}
+
+impl Shares {
+    /// Returns whether only a later ceremony can replace this validator's share of `root`.
+    pub fn is_unobtainable(&self, root: &Hash) -> bool {
+        self.derivations.get(root) == Some(&Derivation::Impossible)
+    }
+
+    /// Returns whether this validator holds the key that it inherits from the sharing `root`, once that is known.
+    pub fn holds_inherited_key(&self, root: &Hash) -> Option<bool> {
+        self.held_keys.get(root).copied()
+    }
+
+    pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
+        self.derivations.remove(&root);
+        self.derivations.extend((!has_succeeded).then_some((root, Derivation::Impossible)));
+    }
+
+    /// `log` must have reached the epoch of the highest final height. Returns whether it lacks the Open of a live
+    /// sharing, as after a jump.
+    pub fn advance_shares(
+        &mut self,
+        context: &mut Context,
+        signer: &mut Signer,
+        log: &ControlLog,
+        objects: &mut Objects,
+    ) -> bool {
+        let mut live = Vec::new();
+        for (_, epoch) in log.iterate_epochs() {
+            live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
+        }
+        self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
+        self.held_keys.retain(|root, _| live.iter().any(|(other, _)| other == root));
+        let mut sharings: Vec<SharingWithOpen> = Vec::new();
+        for &(root, own_index) in &live {
+            let Some(sharing) = objects.request_sharing(context, root) else { continue };
+            let named_key = own_index.and_then(|receiver| sharing.find_encryption_key(receiver));
+            self.held_keys.insert(root, signer.get_keys().has_receiver_key(named_key));
+            // After a jump, the log activates the sharings that precede the certificate's once more.
+            let is_superseded = sharings.iter().any(|other| other.get_ceremony() > sharing.get_ceremony());
+            if let Some(receiver) = own_index
+                && !is_superseded
+                && !signer.get_keys().has_share(&root)
+                && !self.derivations.contains_key(&root)
+                && let Some(derivation) = derive_share(context, signer, objects, &sharing, receiver)
+            {
+                self.derivations.insert(root, derivation);
+            }
+            sharings.push(sharing);
+        }
+        if sharings.len() == live.len() {
+            self.bundles.advance_bundles(context, signer, log, &sharings);
+        }
+        if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
+            context.spawn_secret_job(JobQueue::Storage, |store| {
+                erasure.apply_to(store).map(SecretResult::Erased)
+            });
+        }
+        sharings.iter().any(|sharing| sharing.get_ceremony() >= log.get_head())
+    }
+}
+
+/// Starts the job that derives the share of `receiver`. Returns `None` while its bundle is being fetched.
+fn derive_share(
+    context: &mut Context,
+    signer: &Signer,
+    objects: &mut Objects,
+    source: &SharingWithOpen,
+    receiver: u16,
+) -> Option<Derivation> {
+    let key = source.find_encryption_key(receiver).and_then(|key| signer.get_keys().find_receiver_key(&key));
+    let Some(key) = key else { return Some(Derivation::Impossible) };
+    let (root, sharing) = (source.get_root(), source.get_sharing().clone());
+    let transcript = source.get_sharing().get_transcript()?;
+    let bundle = match ObjectId::iterate_bundles(transcript).find(|(other, _)| *other == receiver) {
+        Some((_, id)) => Some((id, objects.request_by_id(context, id, None)?)),
+        None => None,
+    };
+    let header = source.get_open()?.header;
+    let dealings: Vec<_> =
+        transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0)).collect();
+    let (ceremony_hash, acknowledged) =
+        (compute_ceremony_hash(&transcript.open_hash), signer.list_acknowledged(sharing.ceremony));
+    context.spawn_secret_job(JobQueue::Arithmetic, move |store| {
+        let (bundle, bundle_digest) = match &bundle {
+            Some((ObjectId::Bundle { digest, .. }, Object::Bundle(bundle))) => {
+                (&bundle.0[..], Some(digest.0))
+            }
+            _ => (&[][..], None),
+        };
+        let sources = ShareSources {
+            format: header.get_format(),
+            ceremony_id: ceremony_hash.0,
+            is_genesis: header.kind == CeremonyKind::Genesis,
+            receiver,
+            dealings: &dealings,
+            acknowledged: &acknowledged,
+            bundle,
+            bundle_digest,
+            sharing: &sharing.public,
+        };
+        Ok(CeremonyResult::ShareRecovered {
+            root,
+            secrets: key.recover_share(store, sharing.ceremony, root, &sources)?,
+        })
+    });
+    Some(Derivation::Running)
+}

@@ -1,0 +1,207 @@
+//! Verifies downloaded dealings and completions, in batches and one job at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_safety::{CheckedCompletion, Exemption};
+use pelagic_types::entry::CompleteDealing;
+
+use super::item_store::ItemStore;
+use super::jobs::{SessionResult, spawn_session_job};
+use crate::context::Context;
+use crate::sync::Downloader;
+use crate::timer::Timer;
+
+/// Dealings wait for this many others, or for this many batching delays. Each batch costs a sync of the journal, and
+/// a check of fewer than eight sub-shares costs as much as one of eight.
+const DEALING_BATCH_LIMITS: (usize, u32) = (32, 8);
+
+/// Which proofs of encryption a verification covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Proofs {
+    /// Those that R3 assigns to this validator.
+    Assigned,
+    All,
+}
+
+pub(super) struct Verifier {
+    exemption: Exemption,
+    /// Since when an unverified dealing has waited.
+    batch_started_at: Option<Duration>,
+    is_busy: bool,
+}
+
+impl Verifier {
+    pub fn new(exemption: Exemption) -> Self {
+        Self { exemption, batch_started_at: None, is_busy: false }
+    }
+
+    /// Must be called for the result of each job.
+    pub fn finish_job(&mut self) {
+        self.is_busy = false;
+    }
+
+    /// Starts the job for the next batch: of any dealings, or else of the `required` completions in that order. The
+    /// `downloader` counts the waiting items as in flight.
+    pub fn verify_items(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        items: &ItemStore,
+        required: &[(CompleteDealing, Proofs)],
+    ) {
+        let dealing_size = self.verify_dealings(context, items);
+        downloader.add_backlog(dealing_size + self.verify_completions(context, items, required));
+    }
+
+    /// Returns the size of the unverified dealings.
+    fn verify_dealings(&mut self, context: &mut Context, items: &ItemStore) -> usize {
+        let mut batch: Vec<_> =
+            items.iterate_unverified_dealings().map(|(hash, encoded)| (hash, encoded.clone())).collect();
+        let size = batch.iter().map(|(_, encoded)| encoded.len()).sum();
+        if self.is_busy || batch.is_empty() {
+            return size;
+        }
+        let deadline = *self.batch_started_at.get_or_insert(context.now)
+            + context.get_batching_delay() * DEALING_BATCH_LIMITS.1;
+        if batch.len() >= DEALING_BATCH_LIMITS.0 || context.poll_deadline(Timer::Control, deadline) {
+            batch.truncate(context.config.limits.verification_batch_size);
+            (self.is_busy, self.batch_started_at) = (true, None);
+            spawn_session_job(context, items.get_parameters(), move |parameters, rng| {
+                let encodings: Vec<&[u8]> = batch.iter().map(|(_, encoded)| encoded.as_slice()).collect();
+                let verdicts = parameters.ceremony.verify_dealings(&encodings, rng);
+                let verdicts = batch
+                    .iter()
+                    .zip(verdicts)
+                    .map(|((hash, _), verdict)| (*hash, verdict.ok().map(Arc::new)));
+                SessionResult::DealingsVerified(verdicts.collect())
+            });
+        }
+        size
+    }
+
+    /// Returns the size of the `required` completions that can be verified.
+    fn verify_completions(
+        &mut self,
+        context: &mut Context,
+        items: &ItemStore,
+        required: &[(CompleteDealing, Proofs)],
+    ) -> usize {
+        let mut waiting = BTreeMap::new();
+        for (order, (named, proofs)) in required.iter().enumerate() {
+            let skipped = match proofs {
+                Proofs::Assigned => None,
+                Proofs::All => items.find_complete(named).filter(|checked| !checked.is_proof_verified()),
+            };
+            if let Some(completion) = items
+                .find_unverified_completion(&named.completion_hash)
+                .or(skipped.map(CheckedCompletion::get_completion))
+                && let Some(dealing) = items.find_dealing(&completion.dealing_hash)
+            {
+                waiting.entry(named.completion_hash).or_insert((order, dealing, completion, *proofs));
+            }
+        }
+        let mut waiting: Vec<_> = waiting.into_values().collect();
+        let size = waiting.iter().map(|(_, _, completion, _)| completion.encryption.len()).sum();
+        if self.is_busy || waiting.is_empty() {
+            return size;
+        }
+        waiting.sort_unstable_by_key(|(order, ..)| *order);
+        waiting.truncate(context.config.limits.verification_batch_size);
+        let batch = waiting
+            .into_iter()
+            .map(|(_, dealing, completion, proofs)| (dealing.clone(), completion.clone(), proofs));
+        let (batch, exemption) = (batch.collect::<Vec<_>>(), self.exemption.clone());
+        self.is_busy = true;
+        spawn_session_job(context, items.get_parameters(), move |parameters, rng| {
+            let hashes: Vec<_> = batch.iter().map(|(_, completion, _)| completion.get_hash()).collect();
+            let items = batch.into_iter().map(|(dealing, completion, proofs)| {
+                (dealing, completion, (proofs == Proofs::Assigned).then_some(&exemption))
+            });
+            let verdicts = CheckedCompletion::check_completions(parameters, items, rng);
+            SessionResult::CompletionsVerified(hashes.into_iter().zip(verdicts).collect())
+        });
+        size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_safety::CheckedCompletion;
+    use pelagic_types::completion::{Completion, HashedCompletion};
+
+    use crate::ceremony::dkg::test_ceremony::TestCeremony;
+    use crate::ceremony::reconfiguration::Preparation;
+
+    #[test]
+    fn verifies_a_skipped_proof_only_for_a_proposer() {
+        for has_valid_proof in [true, false] {
+            let mut ceremony = TestCeremony::new(4);
+            let name = (0..100).find_map(|_| {
+                let items = ceremony.create_items(1, has_valid_proof);
+                ceremony.deliver_items(&items);
+                ceremony.run_passes(|context, downloader, board| {
+                    board.require_announced(context, downloader, items.name)
+                });
+                (!ceremony.board.items.find_complete(&items.name)?.is_proof_verified()).then_some(items.name)
+            });
+            match ceremony.run_passes(|_, _, board| board.require_all_proofs(&[name.unwrap()])) {
+                Preparation::Ready(()) => assert!(has_valid_proof),
+                Preparation::Invalid => assert!(!has_valid_proof),
+                Preparation::Waiting => panic!("the proof has no verdict"),
+            }
+        }
+    }
+
+    #[test]
+    fn rejects_exactly_the_invalid_proofs_of_several_batches() {
+        let mut ceremony = TestCeremony::new(4);
+        let expected: Vec<bool> = (0..20).map(|index| ![0, 5, 19].contains(&index)).collect();
+        let all: Vec<_> = expected.iter().map(|is_valid| ceremony.create_items(1, *is_valid)).collect();
+        ceremony.deliver_items(&all[0]);
+        ceremony.run_passes(|_, _, _| ());
+        let store = &ceremony.board.items;
+        let dealing = store.find_dealing(&all[0].name.dealing_hash).unwrap();
+        let items = all
+            .iter()
+            .map(|items| (dealing.clone(), HashedCompletion::decode(&items.responses[1].1).unwrap(), None));
+        let verdicts =
+            CheckedCompletion::check_completions(store.get_parameters(), items, ceremony.context.get_rng());
+        assert_eq!(Vec::from_iter(verdicts.iter().map(Option::is_some)), expected);
+    }
+
+    #[test]
+    fn verifies_no_completion_that_is_not_required() {
+        let mut ceremony = TestCeremony::new(4);
+        let items = ceremony.create_items(1, true);
+        ceremony.deliver_items(&items);
+        ceremony.run_passes(|_, _, _| ());
+        assert!(ceremony.board.items.find_dealing(&items.name.dealing_hash).is_some());
+        assert!(ceremony.board.items.find_unverified_completion(&items.name.completion_hash).is_some());
+    }
+
+    #[test]
+    fn rejects_exactly_the_completions_of_a_batch_that_do_not_cover_their_dealings() {
+        let mut ceremony = TestCeremony::new(7);
+        let all = Vec::from_iter((0..7).map(|dealer| ceremony.create_items(dealer, true)));
+        all.iter().for_each(|items| ceremony.deliver_items(items));
+        ceremony.run_passes(|_, _, _| ());
+        let mut completions: Vec<Completion> =
+            all.iter().map(|items| borsh::from_slice(&items.responses[1].1).unwrap()).collect();
+        // Without weights, the errors of two swapped signatures would cancel.
+        (completions[1].acknowledgements, completions[2].acknowledgements) =
+            (completions[2].acknowledgements, completions[1].acknowledgements);
+        completions[4].late_receivers = vec![0];
+        for (completion, keys) in completions.iter_mut().zip(&ceremony.fixture.keys) {
+            completion.signature.0 =
+                keys.authentication_key.sign_message(&completion.compute_signed_digest().0);
+        }
+        completions[5].signature = completions[6].signature;
+        let store = &ceremony.board.items;
+        let dealings = all.iter().map(|items| &**store.find_dealing(&items.name.dealing_hash).unwrap());
+        let items = Vec::from_iter(dealings.zip(&completions));
+        let verdicts = store.get_parameters().verify_coverage(&items, ceremony.context.get_rng());
+        assert_eq!(verdicts, [true, false, false, true, false, false, true]);
+    }
+}

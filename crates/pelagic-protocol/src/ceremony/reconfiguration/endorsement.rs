@@ -1,0 +1,345 @@
+//! Checks the drafts of one Open or Activate, and endorses the valid ones (R3, R4).
+//!
+//! All of this happens outside agreement, so no view waits for arithmetic, a download or a phase window.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_safety::finality::Epochs;
+use pelagic_safety::{CheckedEntry, Signer};
+use pelagic_types::bytes::{Hash, encode_value};
+use pelagic_types::committee::Committee;
+use pelagic_types::entry::Draft;
+use pelagic_types::identifiers::{ControlLogId, LogPosition, Position};
+use pelagic_types::message::{DraftKind, Request};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::ranking::rank_members;
+use pelagic_types::statement::{Claim, Ticket, compute_tier};
+
+use super::draft_source::{DraftSource, Preparation};
+use super::rank::{Rank, compute_endorsement_delay};
+use crate::context::Context;
+use crate::job::{JobQueue, JobResult};
+use crate::sync::{Download, Downloader, Progress};
+use crate::timer::Timer;
+
+/// How many drafts of one proposer are considered.
+const MAX_DRAFT_COUNT: usize = 3;
+/// By how much the slowest endorser of a quorum may exceed this validator's time for a check.
+const CHECK_DURATION_MULTIPLE: u32 = 2;
+/// A check may also have been slow because the process was paused.
+const MAX_SLOWDOWN: f64 = 8.0;
+/// At genesis, a draft may need this fraction of the time that its member took to become ready.
+const READINESS_DIVISOR: u32 = 4;
+
+/// The result of the job that checks a draft.
+pub(crate) struct DraftChecked {
+    pub position: LogPosition,
+    pub draft: Hash,
+    /// `None` if the draft is invalid.
+    pub checked: Option<CheckedEntry>,
+}
+
+impl JobResult for DraftChecked {}
+
+/// What one proposer has used. Nothing that it sends resets this.
+struct Account {
+    rank: Rank,
+    ticket: TicketStatus,
+    /// Oldest first. Only the last one causes work.
+    drafts: Vec<Hash>,
+    /// The draft of the newest announcement, until it is endorsed.
+    unanswered: Option<Hash>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TicketStatus {
+    Unverified(Ticket),
+    /// The ticket is valid, or the rank needs none.
+    Accepted,
+    Invalid,
+}
+
+enum Verdict {
+    Pending,
+    Valid(Box<CheckedEntry>),
+    Invalid,
+}
+
+pub(super) struct Endorser {
+    position: LogPosition,
+    committee: Arc<Committee>,
+    /// The members in the order of their ranks for an Open.
+    ranking: Vec<u16>,
+    /// By member index.
+    accounts: BTreeMap<u16, Account>,
+    drafts: BTreeMap<Hash, Draft>,
+    verdicts: BTreeMap<Hash, Verdict>,
+    /// When this validator first looked for drafts.
+    started_at: Option<Duration>,
+    /// When this validator could first have built a draft itself.
+    ready_at: Option<Duration>,
+    /// The first announced draft that equaled the one which this validator would build.
+    matching_draft: Option<Hash>,
+    /// When the first check of a draft started, and when it ended.
+    first_check: Option<(Duration, Option<Duration>)>,
+    first_endorsed_at: Option<Duration>,
+    best_endorsed: Option<Hash>,
+    is_contested: bool,
+}
+
+impl Endorser {
+    pub fn new(position: LogPosition, committee: Arc<Committee>) -> Self {
+        Self {
+            position,
+            ranking: rank_members(&committee.get_root(), Position::Entry(position), committee.get_size()),
+            committee,
+            accounts: BTreeMap::new(),
+            drafts: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+            started_at: None,
+            ready_at: None,
+            matching_draft: None,
+            first_check: None,
+            first_endorsed_at: None,
+            best_endorsed: None,
+            is_contested: false,
+        }
+    }
+
+    /// Starts the tiers. A late complaint can interrupt the readiness, but does not restart them.
+    pub fn record_readiness(&mut self, now: Duration) {
+        self.ready_at.get_or_insert(now);
+    }
+
+    pub fn get_ready_time(&self) -> Option<Duration> {
+        self.ready_at
+    }
+
+    /// Returns whether a draft that is not known to be invalid is being considered.
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
+    }
+
+    /// R2: returns the multiple of `D` that the drafts being considered may need for a quorum. On busy processors,
+    /// further drafts would only slow them down. The genesis has no deadline, so its time to readiness counts too.
+    pub fn estimate_slowdown(&self, context: &Context) -> f64 {
+        let mut duration = Duration::ZERO;
+        if self.is_contested
+            && let Some((start, end)) = self.first_check
+        {
+            duration = (end.unwrap_or(context.now) - start) * CHECK_DURATION_MULTIPLE;
+        }
+        if self.position.log == ControlLogId::GENESIS
+            && let (Some(start), Some(end)) = (self.started_at, self.ready_at)
+        {
+            duration = duration.max(end.saturating_sub(start) / READINESS_DIVISOR);
+        }
+        duration.div_duration_f64(compute_endorsement_delay(context)).clamp(1.0, MAX_SLOWDOWN)
+    }
+
+    /// Returns how many members with a better rank than `rank` have announced a draft.
+    pub fn count_better_proposers(&self, rank: Rank) -> usize {
+        self.accounts.values().filter(|account| account.rank < rank).count()
+    }
+
+    /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
+    pub fn find_endorsed_activation(&self) -> Option<&Draft> {
+        self.drafts.get(&self.best_endorsed?).filter(|draft| matches!(draft, Draft::Activate { .. }))
+    }
+
+    pub fn compute_rank(&self, context: &Context, proposer: u16, kind: &DraftKind) -> Rank {
+        match kind {
+            DraftKind::Open(_) => {
+                let index = self.ranking.iter().position(|member| *member == proposer);
+                Rank::from_ranking(context, index.expect("`proposer` is a member") as u16)
+            }
+            DraftKind::Activate(ticket) => Rank::from_ticket(context, ticket),
+        }
+    }
+
+    /// R4: charges the announced `draft` to the member `proposer`.
+    pub fn handle_candidate(&mut self, context: &Context, proposer: u16, kind: DraftKind, draft: Hash) {
+        let rank = self.compute_rank(context, proposer, &kind);
+        let ticket = match kind {
+            DraftKind::Open(_) => TicketStatus::Accepted,
+            DraftKind::Activate(ticket) => TicketStatus::Unverified(ticket),
+        };
+        let account = self.accounts.entry(proposer).or_insert(Account {
+            rank,
+            ticket,
+            drafts: Vec::new(),
+            unanswered: None,
+        });
+        if !account.drafts.contains(&draft) && account.drafts.len() < MAX_DRAFT_COUNT {
+            account.drafts.push(draft);
+        }
+        account.unanswered = Some(draft);
+    }
+
+    pub fn insert_own_draft(&mut self, context: &Context, kind: DraftKind, draft: Draft) {
+        let own_index = self.committee.find_index(&context.own_peer).expect("an endorser is a member");
+        let hash = draft.compute_hash();
+        self.handle_candidate(context, own_index, kind, hash);
+        self.insert_draft(hash, draft);
+    }
+
+    /// Keeps `draft`, whose hash is `hash`, if it is charged to a proposer.
+    pub fn insert_draft(&mut self, hash: Hash, draft: Draft) {
+        if self.accounts.values().any(|account| account.drafts.contains(&hash)) {
+            self.drafts.insert(hash, draft);
+        }
+    }
+
+    pub fn encode_draft(&self, hash: &Hash) -> Option<Vec<u8>> {
+        self.drafts.get(hash).map(encode_value)
+    }
+
+    pub fn handle_verdict(&mut self, now: Duration, draft: Hash, checked: Option<CheckedEntry>) {
+        let Some(verdict) = self.verdicts.get_mut(&draft) else { return };
+        if let Some((_, end)) = &mut self.first_check {
+            end.get_or_insert(now);
+        }
+        if checked.is_some() {
+            self.first_endorsed_at.get_or_insert(now);
+        }
+        *verdict = checked.map_or(Verdict::Invalid, |checked| Verdict::Valid(Box::new(checked)));
+    }
+
+    /// R3: endorses each valid draft whose newest announcement is unanswered.
+    pub fn answer_candidates(&mut self, context: &mut Context, signer: &mut Signer, epochs: &Epochs) {
+        for (proposer, account) in &mut self.accounts {
+            if let Some(Verdict::Valid(checked)) =
+                account.unanswered.and_then(|draft| self.verdicts.get(&draft))
+                && signer.request_endorsement(
+                    context.get_hasher(),
+                    epochs,
+                    checked,
+                    self.committee.get_peer(*proposer),
+                )
+            {
+                account.unanswered = None;
+            }
+        }
+    }
+
+    /// Downloads and checks the drafts whose time has come, best rank first.
+    pub fn advance_drafts(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        source: &mut impl DraftSource,
+    ) {
+        self.started_at.get_or_insert(context.now);
+        self.match_own_draft(source);
+        let ranked = self.accounts.iter().filter_map(|(proposer, Account { rank, drafts, .. })| {
+            let (hash, earlier) = drafts.split_last()?;
+            let rank = if self.matching_draft == Some(*hash) {
+                rank.move_to_first_tier()
+            } else {
+                rank.add_tiers(earlier.len())
+            };
+            Some((rank, *proposer, *hash))
+        });
+        let (mut endorsed, mut downloading) = (BTreeSet::new(), BTreeSet::new());
+        self.is_contested = false;
+        for (rank, proposer, hash) in ranked.collect::<BTreeSet<_>>() {
+            if !self.poll_admission(context, rank, endorsed.len()) {
+                break;
+            }
+            if !self.verify_ticket(context, proposer) {
+                continue;
+            }
+            match self.verdicts.get(&hash) {
+                Some(Verdict::Invalid) => continue,
+                Some(Verdict::Valid(_)) => {
+                    if endorsed.is_empty() {
+                        self.best_endorsed = Some(hash);
+                    }
+                    endorsed.insert(hash);
+                }
+                None if self.drafts.contains_key(&hash) => {
+                    self.check_draft(context, downloader, source, proposer, hash)
+                }
+                None if !downloading.contains(&hash) => {
+                    let peer = self.committee.get_peer(proposer);
+                    let download = Download::from_announcement(context, Request::Draft(hash), peer);
+                    if downloader.require_item(download) == Progress::Pending {
+                        downloading.insert(hash);
+                    }
+                }
+                Some(Verdict::Pending) | None => {}
+            }
+            self.is_contested = true;
+        }
+    }
+
+    /// R4: members normally build the same draft, which then needs neither a download nor its tier.
+    fn match_own_draft(&mut self, source: &impl DraftSource) {
+        let mut announced = self.accounts.values().flat_map(|account| &account.drafts);
+        if self.matching_draft.is_none()
+            && announced.clone().any(|hash| !self.verdicts.contains_key(hash))
+            && let Some(draft) = source.build_draft()
+        {
+            let own_hash = draft.compute_hash();
+            if announced.any(|hash| *hash == own_hash) {
+                self.matching_draft = Some(own_hash);
+                self.drafts.insert(own_hash, draft);
+            }
+        }
+    }
+
+    /// R4: a draft causes no work before its tier, nor while the `endorsed_count` better ones may get their quorum.
+    fn poll_admission(&self, context: &mut Context, rank: Rank, endorsed_count: usize) -> bool {
+        let quorum_delay = compute_endorsement_delay(context) * compute_tier(endorsed_count as u16);
+        [(self.ready_at, rank.compute_tier_start()), (self.first_endorsed_at, quorum_delay)].into_iter().all(
+            |(start, delay)| {
+                delay.is_zero()
+                    || start.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
+            },
+        )
+    }
+
+    fn verify_ticket(&mut self, context: &mut Context, proposer: u16) -> bool {
+        let account = self.accounts.get_mut(&proposer).expect("`proposer` has announced a draft");
+        if let TicketStatus::Unverified(ticket) = account.ticket {
+            let claim =
+                Claim::Candidate { committee_root: self.committee.get_root(), position: self.position };
+            account.ticket = TicketStatus::Accepted;
+            if !ticket.verify_claim(&claim, &context.genesis.hash, &self.committee, proposer) {
+                account.ticket = TicketStatus::Invalid;
+                let misbehavior = Misbehavior::InvalidTicket(Position::Entry(self.position));
+                context.report_misbehavior(self.committee.get_peer(proposer), misbehavior);
+            }
+        }
+        account.ticket == TicketStatus::Accepted
+    }
+
+    /// R3: starts the job that validates and stores the draft `hash`, once it can and no other runs.
+    fn check_draft(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        source: &mut impl DraftSource,
+        proposer: u16,
+        hash: Hash,
+    ) {
+        let (position, is_idle) =
+            (self.position, !self.verdicts.values().any(|verdict| matches!(verdict, Verdict::Pending)));
+        match source.prepare_check(context, downloader, &self.drafts[&hash], proposer) {
+            Preparation::Ready(check) if is_idle => {
+                self.verdicts.insert(hash, Verdict::Pending);
+                self.first_check.get_or_insert((context.now, None));
+                context.spawn_job(JobQueue::Arithmetic, move |store| {
+                    Ok(DraftChecked { position, draft: hash, checked: check(store)? })
+                });
+            }
+            Preparation::Invalid => drop(self.verdicts.insert(hash, Verdict::Invalid)),
+            Preparation::Ready(_) | Preparation::Waiting => {}
+        }
+    }
+}

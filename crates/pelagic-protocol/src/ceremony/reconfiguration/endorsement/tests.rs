@@ -1,0 +1,269 @@
+use pelagic_types::bytes::Bytes;
+use pelagic_types::entry::CompleteDealing;
+
+use super::*;
+use crate::ceremony::reconfiguration::candidate::CandidateProposer;
+use crate::test_support::{Fixture, MemoryStore, run_jobs, take_messages};
+
+/// The downloads of the draft with this number never finish.
+const WITHHELD: u16 = 100;
+/// The draft with this number has an invalid proof that this validator skips.
+const POISONED: u16 = 101;
+
+/// The endorser would build the draft with this number.
+const OWN: u16 = 99;
+
+struct Source {
+    own_number: u16,
+}
+
+impl DraftSource for Source {
+    fn poll_readiness(&mut self, _: &mut Context, _: &mut Downloader) -> bool {
+        true
+    }
+
+    fn build_draft(&self) -> Option<Draft> {
+        Some(create_draft(self.own_number))
+    }
+
+    fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
+        match draft {
+            _ if *draft == create_draft(POISONED) => Preparation::Invalid,
+            _ if *draft == create_draft(WITHHELD) => Preparation::Waiting,
+            _ => Preparation::Ready(()),
+        }
+    }
+
+    fn prepare_check(&mut self, _: &mut Context, _: &mut Downloader, draft: &Draft, _: u16) -> Preparation {
+        if *draft == create_draft(WITHHELD) {
+            return Preparation::Waiting;
+        }
+        let checked = CheckedEntry::new_unchecked(draft.compute_hash(), &Fixture::new(4).create_epochs());
+        Preparation::Ready(Box::new(|_| Ok(Some(checked))))
+    }
+}
+
+fn create_draft(dealer: u16) -> Draft {
+    let dealings = vec![CompleteDealing { dealer, dealing_hash: Hash::ZERO, completion_hash: Hash::ZERO }];
+    Draft::Activate { dealings, complaints: Vec::new() }
+}
+
+/// An endorser of ten members, whose tiers start every 700 ms. `D` is 1 s.
+struct Harness {
+    fixture: Fixture,
+    context: Context,
+    endorser: Endorser,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let fixture = Fixture::new(10);
+        let endorser = Endorser::new(LogPosition::default(), fixture.genesis.committee.clone());
+        Self { context: fixture.create_context(endorser.ranking[9]), fixture, endorser }
+    }
+
+    fn announce_draft(&mut self, rank: usize, number: u16) {
+        let (draft, kind) = (create_draft(number), DraftKind::Open(self.fixture.create_genesis_header()));
+        self.endorser.handle_candidate(
+            &self.context,
+            self.endorser.ranking[rank],
+            kind,
+            draft.compute_hash(),
+        );
+        self.endorser.insert_draft(draft.compute_hash(), draft);
+    }
+
+    /// Returns the numbers of the drafts that are checked at `now_ms`.
+    fn list_checked(&mut self, now_ms: u64) -> Vec<u16> {
+        self.context.now = Duration::from_millis(now_ms);
+        let check_next = || {
+            self.endorser.advance_drafts(
+                &mut self.context,
+                &mut Downloader::default(),
+                &mut Source { own_number: OWN },
+            );
+            let result = run_jobs(&mut self.context, &MemoryStore::default()).pop()?;
+            let DraftChecked { draft, checked, .. } = result;
+            self.endorser.handle_verdict(self.context.now, draft, checked);
+            (0..=POISONED).find(|number| create_draft(*number).compute_hash() == draft)
+        };
+        std::iter::from_fn(check_next).collect()
+    }
+}
+
+#[test]
+fn checks_no_draft_before_its_tier_and_does_not_wait_for_a_withheld_one() {
+    let mut harness = Harness::new();
+    harness.announce_draft(0, WITHHELD);
+    harness.announce_draft(3, 3);
+    assert_eq!(harness.list_checked(10_000), [0; 0]);
+    harness.endorser.record_readiness(harness.context.now);
+    assert_eq!([11_399, 11_400].map(|now_ms| harness.list_checked(now_ms)), [vec![], vec![3]]);
+}
+
+#[test]
+fn checks_the_draft_that_it_would_build_at_once_and_without_a_download() {
+    let mut harness = Harness::new();
+    harness.announce_draft(8, OWN);
+    harness.endorser.drafts.clear();
+    assert_eq!(harness.list_checked(0), [OWN]);
+}
+
+#[test]
+fn doubles_the_endorsed_drafts_after_each_delay() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    (0..9).rev().for_each(|rank| harness.announce_draft(rank.into(), rank));
+    let checked = [10_000, 10_999, 11_000, 12_000].map(|now_ms| harness.list_checked(now_ms));
+    assert_eq!(checked, [vec![0], vec![], vec![1, 2], vec![3, 4, 5, 6]]);
+}
+
+#[test]
+fn checks_each_further_draft_one_tier_later_and_no_fourth() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    let checked = [(1, 0), (2, 699), (2, 700), (3, 1399), (4, 1400), (5, 60_000)].map(|(number, now_ms)| {
+        harness.announce_draft(0, number);
+        harness.list_checked(now_ms)
+    });
+    assert_eq!(checked, [vec![1], vec![], vec![2], vec![], vec![3], vec![]]);
+}
+
+#[test]
+fn rejects_the_ticket_of_another_member() {
+    let mut harness = Harness::new();
+    let Harness { fixture, context, endorser } = &mut harness;
+    let claim =
+        Claim::Candidate { committee_root: endorser.committee.get_root(), position: endorser.position };
+    let kind =
+        DraftKind::Activate(fixture.create_signer(endorser.ranking[1].into(), &[]).create_ticket(&claim));
+    for number in [0, 1] {
+        let draft = create_draft(number);
+        endorser.handle_candidate(context, endorser.ranking[usize::from(number)], kind, draft.compute_hash());
+        endorser.insert_draft(draft.compute_hash(), draft);
+    }
+    endorser.record_readiness(Duration::ZERO);
+    assert_eq!([60_000, 120_000].map(|now_ms| harness.list_checked(now_ms)), [vec![1], vec![]]);
+}
+
+#[test]
+fn proposer_announces_a_second_draft_only_after_verifying_it() {
+    let Harness { fixture, mut context, mut endorser } = Harness::new();
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let mut count_drafts = |(now_ms, own_number)| {
+        context.now = Duration::from_millis(now_ms);
+        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+        endorser.drafts.len()
+    };
+    let steps =
+        [(699, POISONED), (700, POISONED), (2699, 1), (2700, POISONED), (2701, 1), (2702, 2), (9000, 3)];
+    assert_eq!(steps.map(&mut count_drafts), [0, 1, 1, 1, 1, 2, 2]);
+    assert!(endorser.encode_draft(&create_draft(1).compute_hash()).is_some());
+}
+
+#[test]
+fn later_proposer_repeats_the_endorsed_draft() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, 1);
+    assert_eq!(harness.list_checked(5000), [1]);
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    CandidateProposer::new(endorser.position, kind, rank).advance_turn(
+        &mut context,
+        &mut endorser,
+        &mut Source { own_number: OWN },
+    );
+    assert_eq!(endorser.accounts[&endorser.ranking[9]].drafts, [create_draft(1).compute_hash()]);
+}
+
+#[test]
+fn withheld_activation_postpones_the_turn_by_two_delays() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, WITHHELD);
+    assert_eq!(harness.list_checked(0), [0; 0]);
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let claim =
+        Claim::Candidate { committee_root: endorser.committee.get_root(), position: endorser.position };
+    let kind = DraftKind::Activate(fixture.create_signer(0, &[]).create_ticket(&claim));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, Rank::from_ranking(&context, 1));
+    let turn_s = (0..20).find(|now_s| {
+        context.now = Duration::from_secs(*now_s);
+        proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+        endorser.accounts.len() == 2
+    });
+    assert_eq!(turn_s, Some(3));
+}
+
+#[test]
+fn slow_check_postpones_the_turn() {
+    let mut harness = Harness::new();
+    harness.endorser.record_readiness(Duration::ZERO);
+    harness.announce_draft(0, 1);
+    let (Harness { fixture, mut context, mut endorser }, source) = (harness, &mut Source { own_number: OWN });
+    endorser.advance_drafts(&mut context, &mut Downloader::default(), source);
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 1));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    let turn_s = (0..20).find(|now_s| {
+        context.now = Duration::from_secs(*now_s);
+        if *now_s == 4 {
+            let hash = create_draft(1).compute_hash();
+            let checked = CheckedEntry::new_unchecked(hash, &fixture.create_epochs());
+            endorser.handle_verdict(context.now, hash, Some(checked));
+        }
+        proposer.advance_turn(&mut context, &mut endorser, source);
+        endorser.accounts.len() == 2
+    });
+    assert_eq!(turn_s, Some(8));
+}
+
+#[test]
+fn endorsers_get_every_fourth_announcement_of_each_draft() {
+    let Harness { fixture, mut context, mut endorser } = Harness::new();
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 0));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let counts = [(0, POISONED), (1, POISONED), (2, 1), (3, 1), (4, 1), (5, 1), (6, 1), (7, 1)].map(
+        |(now_s, own_number)| {
+            context.now = Duration::from_secs(now_s);
+            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number });
+            proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
+            (0..3).for_each(|sender| proposer.handle_endorsement(sender, Hash::ZERO, Bytes([0; 96])));
+            take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
+        },
+    );
+    assert_eq!(counts, [9, 6, 6, 9, 6, 6, 6, 9]);
+}
+
+#[test]
+fn proposer_backs_off_by_the_number_of_better_proposers() {
+    let mut harness = Harness::new();
+    (0..4).for_each(|rank| harness.announce_draft(rank, 1));
+    let Harness { fixture, mut context, mut endorser } = harness;
+    let (kind, rank) = (DraftKind::Open(fixture.create_genesis_header()), Rank::from_ranking(&context, 9));
+    let mut proposer = CandidateProposer::new(endorser.position, kind, rank);
+    endorser.record_readiness(Duration::ZERO);
+    let is_announced = |interval_count: &u32| {
+        context.now = Duration::from_secs(60) + context.get_repeat_interval() * *interval_count;
+        if *interval_count == 0 {
+            proposer.advance_turn(&mut context, &mut endorser, &mut Source { own_number: OWN });
+        }
+        proposer.collect_endorsements(&mut context, &endorser, &fixture.genesis.committee);
+        !take_messages(&mut context).is_empty()
+    };
+    assert_eq!(Vec::from_iter((0..20).filter(is_announced)), [0, 2, 6, 11, 16]);
+}
+
+#[test]
+fn slow_genesis_stretches_the_tiers() {
+    let slowdowns = [2, 12, 100].map(|ready_s| {
+        let mut harness = Harness::new();
+        harness.list_checked(0);
+        harness.endorser.record_readiness(Duration::from_secs(ready_s));
+        harness.endorser.estimate_slowdown(&harness.context)
+    });
+    assert_eq!(slowdowns, [1.0, 3.0, 8.0]);
+}

@@ -1,0 +1,135 @@
+//! Limits background traffic while the queueing delay exceeds its target (B3). It never raises the planned rate,
+//! because probing for the link's capacity is itself what delays votes.
+
+use std::time::Duration;
+
+use super::MAX_RATE;
+use super::plan::Demand;
+
+/// About the time in which the median queueing delay reflects a change.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// The bounds on one multiplicative decrease.
+const DECREASE_RANGE: (f64, f64) = (0.25, 0.9);
+const INCREASE: f64 = 1.25;
+/// The increase between the downloads of ceremonies that have congested the link. An idle link has no queue at any
+/// limit, so the usual one would let the next downloads fill it again.
+const IDLE_INCREASE: f64 = 1.01;
+/// Below this many bytes per second, the usual increase always applies, so that small items stay quick.
+const MIN_HELD_RATE: f64 = 16e3;
+
+/// Its rates are in bytes per second.
+pub(super) struct CongestionController {
+    /// It does not depend on the plan, since a nearer deadline adds no capacity.
+    rate_limit: f64,
+    min_rate: f64,
+    update_at: Duration,
+    throttled_at: Option<Duration>,
+    demand: Demand,
+    /// Whether a ceremony has caused a decrease since the limit was last at its maximum.
+    was_congested_by_ceremony: bool,
+}
+
+impl CongestionController {
+    pub fn new(min_rate: f64) -> Self {
+        Self {
+            rate_limit: MAX_RATE,
+            min_rate,
+            update_at: Duration::ZERO,
+            throttled_at: None,
+            demand: Demand::Other,
+            was_congested_by_ceremony: false,
+        }
+    }
+
+    pub fn set_demand(&mut self, demand: Demand) {
+        self.demand = demand;
+    }
+
+    pub fn limit_rate(&self, planned_rate: f64) -> f64 {
+        planned_rate.max(self.min_rate).min(self.rate_limit)
+    }
+
+    pub fn is_at_minimum(&self) -> bool {
+        self.rate_limit <= self.min_rate
+    }
+
+    pub fn get_throttled_time(&self) -> Option<Duration> {
+        self.throttled_at
+    }
+
+    /// `delay_ratio` is the queueing delay divided by its target.
+    pub fn record_delay(&mut self, now: Duration, planned_rate: f64, delay_ratio: f64) {
+        if now < self.update_at {
+            return;
+        }
+        let rate_limit = if delay_ratio > 1.0 {
+            self.was_congested_by_ceremony |= self.demand == Demand::Ceremony;
+            self.limit_rate(planned_rate)
+                * delay_ratio.sqrt().recip().clamp(DECREASE_RANGE.0, DECREASE_RANGE.1)
+        } else if self.was_congested_by_ceremony
+            && self.demand == Demand::Idle
+            && self.rate_limit >= MIN_HELD_RATE
+        {
+            self.rate_limit * IDLE_INCREASE
+        } else {
+            self.rate_limit * INCREASE
+        };
+        let rate_limit = rate_limit.clamp(self.min_rate, MAX_RATE);
+        self.was_congested_by_ceremony &= rate_limit < MAX_RATE;
+        if rate_limit != self.rate_limit {
+            (self.rate_limit, self.update_at) = (rate_limit, now + UPDATE_INTERVAL);
+        }
+        if rate_limit <= planned_rate / 2.0 {
+            self.throttled_at.get_or_insert(now);
+        } else if rate_limit >= planned_rate {
+            self.throttled_at = None;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decreases_once_per_interval_and_recovers_to_the_planned_rate() {
+        let mut controller = CongestionController::new(50.0);
+        let mut record_delay = |(now_ms, delay_ratio)| {
+            controller.record_delay(Duration::from_millis(now_ms), 1000.0, delay_ratio);
+            controller.limit_rate(1000.0)
+        };
+        let samples = [(0, 1.0), (100, 4.0), (500, 4.0), (600, 400.0), (1100, 400.0)];
+        assert_eq!(samples.map(&mut record_delay), [1000.0, 500.0, 500.0, 125.0, 50.0]);
+        let rates: Vec<f64> = (4..20).map(|step| record_delay((step * 500, 0.0))).collect();
+        assert!(rates.is_sorted() && rates[0] == 62.5 && rates[15] == 1000.0, "{rates:?}");
+    }
+
+    #[test]
+    fn higher_planned_rate_applies_at_once_only_without_recent_congestion() {
+        let mut controller = CongestionController::new(50.0);
+        controller.record_delay(Duration::ZERO, 1000.0, 0.0);
+        assert_eq!(controller.limit_rate(4000.0), 4000.0);
+        controller.record_delay(Duration::ZERO, 1000.0, 4.0);
+        assert_eq!(controller.limit_rate(4000.0), 500.0);
+    }
+
+    #[test]
+    fn limit_that_a_ceremony_has_lowered_recovers_quickly_only_in_use() {
+        for (congested_demand, later_demand, is_recovery_expected) in [
+            (Demand::Ceremony, Demand::Idle, false),
+            (Demand::Ceremony, Demand::Ceremony, true),
+            (Demand::Ceremony, Demand::Other, true),
+            (Demand::Idle, Demand::Idle, true),
+            (Demand::Other, Demand::Idle, true),
+        ] {
+            let mut controller = CongestionController::new(2e3);
+            controller.set_demand(congested_demand);
+            controller.record_delay(Duration::ZERO, 64e3, 4.0);
+            controller.set_demand(later_demand);
+            (1..20).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 64e3, 0.0));
+            assert_eq!(controller.limit_rate(64e3) == 64e3, is_recovery_expected);
+            (20..600).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 64e3, 0.0));
+            assert_eq!(controller.limit_rate(MAX_RATE), MAX_RATE);
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! The durable secrets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::committee::Committee;
+use pelagic_types::entry::OpenHeader;
+use pelagic_types::identifiers::{CeremonyId, LogPosition};
+use pelagic_types::identity::{IdentityKeys, PublicKeys};
+use pelagic_types::identity_table::IdentityTable;
+use pelagic_types::message::MAX_CLAIMED_SHARINGS;
+use pelagic_types::report::CeremonyKind;
+use pelagic_types::store::SecretStore;
+
+use super::retention::Retention;
+use super::secrets::{DealerKey, NewSecret, ReceiverSecret, Secret, SecretAccess, SecretName, StoredSecret};
+
+/// Secrets that are gone from the key store, and still on the disk.
+pub struct Erasure(Vec<SecretName>);
+
+pub struct KeyStore {
+    identity: Arc<IdentityKeys>,
+    owner: PublicKeys,
+    secrets: BTreeMap<SecretName, Secret>,
+    /// The secrets that a job is writing or erasing.
+    in_flight: BTreeSet<SecretName>,
+}
+
+impl Erasure {
+    /// Erases the shares last: after a crash, a remaining key could derive an erased one again.
+    pub fn apply_to(mut self, store: SecretAccess<'_>) -> io::Result<Vec<SecretName>> {
+        self.0.sort_by_key(|name| matches!(name, SecretName::Share { .. }));
+        self.0.iter().try_for_each(|name| store.0.erase_secret(&name.to_string())).map(|()| self.0)
+    }
+}
+
+impl KeyStore {
+    pub(crate) fn read_from(store: &dyn SecretStore, identity: Arc<IdentityKeys>) -> io::Result<Self> {
+        let decode_secret = |name: &str, contents: &[u8]| {
+            let name = SecretName::parse_name(name)?;
+            Some((name, Secret::from_bytes(name, contents.try_into().ok()?)?))
+        };
+        let secrets = store.read_secrets()?.into_iter().map(|(name, contents)| {
+            let create_error =
+                || io::Error::new(io::ErrorKind::InvalidData, format!("secret {name} is malformed"));
+            decode_secret(&name, &contents).ok_or_else(create_error)
+        });
+        Ok(Self {
+            owner: identity.derive_public_keys(),
+            identity,
+            secrets: secrets.collect::<io::Result<_>>()?,
+            in_flight: BTreeSet::new(),
+        })
+    }
+
+    /// Generates the secret `name`, unless it exists or is being written.
+    pub fn generate_secret(&mut self, name: SecretName, rng: &mut RandomGenerator) -> Option<NewSecret> {
+        (!self.secrets.contains_key(&name) && self.in_flight.insert(name)).then(|| {
+            let secret = Secret::from_bytes(name, &SecretScalar::generate(rng).to_bytes());
+            NewSecret(name, secret.expect("a random scalar is not zero"))
+        })
+    }
+
+    pub fn insert_secret(&mut self, StoredSecret(name, secret): StoredSecret) {
+        self.in_flight.remove(&name);
+        self.secrets.insert(name, secret);
+    }
+
+    pub fn handle_erased(&mut self, name: &SecretName) {
+        self.in_flight.remove(name);
+    }
+
+    /// Returns whether the disk holds no secret.
+    pub fn is_empty(&self) -> bool {
+        self.secrets.is_empty() && self.in_flight.is_empty()
+    }
+
+    /// Returns whether a secret is the initial key of an identity that a roster after `table` may still add.
+    pub fn has_unspent_initial_key(&self, table: &IdentityTable) -> bool {
+        self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { validity, .. } if !table.is_spent(&self.owner, *validity)))
+    }
+
+    /// Returns whether this is a member of `committee` that lacks the initial key which is listed there, or that holds
+    /// one although none is listed.
+    pub(crate) fn has_replaced_initial_key(&self, committee: &Committee) -> bool {
+        let mut held = self.secrets.iter().filter(|(name, _)| matches!(name, SecretName::InitialKey { .. }));
+        committee.find_member(&self.owner).is_some_and(|index| {
+            match committee.get_members()[usize::from(index)].initial_key {
+                Some(listed) => {
+                    held.all(|(_, secret)| secret.get_encryption_key() != Some(listed.get_encryption_key()))
+                }
+                None => held.next().is_some(),
+            }
+        })
+    }
+
+    /// Returns the roots of the newest shares held.
+    pub fn list_sharings(&self) -> Vec<Hash> {
+        let roots = self.secrets.keys().rev().filter_map(|name| match name {
+            SecretName::Share { root, .. } => Some(*root),
+            _ => None,
+        });
+        roots.take(MAX_CLAIMED_SHARINGS).collect()
+    }
+
+    pub fn has_share(&self, root: &Hash) -> bool {
+        self.find_share(root).is_some()
+    }
+
+    /// Returns the handle that deals in the ceremony of `header`.
+    pub fn find_dealer_key(&self, header: &OpenHeader) -> Option<DealerKey> {
+        let secret = match (header.kind, self.secrets.get(&SecretName::DealerSeed(header.ceremony))) {
+            (CeremonyKind::Genesis, Some(Secret::Scalar(seed, _))) => seed,
+            _ => self.find_share(&header.source)?.0,
+        };
+        Some(DealerKey { identity: self.identity.clone(), secret: secret.clone() })
+    }
+
+    pub fn find_fresh_key(&self, position: LogPosition) -> Option<ReceiverSecret> {
+        self.iterate_receiver_keys().find(|key| key.name == SecretName::FreshKey(position))
+    }
+
+    /// Returns the highest position for which a fresh key is durable.
+    pub fn find_last_key_position(&self) -> Option<LogPosition> {
+        self.secrets.keys().rev().find_map(|name| match name {
+            SecretName::FreshKey(position) => Some(*position),
+            _ => None,
+        })
+    }
+
+    pub fn find_receiver_key(&self, encryption_key: &Bytes<48>) -> Option<ReceiverSecret> {
+        self.iterate_receiver_keys().find(|key| key.key.get_encryption_key() == encryption_key.0)
+    }
+
+    /// Returns whether `encryption_key` is set, and its decryption key is durable here.
+    pub fn has_receiver_key(&self, encryption_key: Option<Bytes<48>>) -> bool {
+        encryption_key.is_some()
+            && self.secrets.values().any(|secret| secret.get_encryption_key() == encryption_key)
+    }
+
+    /// Returns the share of the sharing `root`, and its G2 public key.
+    pub(crate) fn find_share(&self, root: &Hash) -> Option<(&Arc<SecretScalar>, Bytes<96>)> {
+        self.secrets.iter().find_map(|entry| match entry {
+            (SecretName::Share { root: other, .. }, Secret::Scalar(share, key)) if other == root => {
+                Some((share, *key))
+            }
+            _ => None,
+        })
+    }
+
+    pub(crate) fn has_share_of(&self, ceremony: CeremonyId) -> bool {
+        self.secrets
+            .keys()
+            .any(|name| matches!(name, SecretName::Share { ceremony: other, .. } if *other == ceremony))
+    }
+
+    /// Applies S10.
+    pub(crate) fn take_obsolete(&mut self, retention: &Retention<'_>) -> Option<Erasure> {
+        let superseded =
+            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, &self.owner));
+        let names: Vec<SecretName> = superseded.map(|(name, _)| name).collect();
+        self.in_flight.extend(&names);
+        (!names.is_empty()).then_some(Erasure(names))
+    }
+
+    fn iterate_receiver_keys(&self) -> impl Iterator<Item = ReceiverSecret> {
+        self.secrets.iter().filter_map(|(name, secret)| match secret {
+            Secret::Key(key, _) => {
+                Some(ReceiverSecret { identity: self.identity.clone(), name: *name, key: key.clone() })
+            }
+            Secret::Scalar(..) => None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_types::identity::{Validity, sign_identity};
+
+    use super::*;
+    use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
+
+    fn create_key_store(names: &[SecretName]) -> KeyStore {
+        let (store, identity, mut rng) =
+            (MemoryStore::default(), Fixture::new(4).keys[0].clone(), create_rng());
+        let mut keys = KeyStore::read_from(&store, identity.clone()).unwrap();
+        for name in names {
+            keys.generate_secret(*name, &mut rng).unwrap().write_to(SecretAccess::new(&store)).unwrap();
+        }
+        KeyStore::read_from(&store, identity).unwrap()
+    }
+
+    fn list_erased(keys: &mut KeyStore, history: &SharingHistory) -> Vec<SecretName> {
+        let retention = Retention::new(&history.epochs, &history.sharings);
+        keys.take_obsolete(&retention).map_or_else(Vec::new, |erasure| erasure.0)
+    }
+
+    fn get_first_key(keys: &KeyStore) -> Option<Bytes<48>> {
+        keys.secrets.values().find_map(Secret::get_encryption_key)
+    }
+
+    #[test]
+    fn erases_a_share_only_after_a_final_height_under_a_later_sharing() {
+        let mut history = SharingHistory::new();
+        let shares = [(); 3].map(|()| history.activate_refresh(None));
+        let mut keys = create_key_store(&shares);
+        assert_eq!(list_erased(&mut keys, &SharingHistory::new()), []);
+        assert_eq!(list_erased(&mut keys, &history), []);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history), [shares[0]]);
+    }
+
+    #[test]
+    fn erases_a_share_after_the_key_that_derives_it() {
+        let (share, key) =
+            (SharingHistory::new().activate_refresh(None), SecretName::FreshKey(create_position(1, 0)));
+        let erased = Erasure(vec![share, key]).apply_to(SecretAccess::new(&MemoryStore::default()));
+        assert_eq!(erased.unwrap(), [key, share]);
+    }
+
+    #[test]
+    fn keeps_named_and_pending_keys() {
+        let names = [0, 1, 2, 3, 5].map(|index| SecretName::FreshKey(create_position(1, index)));
+        let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
+        history.activate_refresh(get_first_key(&keys));
+        history.open_ceremony(None);
+        assert_eq!(list_erased(&mut keys, &history), [names[1]]);
+        history.activate_refresh(get_first_key(&keys));
+        assert_eq!(list_erased(&mut keys, &history), [names[2]]);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history), [names[3]]);
+    }
+
+    #[test]
+    fn erases_an_initial_key_once_a_final_sharing_has_spent_it_and_does_not_name_it() {
+        let [used, renewed] = [1, 2].map(|sequence| Validity::new(sequence, 0));
+        let names = [Some(used), Some(renewed), None].map(|validity| SecretName::InitialKey {
+            prefix: Bytes([u8::from(validity.is_none()); 8]),
+            validity,
+        });
+        let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
+        // After an Open of version 0.2, another such Open may introduce an unsigned key.
+        history.activate_refresh(None);
+        history.finalize_sharing(0);
+
+        let mut members = Fixture::new(4).genesis.committee.get_members().to_vec();
+        let used_key = keys.iterate_receiver_keys().next().unwrap().key;
+        members[0] = sign_identity(
+            &keys.identity,
+            keys.identity.derive_public_identity("host:1".into()),
+            &used_key,
+            used,
+        );
+        let table = IdentityTable::default().derive_successor(&Committee::new(members).unwrap(), 0);
+        history.identity_table = Some(Arc::new(table));
+        history.activate_refresh(get_first_key(&keys));
+        history.activate_refresh(None);
+        assert_eq!(list_erased(&mut keys, &history), []);
+        history.finalize_sharing(1);
+        assert_eq!(list_erased(&mut keys, &history), [names[2]]);
+        history.finalize_sharing(2);
+        assert_eq!(list_erased(&mut keys, &history), [names[0]]);
+    }
+}

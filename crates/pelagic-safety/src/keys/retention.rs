@@ -1,0 +1,67 @@
+//! Decides which secrets can no longer yield a share of a live sharing (S10).
+//!
+//! Only positive evidence counts: a final certificate under a later sharing, or the decision that abandoned a
+//! ceremony. Both stay true for good, so a validator that knows less, as after a corrupt file, only erases later.
+
+use pelagic_types::bytes::Hash;
+use pelagic_types::identifiers::{CeremonyId, ControlLogId};
+use pelagic_types::identity::PublicKeys;
+use pelagic_types::sharing_with_open::SharingWithOpen;
+
+use super::secrets::{Secret, SecretName};
+use crate::finality::Epochs;
+
+pub struct Retention<'a> {
+    epochs: &'a Epochs,
+    /// The newest sharing under which a height is final. Every later sharing descends from it, and inherits only the
+    /// keys that its Open names.
+    final_sharing: Option<&'a SharingWithOpen>,
+}
+
+impl<'a> Retention<'a> {
+    pub fn new(epochs: &'a Epochs, sharings: &'a [SharingWithOpen]) -> Self {
+        let finalized = sharings.iter().filter(|sharing| epochs.has_finalized(&sharing.get_root()));
+        Self { epochs, final_sharing: finalized.max_by_key(|sharing| sharing.get_ceremony()) }
+    }
+
+    /// Returns whether `ceremony` has no live sharing, and never will have.
+    pub fn is_ceremony_obsolete(&self, ceremony: CeremonyId) -> bool {
+        self.epochs.is_abandoned(ceremony)
+            || self.final_sharing.is_some_and(|sharing| ceremony < sharing.get_ceremony())
+    }
+
+    /// Returns whether the sharing `root` of `ceremony` is not live, and never will be.
+    pub fn is_sharing_obsolete(&self, ceremony: CeremonyId, root: Hash) -> bool {
+        self.final_sharing
+            .is_some_and(|sharing| ceremony <= sharing.get_ceremony() && root != sharing.get_root())
+    }
+
+    /// Returns whether a height is final under `sharing` in an epoch after that of `log`. It then descends from every
+    /// sharing of `log`, even if a jump has skipped the decisions that rule out later ones.
+    fn is_final_after(&self, sharing: &SharingWithOpen, log: ControlLogId) -> bool {
+        self.epochs.iterate_epochs().any(|(id, epoch)| id > log && epoch.has_finalized(&sharing.get_root()))
+    }
+
+    /// Returns whether the secret `name` of the validator `owner` is obsolete.
+    pub(crate) fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
+        let key = secret.get_encryption_key();
+        let is_unnamed = |sharing: &SharingWithOpen| key.is_some_and(|key| !sharing.names_key(key));
+        match name {
+            SecretName::Share { ceremony, root } => self.is_sharing_obsolete(ceremony, root),
+            SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony) => {
+                self.epochs.is_abandoned(ceremony)
+                    || self.final_sharing.is_some_and(|sharing| {
+                        (ceremony <= sharing.get_ceremony() || self.is_final_after(sharing, ceremony.log))
+                            && is_unnamed(sharing)
+                    })
+            }
+            SecretName::InitialKey { validity, .. } => self.final_sharing.is_some_and(|sharing| {
+                is_unnamed(sharing)
+                    && sharing.get_identity_table().is_some_and(|table| table.is_spent(owner, validity))
+            }),
+            SecretName::DealerSeed(ceremony) => {
+                self.epochs.is_abandoned(ceremony) || self.epochs.get_head().log > ControlLogId::GENESIS
+            }
+        }
+    }
+}

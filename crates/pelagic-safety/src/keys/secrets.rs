@@ -1,0 +1,207 @@
+//! Erasable secrets, and the handles through which background jobs use them without seeing them.
+
+use std::io;
+use std::sync::Arc;
+
+use pelagic_crypto::bls::{PublicKey, sign_message};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_dkg::{Complaint, Dealing, DecryptionKey, EncryptedSubShare, Registration, ShareSources};
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
+use pelagic_types::entry::KeyRegistration;
+use pelagic_types::identifiers::CeremonyId;
+use pelagic_types::identity::IdentityKeys;
+pub use pelagic_types::secret_name::SecretName;
+use pelagic_types::statement::Claim;
+use pelagic_types::store::SecretStore;
+
+use crate::completions::{CheckedCompletion, Proof};
+
+/// A secret in memory. Its bytes are zeroized with its last reference.
+#[derive(Clone)]
+pub(crate) enum Secret {
+    /// A share or dealer seed, with its G2 public key.
+    Scalar(Arc<SecretScalar>, Bytes<96>),
+    /// A decryption key, with its encryption key.
+    Key(Arc<DecryptionKey>, Bytes<48>),
+}
+
+/// Lets a job pass the secrets' files to this module without being able to use them.
+#[derive(Clone, Copy)]
+pub struct SecretAccess<'a>(pub(crate) &'a dyn SecretStore);
+
+/// A secret that is not on the disk yet.
+pub struct NewSecret(pub(crate) SecretName, pub(crate) Secret);
+
+/// A secret that is durable.
+pub struct StoredSecret(pub(crate) SecretName, pub(crate) Secret);
+
+/// Deals one share or seed.
+pub struct DealerKey {
+    pub(crate) identity: Arc<IdentityKeys>,
+    pub(crate) secret: Arc<SecretScalar>,
+}
+
+/// Receives sub-shares with one durable decryption key.
+pub struct ReceiverSecret {
+    pub(crate) identity: Arc<IdentityKeys>,
+    pub(crate) name: SecretName,
+    pub(crate) key: Arc<DecryptionKey>,
+}
+
+/// The signature on a dealing whose sub-share is valid. Only the signer can release it (S5, S9).
+pub struct Acknowledgement {
+    pub(crate) ceremony: CeremonyId,
+    pub(crate) sub_share: EncryptedSubShare,
+    pub(crate) signature: Bytes<96>,
+}
+
+impl Secret {
+    pub fn from_scalar(scalar: SecretScalar) -> Self {
+        let public_key = Bytes(PublicKey::from_secret(&scalar).to_bytes());
+        Self::Scalar(Arc::new(scalar), public_key)
+    }
+
+    pub fn get_encryption_key(&self) -> Option<Bytes<48>> {
+        match self {
+            Self::Key(_, encryption_key) => Some(*encryption_key),
+            Self::Scalar(..) => None,
+        }
+    }
+
+    pub fn from_bytes(name: SecretName, bytes: &[u8; 32]) -> Option<Self> {
+        match name {
+            SecretName::Share { .. } | SecretName::DealerSeed(_) => {
+                SecretScalar::from_bytes(bytes).map(Self::from_scalar)
+            }
+            _ => DecryptionKey::from_bytes(bytes).map(|key| {
+                let encryption_key = Bytes(key.get_encryption_key());
+                Self::Key(Arc::new(key), encryption_key)
+            }),
+        }
+    }
+}
+
+impl<'a> SecretAccess<'a> {
+    pub fn new(store: &'a dyn SecretStore) -> Self {
+        Self(store)
+    }
+}
+
+impl NewSecret {
+    pub fn write_to(self, store: SecretAccess<'_>) -> io::Result<StoredSecret> {
+        let bytes = match &self.1 {
+            Secret::Scalar(scalar, _) => scalar.to_bytes(),
+            Secret::Key(key, _) => key.to_bytes(),
+        };
+        store.0.write_secret(&self.0.to_string(), &*bytes).map(|()| StoredSecret(self.0, self.1))
+    }
+}
+
+impl DealerKey {
+    /// Returns the same dealing after any restart.
+    pub fn derive_dealing(&self, parameters: &CeremonyParameters, dealer: u16) -> Dealing {
+        parameters.ceremony.derive_dealing(dealer, &self.identity.authentication_key, &self.secret)
+    }
+
+    /// Encrypts, with fresh randomness, the sub-share of each receiver outside `bitmap` to its key in the Open.
+    /// Returns `None` unless `acknowledgements` is the signature of `bitmap`.
+    pub fn complete_dealing(
+        &self,
+        parameters: &CeremonyParameters,
+        dealing: Arc<Dealing>,
+        late_receivers: Vec<u16>,
+        bitmap: Vec<u8>,
+        acknowledgements: Bytes<48>,
+        rng: &mut RandomGenerator,
+    ) -> Option<CheckedCompletion> {
+        let receivers = parameters.list_unacknowledged(&bitmap);
+        let encryption = parameters.ceremony.encrypt_verifiably(&dealing, &self.secret, &receivers, rng);
+        let late_receivers = if receivers.is_empty() { Vec::new() } else { late_receivers };
+        let dealing_hash = Bytes(dealing.get_hash());
+        let unsigned = Completion {
+            dealing_hash,
+            late_receivers,
+            bitmap,
+            acknowledgements,
+            encryption,
+            signature: Bytes([0; 80]),
+        };
+        let signature = self.identity.authentication_key.sign_message(&unsigned.compute_signed_digest().0);
+        let completion = HashedCompletion::new(Completion { signature: Bytes(signature), ..unsigned });
+        let is_valid = parameters.verify_coverage(&[(&dealing, &completion)], rng) == [true];
+        is_valid.then_some(CheckedCompletion {
+            open_hash: parameters.open_hash,
+            dealing,
+            completion,
+            proof: Proof::Verified,
+        })
+    }
+}
+
+impl ReceiverSecret {
+    /// Registers this key for the position for which it was made.
+    pub fn create_registration(
+        &self,
+        genesis_hash: &Hash,
+        needs_share: bool,
+        rng: &mut RandomGenerator,
+    ) -> KeyRegistration {
+        let SecretName::FreshKey(position) = self.name else { panic!("{} is not a fresh key", self.name) };
+        let owner = self.identity.derive_peer_id();
+        let context = KeyRegistration::compute_context(genesis_hash, &owner, position, needs_share);
+        let proof = Registration::create(&context, &self.key, &self.identity.authentication_key, rng);
+        KeyRegistration { needs_share, proof }
+    }
+
+    /// Returns an acknowledgement or a complaint for each of `dealings`.
+    pub fn check_dealings(
+        &self,
+        parameters: &CeremonyParameters,
+        receiver: u16,
+        dealings: &[&Dealing],
+        rng: &mut RandomGenerator,
+    ) -> (Vec<Acknowledgement>, Vec<Complaint>) {
+        let named_key = parameters.open.keys[usize::from(receiver)].get_encryption_key();
+        assert_eq!(named_key, Some(Bytes(self.key.get_encryption_key())), "S9: the Open names this key");
+        let complaints = parameters.ceremony.check_sub_shares(receiver, &self.key, dealings, rng);
+        let is_valid = |dealing: &&&Dealing| {
+            complaints.iter().all(|complaint| complaint.dealing_hash != dealing.get_hash())
+        };
+        let acknowledge = |dealing: &&Dealing| {
+            let claim = Claim::Acknowledgement { dealing_hash: Bytes(dealing.get_hash()) };
+            let signature =
+                sign_message(&self.identity.vote_key, &claim.hash_to_curve(&parameters.genesis_hash));
+            Acknowledgement {
+                ceremony: parameters.open.header.ceremony,
+                sub_share: dealing.get_encrypted_sub_share(receiver),
+                signature: Bytes(signature.to_uncompressed()),
+            }
+        };
+        (dealings.iter().filter(is_valid).map(acknowledge).collect(), complaints)
+    }
+
+    /// Derives and stores the share of the sharing `root`. The result is empty if `sources` do not yield it, or if it has
+    /// been erased (S10): an inherited key outlives that share, and a restored store has the other sources.
+    pub fn recover_share(
+        &self,
+        store: SecretAccess<'_>,
+        ceremony: CeremonyId,
+        root: Hash,
+        sources: &ShareSources<'_>,
+    ) -> io::Result<Vec<StoredSecret>> {
+        let Ok(share) = sources.recover_share(&self.key) else { return Ok(Vec::new()) };
+        let name = SecretName::Share { ceremony, root };
+        if store.0.has_erased_secret(&name.to_string(), &*share.to_bytes()) {
+            return Ok(Vec::new());
+        }
+        Ok(vec![NewSecret(name, Secret::from_scalar(share)).write_to(store)?])
+    }
+}
+
+impl Acknowledgement {
+    pub fn get_dealer(&self) -> u16 {
+        self.sub_share.dealer
+    }
+}

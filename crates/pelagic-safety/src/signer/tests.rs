@@ -1,0 +1,460 @@
+use pelagic_types::identifiers::ControlLogId;
+use pelagic_types::record::InstanceRecord;
+
+use super::*;
+use crate::migration::convert_records;
+use crate::test_support::{Fixture, SHARING, create_position};
+
+/// A signer with its ledger and its durable journal.
+struct Harness {
+    fixture: Fixture,
+    signer: Signer,
+    ledger: Ledger,
+    epochs: Epochs,
+    journal: Vec<Record>,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let fixture = Fixture::new(4);
+        let (mut epochs, own_keys) = (fixture.create_epochs(), fixture.keys[0].derive_public_keys());
+        epochs.insert_epoch(ControlLogId(2), fixture.genesis.committee.clone(), SHARING, &own_keys);
+        let mut harness = Self {
+            epochs,
+            signer: fixture.create_signer(0, &[]),
+            ledger: fixture.create_ledger(),
+            fixture,
+            journal: Vec::new(),
+        };
+        harness.commit_journal();
+        harness
+    }
+
+    /// Returns whether the history was synced.
+    fn commit_journal(&mut self) -> bool {
+        let write = self.signer.poll_journal_write(usize::MAX, std::iter::empty()).expect("a write is due");
+        self.journal.extend(write.records.iter().map(|record| borsh::from_slice::<Record>(record).unwrap()));
+        self.signer.handle_persisted(write.sequence);
+        write.sync_history
+    }
+
+    fn request_signature(&mut self, request: &SigningRequest) -> bool {
+        let mut hasher = Hasher::new(self.fixture.genesis.clone());
+        self.signer.request_signature(&mut hasher, &self.ledger, &self.epochs, request, Delivery::default())
+    }
+
+    fn create_vote(&self, height: u64, branch: u8, view: u32) -> Vote {
+        self.fixture.create_vote(&self.fixture.create_block(height, branch, 0), view)
+    }
+
+    /// Returns the request for the second phase of `vote`, whose quorum the signer has then seen.
+    fn observe_vote_quorum(&mut self, vote: Vote) -> SigningRequest {
+        let quorum = self.fixture.create_quorum(Statement::Vote(vote));
+        self.signer.observe_quorum(quorum.clone());
+        match vote.instance {
+            InstanceId::Entry(_) => SigningRequest::Commit(quorum),
+            InstanceId::Block { .. } => SigningRequest::Certificate { quorum, sharing: SHARING },
+        }
+    }
+
+    fn sign_quorum(&mut self, vote: Vote) -> bool {
+        let request = self.observe_vote_quorum(vote);
+        self.request_signature(&request)
+    }
+
+    fn end_view(&mut self, Vote { instance, view, .. }: Vote) {
+        self.signer.observe_quorum(self.fixture.create_quorum(Statement::Timeout {
+            instance,
+            view,
+            value: Value::from_entry(Hash::ZERO),
+        }));
+    }
+
+    fn sign_receipt(&mut self, height: u64) -> bool {
+        let certificate = self.fixture.create_certificate(&self.fixture.create_block(height, 0, 0));
+        self.ledger.insert_certificate(certificate.clone());
+        self.request_signature(&SigningRequest::Receipt { certificate, sharing: SHARING })
+    }
+
+    fn assert_released_only_by_commit(&mut self) {
+        assert!(self.signer.poll_message().is_none());
+        self.commit_journal();
+        assert!(self.signer.poll_message().is_some());
+    }
+}
+
+#[test]
+fn withholds_every_kind_of_signature_until_its_record_is_durable() {
+    let mut harness = Harness::new();
+    let vote = harness.create_vote(1, 0, 0);
+    assert!(
+        harness.signer.cast_vote(vote.instance, vote.value)
+            && harness.request_signature(&SigningRequest::Vote(vote))
+    );
+    harness.assert_released_only_by_commit();
+    for instance in [vote.instance, InstanceId::Entry(create_position(1, 0))] {
+        assert!(harness.sign_quorum(Vote { instance, ..vote }));
+        harness.assert_released_only_by_commit();
+    }
+    for height in [1, 2] {
+        assert!(harness.sign_receipt(height));
+        harness.assert_released_only_by_commit();
+    }
+}
+
+#[test]
+fn acknowledges_one_dealing_per_dealer_once_its_ciphertext_is_durable() {
+    let (mut harness, ceremony) = (Harness::new(), create_position(1, 0));
+    let [first, second] = [1, 2].map(|byte| {
+        let sub_share = EncryptedSubShare {
+            dealer: 1,
+            dealing_hash: [byte; 32],
+            ephemeral_key: [0; 48],
+            ciphertext: [0; 32],
+        };
+        Acknowledgement { ceremony, sub_share, signature: Bytes([0; 96]) }
+    });
+    harness.signer.request_acknowledgement(&first, harness.fixture.get_peer(1));
+    harness.assert_released_only_by_commit();
+    harness.signer = harness.fixture.create_signer(0, &harness.journal);
+    harness.commit_journal();
+    harness.signer.request_acknowledgement(&second, harness.fixture.get_peer(1));
+    assert!(harness.signer.poll_message().is_none());
+    assert_eq!(harness.signer.list_acknowledged(ceremony), [first.sub_share]);
+}
+
+#[test]
+fn acknowledges_no_dealing_after_the_end_of_its_ceremony() {
+    let (mut harness, ceremony) = (Harness::new(), create_position(1, 0));
+    let checkpoint = Checkpoint { head: create_position(1, 2), ..Checkpoint::default() };
+    harness.signer = harness.fixture.create_signer(0, &[Record::Checkpoint(Box::new(checkpoint))]);
+    harness.commit_journal();
+    let sub_share =
+        EncryptedSubShare { dealer: 1, dealing_hash: [1; 32], ephemeral_key: [0; 48], ciphertext: [0; 32] };
+    let acknowledgement = Acknowledgement { ceremony, sub_share, signature: Bytes([0; 96]) };
+    harness.signer.request_acknowledgement(&acknowledgement, harness.fixture.get_peer(1));
+    assert_eq!(harness.signer.get_pending_sequence(), 0);
+    assert!(harness.signer.poll_message().is_none());
+    assert_eq!(harness.signer.list_acknowledged(ceremony), []);
+}
+
+#[test]
+fn votes_once_per_view_across_restarts() {
+    let mut harness = Harness::new();
+    let [first, second] = [0, 1].map(|branch| harness.create_vote(1, branch, 0));
+    assert!(harness.signer.cast_vote(first.instance, first.value));
+    harness.commit_journal();
+    harness.signer = harness.fixture.create_signer(0, &harness.journal);
+    assert!(!harness.signer.cast_vote(second.instance, second.value));
+    assert_eq!(
+        [first, second].map(|vote| harness.request_signature(&SigningRequest::Vote(vote))),
+        [true, false]
+    );
+}
+
+#[test]
+fn snapshot_excludes_the_instances_that_it_drops() {
+    let mut harness = Harness::new();
+    let block_vote = harness.create_vote(1, 0, 0);
+    let votes = [block_vote, Vote { instance: InstanceId::Entry(create_position(0, 0)), ..block_vote }];
+    assert!(votes.iter().all(|vote| harness.signer.cast_vote(vote.instance, vote.value)));
+    harness.ledger.insert_certificate(harness.fixture.create_final(250));
+    harness.signer.advance_checkpoint(&harness.ledger, &harness.fixture.create_epochs(), None);
+    let snapshot = harness.signer.poll_journal_write(0, std::iter::empty()).unwrap().records;
+    let snapshot: Vec<Record> = snapshot.iter().map(|record| borsh::from_slice(record).unwrap()).collect();
+    assert!(!snapshot.iter().any(|record| matches!(record, Record::Instance(_))));
+    for _ in 0..2 {
+        for vote in votes {
+            assert!(!harness.signer.cast_vote(vote.instance, vote.value) && !harness.sign_quorum(vote));
+        }
+        harness.signer = harness.fixture.create_signer(0, &snapshot);
+        harness.ledger = harness.fixture.create_ledger();
+    }
+}
+
+#[test]
+fn keeps_a_journaled_certificate_of_a_skipped_height() {
+    let mut harness = Harness::new();
+    assert!(harness.sign_receipt(1));
+    let counts = [250, 1].map(|height| {
+        harness.ledger.insert_certificate(harness.fixture.create_final(height));
+        harness.signer.advance_checkpoint(&harness.ledger, &harness.fixture.create_epochs(), None);
+        harness.signer.certificates.iterate_records().count()
+    });
+    assert_eq!(counts, [1, 0]);
+}
+
+#[test]
+fn claims_an_epoch_only_once_the_history_is_synced() {
+    let mut harness = Harness::new();
+    (1..=100).for_each(|height| harness.ledger.insert_certificate(harness.fixture.create_final(height)));
+    harness.signer.advance_checkpoint(&harness.ledger, &harness.epochs, None);
+    assert_eq!(harness.signer.build_inventory().stored_epoch_count, 0);
+    assert!(harness.commit_journal());
+    assert_eq!(harness.signer.build_inventory().stored_epoch_count, 1);
+    harness.ledger.add_missing(50..=50);
+    harness.signer.advance_checkpoint(&harness.ledger, &harness.epochs, None);
+    assert_eq!(harness.signer.build_inventory().stored_epoch_count, 0);
+}
+
+#[test]
+fn signs_no_certificate_of_an_unknown_committee() {
+    let mut harness = Harness::new();
+    harness.epochs = Epochs::default();
+    assert!(!harness.sign_quorum(harness.create_vote(1, 0, 0)));
+}
+
+#[test]
+fn signs_no_other_block_at_a_certified_height() {
+    let mut harness = Harness::new();
+    assert!(harness.sign_receipt(1));
+    let [certified, other] = [0, 1].map(|branch| harness.create_vote(1, branch, 0));
+    assert_eq!([other, certified].map(|vote| harness.sign_quorum(vote)), [false, true]);
+}
+
+#[test]
+fn leaves_a_lock_only_for_a_later_quorum() {
+    let mut harness = Harness::new();
+    let (earlier, locked, later) =
+        (harness.create_vote(1, 1, 0), harness.create_vote(1, 0, 1), harness.create_vote(1, 1, 2));
+    harness.observe_vote_quorum(earlier);
+    assert!(harness.sign_quorum(locked));
+    harness.end_view(locked);
+    assert!(!harness.sign_quorum(locked));
+    assert!(!harness.signer.cast_vote(later.instance, later.value));
+    harness.observe_vote_quorum(later);
+    harness.end_view(later);
+    assert!(harness.signer.cast_vote(later.instance, later.value));
+}
+
+#[test]
+fn assumes_the_locks_that_recovery_finds_and_signs_nothing_before() {
+    let mut harness = Harness::new();
+    let [locked, other] = [0, 1].map(|branch| harness.create_vote(1, branch, 0));
+    harness.signer.suspend_signing(ControlLogId::GENESIS);
+    assert!(!harness.sign_quorum(locked));
+    harness.end_view(locked);
+    assert!(!harness.signer.cast_vote(locked.instance, locked.value));
+    harness.fixture.start_signing(&mut harness.signer);
+    assert_eq!(
+        [other, locked].map(|vote| harness.signer.cast_vote(vote.instance, vote.value)),
+        [false, true]
+    );
+    harness.signer.halt_signing();
+    harness.fixture.start_signing(&mut harness.signer);
+    assert!(!harness.signer.can_sign());
+}
+
+#[test]
+fn signs_only_in_the_epochs_whose_committees_have_answered() {
+    let mut harness = Harness::new();
+    let votes = [1, 101].map(|height| harness.create_vote(height, 0, 0));
+    let mut hasher = Hasher::new(harness.fixture.genesis.clone());
+    harness.signer.suspend_signing(ControlLogId::GENESIS);
+    harness.signer.has_intact_journal = false;
+    for (unanswered_log, expected) in [(Some(ControlLogId(2)), [true, false]), (None, [true, true])] {
+        let proof = RecoveryProof { quorums: Vec::new(), unanswered_log };
+        harness.signer.start_signing(proof, &mut hasher, &harness.ledger, &harness.epochs);
+        let verdicts = votes.map(|Vote { instance, view, value }| {
+            let request = SigningRequest::Timeout { instance, view, value };
+            let Harness { signer, ledger, epochs, .. } = &mut harness;
+            signer.request_signature(&mut hasher, ledger, epochs, &request, Delivery::default())
+        });
+        assert_eq!(verdicts, expected);
+        let vote = votes[usize::from(unanswered_log.is_some())];
+        assert_eq!(harness.signer.cast_vote(vote.instance, vote.value), unanswered_log.is_none());
+        assert_eq!(harness.signer.has_intact_journal(), unanswered_log.is_none());
+    }
+}
+
+#[test]
+fn reported_vote_quorum_restricts_the_votes_after_the_next_start() {
+    for signs_quorum in [true, false] {
+        let mut harness = Harness::new();
+        let [locked, other] = [0, 1].map(|branch| harness.create_vote(1, branch, 0));
+        let quorum = harness.fixture.create_quorum(Statement::Vote(locked)).into_inner();
+        let proof = RecoveryProof {
+            quorums: vec![(harness.fixture.get_peer(1), vec![quorum])],
+            unanswered_log: None,
+        };
+        let mut hasher = Hasher::new(harness.fixture.genesis.clone());
+        harness.signer.suspend_signing(ControlLogId::GENESIS);
+        harness.signer.start_signing(proof, &mut hasher, &harness.ledger, &harness.epochs);
+        assert!(!signs_quorum || harness.sign_quorum(locked));
+        harness.commit_journal();
+        let mut restarted = harness.fixture.create_signer(0, &harness.journal);
+        let verdicts = [other, locked].map(|vote| restarted.cast_vote(vote.instance, vote.value));
+        assert_eq!(verdicts, [false, true], "signs_quorum = {signs_quorum}");
+    }
+}
+
+#[test]
+fn signs_a_child_only_on_a_certified_parent_or_one_signed_up_to_view_one_of_the_epoch() {
+    for (parent_height, parent_view, expected) in [(1, 0, true), (1, 1, true), (1, 2, false), (100, 0, false)]
+    {
+        let mut harness = Harness::new();
+        harness.ledger.insert_certificate(harness.fixture.create_final(99));
+        let (parent, child) = (
+            harness.create_vote(parent_height, 0, parent_view),
+            harness.create_vote(parent_height + 1, 0, 0),
+        );
+        assert!(!harness.sign_quorum(child));
+        assert!(harness.sign_quorum(parent));
+        assert_eq!(harness.sign_quorum(child), expected);
+        harness.sign_receipt(parent_height);
+        assert!(harness.sign_quorum(child));
+        assert!(!harness.sign_quorum(Vote {
+            view: View(1),
+            value: Value { round: parent_height, ..child.value },
+            ..child
+        }));
+    }
+}
+
+#[test]
+fn signs_a_receipt_only_with_all_lower_heights_and_the_receipts_of_the_preceding_epoch() {
+    let mut harness = Harness::new();
+    assert!(!harness.sign_receipt(2));
+    assert!(harness.sign_receipt(1) && harness.commit_journal());
+    assert!(harness.sign_receipt(3) && !harness.commit_journal());
+    assert_eq!(harness.journal.iter().filter(|record| matches!(record, Record::Certificate(_))).count(), 3);
+
+    (1..100).for_each(|height| harness.ledger.insert_certificate(harness.fixture.create_final(height)));
+    assert!(harness.sign_receipt(100) && harness.commit_journal());
+    assert!(!harness.sign_receipt(101));
+    harness.ledger.insert_certificate(harness.fixture.create_final(100));
+    assert!(harness.sign_receipt(101) && harness.commit_journal());
+    harness.ledger.add_missing(50..=50);
+    assert!(!harness.sign_receipt(102));
+}
+
+#[test]
+fn timeout_quorum_releases_no_lock() {
+    let mut harness = Harness::new();
+    assert!(harness.sign_quorum(harness.create_vote(1, 0, 0)));
+    let other @ Vote { instance, view, value } = harness.create_vote(1, 1, 1);
+    let timeouts = harness.fixture.create_quorum(Statement::Timeout { instance, view, value });
+    harness.signer.observe_quorum(timeouts.clone());
+    assert!(!harness.signer.cast_justified_vote(&timeouts) && !harness.signer.cast_vote(instance, value));
+    assert!(harness.signer.cast_justified_vote(&harness.fixture.create_quorum(Statement::Vote(other))));
+}
+
+#[test]
+fn signs_in_a_log_only_with_a_share_of_its_epoch() {
+    let mut harness = Harness::new();
+    let (committee, own_keys) =
+        (harness.fixture.genesis.committee.clone(), harness.fixture.keys[0].derive_public_keys());
+    harness.epochs.insert_epoch(ControlLogId(3), committee, Bytes([0xee; 32]), &own_keys);
+    for (log, expected) in [(0, false), (1, true), (3, false)] {
+        let vote =
+            Vote { instance: InstanceId::Entry(create_position(log, 0)), ..harness.create_vote(1, 0, 0) };
+        assert!(harness.signer.cast_vote(vote.instance, vote.value));
+        assert_eq!(
+            [harness.request_signature(&SigningRequest::Vote(vote)), harness.sign_quorum(vote)],
+            [expected; 2]
+        );
+    }
+}
+
+#[test]
+fn votes_for_a_second_version_of_a_hash_only_from_view_two() {
+    let mut harness = Harness::new();
+    let [first, sibling, last] = [0, 1, 2].map(|view| harness.create_vote(2, view as u8, view));
+    for vote in [first, sibling, last] {
+        assert!(harness.signer.cast_vote(vote.instance, vote.value));
+        harness.end_view(vote);
+    }
+    harness.commit_journal();
+    let write = harness.signer.poll_journal_write(0, std::iter::empty()).unwrap();
+    assert!(write.replace);
+    let snapshot = Vec::from_iter(write.records.iter().map(|record| borsh::from_slice(record).unwrap()));
+    for records in [harness.journal.clone(), snapshot] {
+        harness.signer = harness.fixture.create_signer(0, &records);
+        for (branch, view, expected) in [(0, 0, false), (1, 1, false), (0, 2, true)] {
+            let moved = harness.fixture.create_vote(&harness.fixture.create_block(2, branch, 7), view);
+            assert_eq!(harness.signer.cast_vote(moved.instance, moved.value), expected);
+            harness.end_view(moved);
+        }
+    }
+}
+
+#[test]
+fn void_quorum_releases_only_the_locks_up_to_its_view() {
+    for (lock_view, void_view, expected) in [(0, 1, true), (1, 0, false)] {
+        let mut harness = Harness::new();
+        harness.ledger.insert_certificate(harness.fixture.create_final(1));
+        harness.signer.advance_checkpoint(&harness.ledger, &harness.epochs, None);
+        assert!(harness.sign_quorum(harness.create_vote(2, 0, lock_view)));
+        let mut void = harness.create_vote(2, 1, void_view);
+        void.value.round = 1;
+        assert!(!harness.sign_quorum(void));
+        harness.end_view(harness.create_vote(2, 0, 1));
+        assert!(!harness.signer.cast_vote(void.instance, void.value));
+        let other = harness.create_vote(2, 2, 2);
+        assert_eq!(harness.signer.cast_vote(other.instance, other.value), expected);
+    }
+}
+
+/// With the dishonest member, two of the three correct ones make a quorum. Under version 0.2, `first` and `second` voted
+/// for `mistaken`, and `first` signed it and its child. Its parent lost, and the chain corrects it after the upgrade.
+#[test]
+fn vote_that_a_legacy_snapshot_dropped_causes_no_conflicting_certificates() {
+    let mut members = [(); 3].map(|()| Harness::new());
+    let [first, second, third] = &mut members;
+    let create_vote = |height, branch, parent_branch, view| {
+        first.fixture.create_vote(&first.fixture.create_block(height, branch, parent_branch), view)
+    };
+    let (mistaken, sibling, child) =
+        (create_vote(2, 0, 1, 0), create_vote(2, 1, 1, 1), create_vote(3, 0, 0, 0));
+    let (corrected, late_sibling) = (create_vote(2, 0, 0, 0), create_vote(2, 2, 0, 2));
+    let build_legacy_record = |Vote { instance, view, value }, is_locked: bool| {
+        let vote = Some((view, value));
+        let lock = vote.filter(|_| is_locked);
+        let record = InstanceRecord { instance, view, vote, lock, highest_quorum: None, view_proof: None };
+        Record::Instance(Box::new(record))
+    };
+    first.journal = vec![build_legacy_record(mistaken, true)];
+    // The finalization of height 1 has removed the blocks, and the snapshot has only the newest vote.
+    second.journal = vec![build_legacy_record(sibling, false)];
+    for member in [&mut *first, second, third] {
+        convert_records(&mut member.journal);
+        member.signer = member.fixture.create_signer(0, &member.journal);
+        let records = member.signer.poll_journal_write(0, std::iter::empty()).unwrap().records;
+        let snapshot = Vec::from_iter(records.iter().map(|record| borsh::from_slice(record).unwrap()));
+        member.signer = member.fixture.create_signer(0, &snapshot);
+        member.ledger.insert_certificate(member.fixture.create_final(1));
+    }
+    let cast_vote = |member: &mut Harness, vote: Vote| member.signer.cast_vote(vote.instance, vote.value);
+
+    let is_child_certified = cast_vote(third, corrected)
+        && cast_vote(second, corrected)
+        && third.sign_quorum(corrected)
+        && third.sign_quorum(child);
+    for member in [&mut *first, second] {
+        member.end_view(Vote { view: View(1), ..late_sibling });
+        assert!(cast_vote(member, late_sibling));
+    }
+    assert!(first.sign_quorum(late_sibling) && second.sign_quorum(late_sibling));
+    assert!(!is_child_certified, "P1: the certificates at heights 2 and 3 are on different forks");
+}
+
+#[test]
+fn upgraded_member_signs_a_child_only_after_its_parent_is_certified_for_one_window() {
+    let mut harness = Harness::new();
+    let snapshot_signer = |harness: &mut Harness| {
+        let records = harness.signer.poll_journal_write(0, std::iter::empty()).unwrap().records;
+        let snapshot = Vec::from_iter(records.iter().map(|record| borsh::from_slice(record).unwrap()));
+        harness.signer = harness.fixture.create_signer(0, &snapshot);
+    };
+    harness.signer.initialize_checkpoint(Checkpoint { height: Height(1), ..Checkpoint::default() });
+    // The first recovery sets the bound, and the second start restores it.
+    snapshot_signer(&mut harness);
+    snapshot_signer(&mut harness);
+    for (child_height, expected) in [(LEGACY_WINDOW_SIZE, false), (LEGACY_WINDOW_SIZE + 3, true)] {
+        harness.ledger.insert_certificate(harness.fixture.create_final(child_height - 2));
+        assert!(harness.sign_quorum(harness.create_vote(child_height - 1, 0, 0)));
+        assert_eq!(harness.sign_quorum(harness.create_vote(child_height, 0, 0)), expected, "{child_height}");
+        harness.ledger.insert_certificate(harness.fixture.create_final(child_height - 1));
+        assert!(harness.sign_quorum(harness.create_vote(child_height, 0, 0)));
+    }
+}

@@ -1,0 +1,197 @@
+//! Combines signatures optimistically: one verification of the result, and a search for invalid ones only if it fails.
+
+use std::collections::BTreeMap;
+
+use pelagic_certificate::Certificate;
+use pelagic_crypto::bls::{HashedMessage, PreparedPublicKey, PublicKey, Signature, UncheckedSignature};
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::threshold::{
+    aggregate_signatures, combine_partials, decode_public_keys, find_invalid_signatures,
+};
+use pelagic_dkg::PublicSharing;
+
+use super::bytes::{Bytes, Hash};
+use super::committee::Committee;
+use super::hasher::Hasher;
+use super::message::{Hint, MemberSignature, Subject};
+use super::statement::{QuorumCertificate, build_bitmap, contains_index};
+use super::verified::Verified;
+
+/// The keys under which members sign.
+pub enum Keys<'a> {
+    /// Vote keys, whose signatures are summed.
+    Votes(&'a Committee),
+    /// Shares, whose signatures are interpolated.
+    Shares {
+        group_key: &'a PreparedPublicKey,
+        sharing: &'a PublicSharing,
+        /// G2 share keys that are known to match the G1 public shares of `sharing`.
+        share_keys: &'a mut BTreeMap<u16, PublicKey>,
+    },
+}
+
+/// A verified signature of at least `q` members.
+pub struct Combination {
+    pub signature: Bytes<48>,
+    pub bitmap: Vec<u8>,
+    pub hint: Option<Box<Hint>>,
+}
+
+pub struct Combiner<'a> {
+    pub keys: Keys<'a>,
+    pub message: HashedMessage,
+    pub creates_hint: bool,
+    pub rng: &'a mut RandomGenerator,
+}
+
+/// What the signatures on a [`Subject`] combine to.
+pub enum CombinedSubject {
+    Quorum(Verified<QuorumCertificate>),
+    Certificate(Verified<Certificate>),
+}
+
+/// The result with its hint, if enough signatures are valid, and the senders of invalid ones.
+pub type Combined<T> = (Option<(T, Option<Box<Hint>>)>, Vec<u16>);
+
+/// Combines the `signatures` on `subject`. A correct member is among any `q` signers, and has verified what that contains.
+pub fn combine_subject(
+    hasher: &mut Hasher,
+    rng: &mut RandomGenerator,
+    subject: Subject,
+    signatures: &[(u16, MemberSignature)],
+    committee_root: Hash,
+    keys: Keys<'_>,
+    creates_hint: bool,
+) -> Combined<CombinedSubject> {
+    let (message, certificate) = match &subject {
+        Subject::Statement(statement) => (hasher.hash_statement(statement), None),
+        Subject::Certificate { quorum, sharing } => {
+            let Some(body) = quorum.build_certificate_body(hasher.get_genesis(), committee_root, *sharing)
+            else {
+                return (None, Vec::new());
+            };
+            (hasher.hash_certificate(&body), Some(Certificate { body, signature: [0; 48], receipt: None }))
+        }
+        Subject::Receipt { certificate, .. } => {
+            (hasher.hash_receipt(&certificate.0.body), Some(certificate.0.clone()))
+        }
+    };
+    let (combination, invalid_senders) =
+        Combiner { keys, message, creates_hint, rng }.combine_signatures(signatures);
+    let build_result = |Combination { signature, bitmap, hint }| {
+        let certificate = match subject {
+            Subject::Statement(statement) => {
+                let quorum = QuorumCertificate { statement, bitmap, signature };
+                return Some((CombinedSubject::Quorum(Verified::new_unchecked(quorum)), hint));
+            }
+            Subject::Certificate { .. } => Certificate { signature: signature.0, ..certificate? },
+            Subject::Receipt { .. } => Certificate { receipt: Some(signature.0), ..certificate? },
+        };
+        Some((CombinedSubject::Certificate(Verified::new_unchecked(certificate)), hint))
+    };
+    (combination.and_then(build_result), invalid_senders)
+}
+
+impl Combiner<'_> {
+    /// Returns the combination of the valid `signatures` if they are a quorum, and the senders of invalid ones.
+    pub fn combine_signatures(
+        &mut self,
+        signatures: &[(u16, MemberSignature)],
+    ) -> (Option<Combination>, Vec<u16>) {
+        let decode_point = |(index, signature): &(u16, MemberSignature)| {
+            Some((*index, UncheckedSignature::from_uncompressed(&signature.point.0).ok()?))
+        };
+        let mut points: Vec<(u16, UncheckedSignature)> = signatures.iter().filter_map(decode_point).collect();
+        let mut combination = self.combine_points(&points);
+        if combination.is_none() && points.len() >= self.get_quorum() {
+            self.retain_valid(&mut points, signatures);
+            combination = self.combine_points(&points);
+        }
+        let valid = build_bitmap(self.get_size(), points.iter().map(|(index, _)| *index));
+        let senders = signatures.iter().map(|(index, _)| *index);
+        (combination, senders.filter(|index| !contains_index(&valid, *index)).collect())
+    }
+
+    fn get_size(&self) -> u16 {
+        match &self.keys {
+            Keys::Votes(committee) => committee.get_size(),
+            Keys::Shares { sharing, .. } => sharing.get_member_count(),
+        }
+    }
+
+    fn get_quorum(&self) -> usize {
+        pelagic_certificate::compute_quorum(self.get_size()).into()
+    }
+
+    fn combine_points(&self, points: &[(u16, UncheckedSignature)]) -> Option<Combination> {
+        if points.len() < self.get_quorum() {
+            return None;
+        }
+        // The two key types have the same methods and no common trait.
+        macro_rules! verify_signature {
+            ($key:expr, $signature:expr) => {{
+                let (key, signature): (_, Signature) = ($key, $signature);
+                let hint = match self.creates_hint {
+                    true => Some(Box::new(key.verify_and_create_hint(&self.message, &signature)?)),
+                    false => key.verify_signature(&self.message, &signature).then_some(None)?,
+                };
+                (Bytes(signature.to_bytes()), hint)
+            }};
+        }
+        let bitmap = build_bitmap(self.get_size(), points.iter().map(|(index, _)| *index));
+        let (signature, hint) = match &self.keys {
+            Keys::Votes(committee) => verify_signature!(
+                committee.get_vote_keys().aggregate_keys(&bitmap)?,
+                aggregate_signatures(&points.iter().map(|(_, point)| *point).collect::<Vec<_>>())?
+            ),
+            Keys::Shares { group_key, .. } => {
+                verify_signature!(group_key, combine_partials(points, self.get_quorum()).ok()?)
+            }
+        };
+        Some(Combination { signature, bitmap, hint })
+    }
+
+    fn retain_valid(
+        &mut self,
+        points: &mut Vec<(u16, UncheckedSignature)>,
+        signatures: &[(u16, MemberSignature)],
+    ) {
+        if let Keys::Shares { sharing, share_keys, .. } = &mut self.keys {
+            learn_share_keys(share_keys, sharing, signatures, self.rng);
+            points.retain(|(index, _)| share_keys.contains_key(index));
+        }
+        let get_key = |index: &u16| match &self.keys {
+            Keys::Votes(committee) => *committee.get_vote_keys().get_key(*index),
+            Keys::Shares { share_keys, .. } => share_keys[index],
+        };
+        let pairs: Vec<_> = points.iter().map(|(index, point)| (*point, get_key(index))).collect();
+        for offset in find_invalid_signatures(&self.message, &pairs, self.rng).into_iter().rev() {
+            points.remove(offset);
+        }
+    }
+}
+
+/// Adds to `share_keys` each claimed G2 key that has the same discrete logarithm as the member's public share.
+fn learn_share_keys(
+    share_keys: &mut BTreeMap<u16, PublicKey>,
+    sharing: &PublicSharing,
+    signatures: &[(u16, MemberSignature)],
+    rng: &mut RandomGenerator,
+) {
+    let unknown = signatures.iter().filter(|(index, _)| !share_keys.contains_key(index));
+    let (indices, encodings): (Vec<u16>, Vec<[u8; 96]>) =
+        unknown.filter_map(|(index, signature)| Some((*index, signature.share_key?.0))).unzip();
+    let claims: Vec<(u16, PublicKey)> = match decode_public_keys(&encodings) {
+        Ok(keys) => indices.into_iter().zip(keys).collect(),
+        Err(_) => indices
+            .into_iter()
+            .zip(&encodings)
+            .filter_map(|(index, encoding)| Some((index, PublicKey::from_bytes(encoding).ok()?)))
+            .collect(),
+    };
+    let pairs: Vec<_> =
+        claims.iter().map(|(index, key)| (sharing.get_public_share(*index).into(), *key)).collect();
+    let mismatched = find_invalid_signatures(&HashedMessage::from_generator(), &pairs, rng);
+    let matching = claims.into_iter().enumerate().filter(|(offset, _)| !mismatched.contains(offset));
+    share_keys.extend(matching.map(|(_, claim)| claim));
+}

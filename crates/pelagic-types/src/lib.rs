@@ -1,0 +1,44 @@
+//! Identifiers, and the formats that validators sign, send and store. All encodings are Borsh.
+
+#![allow(
+    missing_docs,
+    reason = "internal to a validator; an item is documented where its name does not suffice"
+)]
+
+pub mod address;
+pub mod block;
+pub mod bundle_file;
+pub mod bytes;
+pub mod combiner;
+pub mod committee;
+pub mod completion;
+pub mod config;
+pub mod delivery;
+pub mod derived_sharing;
+pub mod endorsement_file;
+pub mod entry;
+pub mod evidence;
+pub mod genesis;
+pub mod genesis_seal;
+pub mod hasher;
+pub mod identifiers;
+pub mod identity;
+pub mod identity_table;
+pub mod log_file;
+pub mod memory_store;
+pub mod message;
+pub mod misbehavior;
+pub mod object;
+mod object_id;
+pub mod pool;
+pub mod ranking;
+pub mod record;
+pub mod report;
+pub mod secret_name;
+pub mod sharing;
+pub mod sharing_with_open;
+pub mod statement;
+pub mod store;
+#[cfg(any(test, feature = "test-support"))]
+pub mod test_support;
+pub mod verified;
