@@ -1,5 +1,6 @@
 //! Divides the limit on open files, so that no number of connections leaves storage without a descriptor.
 
+use pelagic_transport::SocketLimits;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::NodeError;
@@ -14,12 +15,7 @@ const MIN_SHARED_COUNT: usize = 256;
 /// The most sockets of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ConnectionLimits {
-    /// Concurrent connection attempts, beyond one per peer and lane.
-    pub(crate) spare_dial_sockets: usize,
-    /// Accepted peer connections that are not yet authenticated.
-    pub(crate) pending_handshakes: usize,
-    /// Unadmitted peers on the Background lane, such as joiners.
-    pub(crate) guests: usize,
+    pub(crate) peers: SocketLimits,
     pub(crate) client_connections: usize,
     pub(crate) chain_connections: usize,
 }
@@ -39,12 +35,10 @@ impl ConnectionLimits {
         let maxima = [4096, 128, 1024, 256];
         let total: usize = maxima.iter().sum();
         let shared_count = total.min(file_limit - reserved_count);
-        let [pending_handshakes, guests, client_connections, chain_connections] =
+        let [pending_handshakes, non_members, client_connections, chain_connections] =
             maxima.map(|maximum| maximum * shared_count / total);
         Ok(Self {
-            spare_dial_sockets: member_count,
-            pending_handshakes,
-            guests,
+            peers: SocketLimits { spare_dial_sockets: member_count, pending_handshakes, non_members },
             client_connections,
             chain_connections,
         })
@@ -68,6 +62,6 @@ mod tests {
     fn refuses_a_limit_that_the_committee_alone_exceeds() {
         let message = ConnectionLimits::compute(1024, 400, 0).unwrap_err().to_string();
         assert!(message.contains("1024") && message.contains("2448"), "{message}");
-        assert_eq!(ConnectionLimits::compute(usize::MAX, 400, 0).unwrap().guests, 128);
+        assert_eq!(ConnectionLimits::compute(usize::MAX, 400, 0).unwrap().peers.non_members, 128);
     }
 }

@@ -10,6 +10,7 @@
 //! | `arithmetic`, `storage`, `serving` | low | the protocol's jobs |
 //! | those of `pelagic-http` | | the client API |
 
+mod accepted_config;
 mod api;
 pub mod config;
 mod descriptors;
@@ -20,8 +21,8 @@ mod protection;
 mod runtime;
 pub mod supervision;
 mod telemetry;
-mod transport;
 
+pub use accepted_config::AcceptedConfig;
 pub use api::client::describe_evidence;
 pub use config::NodeConfig;
 pub use error::NodeError;
@@ -29,10 +30,8 @@ pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
 pub use pelagic_storage::{StoppedNode, StorageError, files, identity_file, initial_key, select_anchor};
-pub use runtime::upgrade::{AcceptedConfig, block_node_signals, is_stop_pending, is_stop_requested};
-pub use transport::Version;
-#[cfg(feature = "fuzzing")]
-pub use transport::check_datagram;
+pub use pelagic_transport::Version;
+pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};
 
 /// Returns a generator seeded by the operating system.
 ///

@@ -15,7 +15,7 @@ pub use ceremony::{check_bundle, check_complaint, check_completion, check_dealin
 pub use documents::{check_anchor, check_certificate, check_genesis, check_roster};
 pub use evidence::check_evidence;
 pub use files::{check_history, check_journal};
-pub use pelagic_node::check_datagram;
+pub use pelagic_transport::check_datagram;
 pub use points::check_point;
 pub use protocol::{check_entry, check_message, check_record, check_sharing, check_validator};
 

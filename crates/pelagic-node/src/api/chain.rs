@@ -23,6 +23,7 @@ use pelagic_http::{ApiError, create_connection_builder};
 use pelagic_protocol::types::store::read_stored_certificate;
 use pelagic_protocol::{Block, BlockError, Orphan, PublicIdentity, RosterError, Verdict, check_peer_address};
 use pelagic_storage::DataDirectory;
+use pelagic_transport::{PeerMonitor, accept_connection};
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
@@ -35,7 +36,6 @@ use crate::api::rosters::{Precondition, Refusal, Rosters};
 use crate::diagnostics::ChainFeed;
 use crate::files::{FileError, read_text_file};
 use crate::runtime::commands::{DriverHandle, Stopped};
-use crate::transport::{PeerMonitor, accept_connection};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_HEADER_SIZE: usize = 16 << 10;

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
-use crate::diagnostics::{Diagnosis, Diagnostics, MemberProber};
+use crate::diagnostics::{Diagnosis, DiagnosisCollector, Diagnostics, MemberProber};
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::telemetry::metrics::Metrics;
 
@@ -150,6 +150,6 @@ impl Host for ClientApiHost {
     }
 
     async fn render_metrics(&self) -> String {
-        self.metrics.render_text(self.diagnose_with_timeout().await.ok())
+        self.metrics.render_text(self.diagnose_with_timeout().await.ok().map(DiagnosisCollector))
     }
 }

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::{Input, MemberReport, PROBE_TIMEOUT, PeerId};
+use pelagic_transport::{Credentials, PeerMonitor};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::runtime::peer_checks::{AnnouncementCounts, count_announcements};
-use crate::transport::{Credentials, PeerMonitor};
 
 /// The least time between two probes, however many clients ask.
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);

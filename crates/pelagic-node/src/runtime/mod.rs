@@ -3,7 +3,6 @@
 pub(crate) mod commands;
 pub(crate) mod committer;
 pub(crate) mod driver;
-pub(crate) mod duplicates;
 pub(crate) mod peer_checks;
 pub(crate) mod relays;
 pub(crate) mod scrub;

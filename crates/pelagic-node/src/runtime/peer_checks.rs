@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::{Committee, PeerId};
+use pelagic_transport::{Announcement, Credentials, PeerMonitor};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::telemetry::metrics::Metrics;
-use crate::transport::{Announcement, Credentials, PeerMonitor};
 
 /// Each check repeats after a delay that doubles between these bounds.
 const MIN_CHECK_DELAY: Duration = Duration::from_secs(1);

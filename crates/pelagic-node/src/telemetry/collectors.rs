@@ -1,20 +1,16 @@
 //! The metrics that are read at each scrape, instead of counted as they happen.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use pelagic_protocol::{Phase, State};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
-use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
-use crate::diagnostics::Diagnosis;
 use crate::files::FSYNC_COUNT;
 
-fn encode_metric(
+pub(crate) fn encode_metric(
     encoder: &mut DescriptorEncoder,
     name: &str,
     help: &str,
@@ -47,93 +43,5 @@ impl Collector for ProcessCollector {
             }
         }
         Ok(())
-    }
-}
-
-/// The protocol's status and the node's problems.
-#[derive(Debug)]
-pub(super) struct DiagnosisCollector(pub(super) Arc<Diagnosis>);
-
-impl Collector for DiagnosisCollector {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (diagnosis, status) = (&self.0, &self.0.status);
-        let ceremony = status.ceremony.as_ref();
-        let phase = match ceremony.map(|ceremony| ceremony.phase) {
-            None | Some(Phase::Activated | Phase::Abandoned) => 0,
-            Some(Phase::Deal) => 1,
-            Some(Phase::Respond) => 2,
-            Some(Phase::Derive) => 3,
-        };
-        let dealer_count = ceremony.map_or(0, |ceremony| ceremony.dealers.len() as u64);
-        let disqualified_count = ceremony.map_or(0, |ceremony| ceremony.disqualifications.len() as u64);
-        let (is_member, is_recovering) = (status.member_index.is_some(), status.state == State::Recovering);
-        for (name, help, value) in [
-            ("final_height", "The highest final height, or 0.", status.final_height.unwrap_or(0)),
-            ("epoch", "The epoch of the next height.", status.epoch),
-            ("handoff_height", "The last height of the epoch.", status.handoff_height),
-            ("committee_size", "The number of members.", status.committee_size.into()),
-            ("is_member", "1 if this validator is in the current committee.", is_member.into()),
-            ("is_recovering", "1 while this validator is catching up.", is_recovering.into()),
-            ("has_share", "1 if this validator holds a current share.", status.has_share.into()),
-            ("leader_index", "The member index of the leading collector.", status.collector_index.into()),
-            ("connected_peers", "Admitted peers that are connected.", diagnosis.connected_peer_count as u64),
-            (
-                "carried_over",
-                "1 if the newest sealed epoch carried over.",
-                (status.carried_over == Some(true)).into(),
-            ),
-            ("missing_heights", "Heights still to be backfilled.", status.missing_height_count),
-            (
-                "background_rate_bytes_per_second",
-                "The rate that background downloads may use.",
-                status.symptoms.background_rate,
-            ),
-            ("ceremony_phase", "0 idle, 1 deal, 2 respond, 3 derive.", phase),
-            ("ceremony_dealers", "Dealers of the running or last ceremony.", dealer_count),
-            (
-                "disqualified_dealers",
-                "Disqualified dealers of the running or last ceremony.",
-                disqualified_count,
-            ),
-        ] {
-            encode_metric(&mut encoder, name, help, ConstGauge::new(value))?;
-        }
-        for (name, help, duration) in [
-            (
-                "final_height_age_seconds",
-                "Time since the final height advanced.",
-                diagnosis.advanced_at.elapsed(),
-            ),
-            (
-                "finality_lag_seconds",
-                "Time since the next block was submitted, or 0.",
-                diagnosis.finality_lag,
-            ),
-            (
-                "max_block_interval_seconds",
-                "The longest normal pause between blocks.",
-                diagnosis.max_block_interval,
-            ),
-            (
-                "queueing_delay_seconds",
-                "What the own link and host add to a round trip.",
-                status.symptoms.queueing_delay,
-            ),
-        ] {
-            encode_metric(&mut encoder, name, help, ConstGauge::new(duration.as_secs_f64()))?;
-        }
-        let margin = ConstGauge::new(i64::from(status.share_holder_margin));
-        encode_metric(&mut encoder, "share_holder_margin", "Known share holders minus the quorum.", margin)?;
-        encode_metric(
-            &mut encoder,
-            "leader_changes",
-            "Changes of the leader.",
-            ConstCounter::new(status.leader_change_count),
-        )?;
-        let help = "1 while /v1/status lists the problem.";
-        let mut problems = encoder.encode_descriptor("problem", help, None, MetricType::Gauge)?;
-        diagnosis.iterate_codes().try_for_each(|(code, is_present)| {
-            problems.encode_family(&[("code", code)])?.encode_gauge(&i64::from(is_present))
-        })
     }
 }

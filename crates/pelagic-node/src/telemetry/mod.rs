@@ -1,5 +1,6 @@
 //! Logs and metrics.
 
-mod collectors;
+pub(crate) mod collectors;
 pub(crate) mod events;
 pub(crate) mod metrics;
+pub(crate) mod warnings;

@@ -141,21 +141,22 @@ fn admits_a_peer_while_idle_connections_exceed_the_handshake_limit() {
 }
 
 #[test]
-fn evicts_the_idlest_guest_past_the_guest_limit() {
+fn evicts_the_idlest_non_member_past_the_non_member_limit() {
     let network = Network::create();
     let member = &network.members[0];
     let node = ScriptedNode::start(&member.config);
-    let connect_guest = || {
-        let guest = RawPeer::generate();
-        let connection = guest.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
+    let connect_non_member = || {
+        let non_member = RawPeer::generate();
+        let connection =
+            non_member.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
         node.wait_for_input(|input| matches!(input, Input::PeerConnected { .. }));
-        (guest, connection)
+        (non_member, connection)
     };
-    let mut guests: Vec<_> = (0..128).map(|_| connect_guest()).collect();
-    guests[0].1.send_message(b"request").unwrap();
-    node.receive_message(guests[0].0.get_peer_id(), Background);
-    let (_, mut newest) = connect_guest();
-    assert_closed(&mut guests[1].1.stream);
+    let mut non_members: Vec<_> = (0..128).map(|_| connect_non_member()).collect();
+    non_members[0].1.send_message(b"request").unwrap();
+    node.receive_message(non_members[0].0.get_peer_id(), Background);
+    let (_, mut newest) = connect_non_member();
+    assert_closed(&mut non_members[1].1.stream);
     assert_eq!(member.fetch_lane_metric("lane_connected_guests", "background"), 128);
     let _ = newest.send_message(&vec![0; Background.get_message_limit() + 1]);
     assert_closed(&mut newest.stream);
@@ -266,10 +267,12 @@ fn stays_under_a_memory_cap_during_floods() {
     serde_json::to_writer(child.0.stdin.take().unwrap(), &peers).unwrap();
     wait_until(|| TcpStream::connect(address).is_ok());
 
-    // Every dealer and every guest stops one byte short of its message, which maximizes reassembly memory.
-    let guests = [(); 128].map(|()| RawPeer::generate());
-    let senders =
-        dealers.iter().map(|dealer| (dealer, 40 << 10)).chain(guests.iter().map(|guest| (guest, 128 << 10)));
+    // Every dealer and every non-member stops one byte short of its message, which maximizes reassembly memory.
+    let non_members = [(); 128].map(|()| RawPeer::generate());
+    let senders = dealers
+        .iter()
+        .map(|dealer| (dealer, 40 << 10))
+        .chain(non_members.iter().map(|non_member| (non_member, 128 << 10)));
     let mut sent_size = 0;
     let mut connections: Vec<_> = senders
         .map(|(peer, size)| {
@@ -322,18 +325,18 @@ fn stream_takes_a_copy_of_a_message_only_once_the_first_is_acknowledged() {
     assert_eq!(connection.receive_message(), other);
 }
 
-/// An isolated member fetches the current committee from a guest (B8), and a joiner the history (S12).
+/// An isolated member fetches the current committee from a non-member (B8), and a joiner the history (S12).
 #[test]
-fn guest_delivers_a_committee_and_a_history_page() {
-    let (network, guest) = (Network::create(), RawPeer::generate());
+fn non_member_delivers_a_committee_and_a_history_page() {
+    let (network, non_member) = (Network::create(), RawPeer::generate());
     let member = &network.members[0];
     let node = ScriptedNode::start(&member.config);
     let compute_committee_size = |count| 4 + count * (228 + member.identity.address.len());
     let page_size = 512 * pelagic_certificate::compute_final_size(400);
     for size in [compute_committee_size(400), compute_committee_size(600), page_size] {
         let mut connection =
-            guest.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
-        let delivered_count = node.count_messages(guest.get_peer_id());
+            non_member.connect(member.config.peer_listen, Background, network.genesis_hash).unwrap();
+        let delivered_count = node.count_messages(non_member.get_peer_id());
         let _ = connection.send_message(&vec![1; size]);
         let _ = connection.stream.shutdown(Shutdown::Write);
         assert_closed(&mut connection.stream);
@@ -342,19 +345,19 @@ fn guest_delivers_a_committee_and_a_history_page() {
             invalid_count, 0,
             "a response of {size} bytes closed the connection after {delivered_count} messages"
         );
-        assert_eq!(node.receive_message(guest.get_peer_id(), Background).len(), size);
+        assert_eq!(node.receive_message(non_member.get_peer_id(), Background).len(), size);
     }
 }
 
-/// A leaver is a guest, and answers requests for the identity table, which can have 1 MB.
+/// A leaver is a non-member, and answers requests for the identity table, which can have 1 MB.
 #[test]
-fn receives_the_largest_background_message_from_a_guest() {
-    let (network, guest) = (Network::create(), RawPeer::generate());
+fn receives_the_largest_background_message_from_a_non_member() {
+    let (network, non_member) = (Network::create(), RawPeer::generate());
     let (config, payload) = (&network.members[0].config, vec![1; Background.get_message_limit()]);
     let node = ScriptedNode::start(config);
-    let mut connection = guest.connect(config.peer_listen, Background, network.genesis_hash).unwrap();
+    let mut connection = non_member.connect(config.peer_listen, Background, network.genesis_hash).unwrap();
     connection.send_message(&payload).unwrap();
-    assert!(node.receive_message(guest.get_peer_id(), Background) == payload);
+    assert!(node.receive_message(non_member.get_peer_id(), Background) == payload);
 }
 
 #[test]

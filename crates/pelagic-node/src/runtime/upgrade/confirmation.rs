@@ -13,17 +13,18 @@ use pelagic_http::{ApiError, Host, Server, ServerConfig};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{Genesis, IdentityKeys, UpgradeSchedule, read_epoch_report};
 use pelagic_storage::{DataDirectory, UpgradeRecord};
+use pelagic_transport::{
+    Credentials, KeyPair, Version, accept_connection, fetch_announced_certificate,
+    receive_announced_certificate,
+};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
-use crate::diagnostics::{Problem, Warnings};
+use super::membership::{MembershipProver, read_highest_certificate};
 use crate::runtime::commands::Command;
-use crate::transport::{
-    ChainState, Credentials, KeyPair, Version, accept_connection, fetch_announced_certificate,
-    receive_announced_certificate,
-};
+use crate::telemetry::warnings::{Problem, Warnings};
 use crate::{NodeConfig, NodeError};
 
 const PROBLEM_CODE: &str = "upgrade_unconfirmed";
@@ -73,7 +74,7 @@ impl Confirmation<'_> {
         };
         let schedule = UpgradeSchedule { height, scheduled_at: None };
         let verify = |encoded: Vec<u8>| schedule.verify_certificate(&encoded, history.get_anchor());
-        let certificate = match self.directory.read_highest_certificate().and_then(verify) {
+        let certificate = match read_highest_certificate(self.directory).and_then(verify) {
             Some(certificate) => certificate,
             None => {
                 if configured_height.is_some() {
@@ -117,7 +118,7 @@ impl Confirmation<'_> {
             version: Version::new(PROBE_WIRE_VERSION),
             instance_id: crate::create_random_generator().generate_u64(),
             upgrade_height: self.config.upgrade_height.into(),
-            chain: self.directory.clone(),
+            chain: Arc::new(MembershipProver::new(self.directory.clone(), self.keys.derive_peer_id())),
         });
         let mut addresses = Vec::from_iter(self.list_addresses().map_err(NodeError::Storage)?);
         fastrand::shuffle(&mut addresses);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pelagic_certificate::Certificate;
+use pelagic_crypto::sha256::compute_sha256;
 use pelagic_protocol::{Bytes, Hash, MembershipProof, PeerId};
-use pelagic_storage::DataDirectory;
-
-use crate::transport::ChainState;
+use pelagic_storage::{DataDirectory, UpgradeRecord};
+use pelagic_transport::ChainState;
 
 /// The [`ChainState`] of a data directory, with the proofs of one peer.
 pub(crate) struct MembershipProver {
@@ -25,11 +25,11 @@ impl MembershipProver {
 
 impl ChainState for MembershipProver {
     fn compute_group_key_hash(&self) -> Option<[u8; 32]> {
-        self.directory.compute_group_key_hash()
+        Some(compute_sha256(&self.directory.get_history()?.get_anchor().get_group_public_key().to_bytes()))
     }
 
     fn read_highest_certificate(&self) -> Option<Vec<u8>> {
-        self.directory.read_highest_certificate()
+        read_highest_certificate(&self.directory)
     }
 
     fn prove_membership(&self, certificate: &[u8]) -> Option<MembershipProof> {
@@ -41,4 +41,14 @@ impl ChainState for MembershipProver {
         }
         cache.as_ref()?.1.clone()
     }
+}
+
+/// Returns the highest final certificate of the history and the upgrade record, encoded.
+pub(super) fn read_highest_certificate(directory: &DataDirectory) -> Option<Vec<u8>> {
+    let history = directory.get_history()?;
+    let stored = history.get_highest_height().and_then(|height| history.read_certificate(height).ok()?);
+    let record = UpgradeRecord::read_from(directory.get_path()).ok().flatten();
+    let recorded = record.and_then(|record| record.decode_certificate());
+    let certificates = recorded.iter().chain(stored.as_deref());
+    certificates.max_by_key(|certificate| certificate.body.height).map(|certificate| certificate.encode())
 }

@@ -3,7 +3,6 @@
 //! [`pelagic_protocol::UpgradeSchedule`] has the rule. An [`UpgradeRecord`] stores its certificate before the switch, so
 //! that every later start of this binary switches at once, and the successor can make its peers follow.
 
-mod accepted_config;
 mod confirmation;
 mod membership;
 mod probe_round;
@@ -14,21 +13,19 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
+use pelagic_storage::UpgradeRecord;
+use pelagic_transport::Version;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-pub use self::accepted_config::AcceptedConfig;
 pub(crate) use self::confirmation::Confirmation;
 pub(crate) use self::membership::MembershipProver;
 pub(crate) use self::signals::SignalThread;
 pub use self::signals::{block_node_signals, is_stop_pending, is_stop_requested};
 pub(crate) use self::upgrader::{UpgradeProblems, Upgrader};
-use pelagic_storage::UpgradeRecord;
-
 use crate::protection::sync_linked_files;
-use crate::transport::Version;
-use crate::{NodeConfig, NodeError};
+use crate::{AcceptedConfig, NodeConfig, NodeError};
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
+use pelagic_transport::PeerMonitor;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-
-use crate::transport::PeerMonitor;
 
 /// The time between the starts of two probes. All members probe each other at once, while they certify.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);

@@ -10,24 +10,25 @@ use pelagic_protocol::{
     Committee, OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
 };
 use pelagic_storage::{DataDirectory, UpgradeRecord};
+use pelagic_transport::{AnnouncedCertificate, Credentials, PeerMonitor, PeerReport};
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Upgrade;
+use super::membership::read_highest_certificate;
 use super::probe_round::ProbeRound;
 use crate::files::monitor_access;
 use crate::protection::sync_operator_files;
 use crate::runtime::commands::DriverHandle;
-use crate::transport::{AnnouncedCertificate, ChainState, Credentials, PeerMonitor, PeerReport};
 use crate::{NodeConfig, NodeError};
 
 const ANNOUNCEMENT_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// How often a pending upgrade counts the prepared peers again, and the delay after a failed [`ProbeRound`].
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The minimum time between two verifications of a guest's certificate.
-const GUEST_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The minimum time between two verifications of a non-member's certificate.
+const NON_MEMBER_VERIFICATION_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What the operator must correct.
 #[derive(Clone, Default)]
@@ -57,7 +58,7 @@ pub(crate) struct Upgrader {
 #[derive(Default)]
 struct HandshakeState {
     evidence: UpgradeEvidence,
-    guest_verified_at: Option<Instant>,
+    non_member_verified_at: Option<Instant>,
     round: Option<ProbeRound>,
     /// When the last round ended, and its result.
     failed_round: Option<(Instant, Result<bool, OverdueUpgrade>)>,
@@ -122,16 +123,19 @@ impl Upgrader {
 
     /// Returns whether `announced` is worth a new decision.
     fn add_evidence(&self, state: &mut HandshakeState, announced: AnnouncedCertificate) -> bool {
-        let AnnouncedCertificate { peer_id, is_from_guest, encoded, membership_proof } = announced;
-        let is_rate_limited = is_from_guest
-            && state.guest_verified_at.is_some_and(|time| time.elapsed() < GUEST_VERIFICATION_INTERVAL);
+        let AnnouncedCertificate { peer_id, is_from_non_member, encoded, membership_proof } = announced;
+        let is_rate_limited = is_from_non_member
+            && state
+                .non_member_verified_at
+                .is_some_and(|time| time.elapsed() < NON_MEMBER_VERIFICATION_INTERVAL);
         if !is_rate_limited && let Some(history) = self.directory.get_history() {
             state.evidence.add_certificate(&encoded, history.get_anchor());
-            if is_from_guest {
-                state.guest_verified_at = Some(Instant::now());
+            if is_from_non_member {
+                state.non_member_verified_at = Some(Instant::now());
             }
         }
-        membership_proof.is_some_and(|proof| state.evidence.add_member(peer_id, &proof)) || !is_from_guest
+        membership_proof.is_some_and(|proof| state.evidence.add_member(peer_id, &proof))
+            || !is_from_non_member
     }
 
     /// Returns whether to switch now. If the last announcements would suffice, a [`ProbeRound`] must confirm them.
@@ -202,7 +206,7 @@ impl Upgrader {
         final_height: Option<u64>,
     ) -> Option<UpgradeRecord> {
         let record = if let Some(history) = self.directory.get_history() {
-            let stored = self.directory.read_highest_certificate().and_then(|encoded| {
+            let stored = read_highest_certificate(&self.directory).and_then(|encoded| {
                 Certificate::decode(&encoded).ok()?.verify_final(history.get_anchor()).ok()
             });
             let certificates = stored.iter().chain(evidence.get_highest_certificate());

@@ -1,0 +1,44 @@
+//! Passes the settings in effect to the next binary, which would otherwise exit on a file that a reload has refused.
+
+use std::path::Path;
+
+use rustix::process::{Signal, getpid, kill_process};
+
+use crate::NodeConfig;
+use crate::files::FileError;
+
+/// The environment variable that holds an [`AcceptedConfig`].
+const VARIABLE: &str = "PELAGIC_ACCEPTED_CONFIG";
+
+/// A node's settings as TOML. `Debug` omits them, because a relay's URL may have a password.
+pub struct AcceptedConfig(Option<String>);
+
+impl std::fmt::Debug for AcceptedConfig {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("AcceptedConfig").finish_non_exhaustive()
+    }
+}
+
+impl AcceptedConfig {
+    pub(crate) fn new(config: &NodeConfig) -> Self {
+        // TOML cannot hold a path that is not UTF-8.
+        Self(toml::to_string(config).ok())
+    }
+
+    /// Returns the environment variable for the next binary.
+    pub fn get_variable(&self) -> Option<(&'static str, &str)> {
+        Some((VARIABLE, self.0.as_ref()?))
+    }
+
+    /// Loads the file at `path`, or else the settings of the binary that this process has replaced. The caller must
+    /// have called [`crate::block_node_signals`].
+    pub fn load_config(path: &Path) -> Result<NodeConfig, FileError> {
+        NodeConfig::load(path).or_else(|error| {
+            let accepted = std::env::var(VARIABLE).ok().and_then(|text| toml::from_str(&text).ok());
+            let config = NodeConfig { source_file: Some(path.to_owned()), ..accepted.ok_or(error)? };
+            // The node refuses this reload, and reports the cause.
+            kill_process(getpid(), Signal::HUP).expect("a process may signal itself");
+            Ok(config)
+        })
+    }
+}

@@ -1,0 +1,180 @@
+use pelagic_protocol::{Deficit, FinalSubmission};
+use serde_json::json;
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+
+fn list_codes(change: impl FnOnce(&mut Observations)) -> Vec<&'static str> {
+    list_problems(change).iter().map(|problem| problem.code).collect()
+}
+
+/// Returns the problems of a healthy member of 7 after `change`.
+fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
+    let status = json!({
+        "state": "active", "final_height": 50, "epoch": 0, "handoff_height": 100, "epoch_length": 100,
+        "member_index": 0, "committee_size": 7, "has_share": true, "term": 0, "collector_index": 0,
+        "share_holder_margin": 2, "carried_over": false, "sealed_epoch": 1, "missing_height_count": 0,
+    });
+    let mut node = Observations {
+        status: serde_json::from_value(status).unwrap(),
+        quorum: 5,
+        timeout: TIMEOUT,
+        round_interval: ROUND_INTERVAL,
+        max_block_interval: ROUND_INTERVAL,
+        finality_lag: Duration::ZERO,
+        feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
+        wait_duration: Duration::ZERO,
+        final_age: Duration::ZERO,
+        reachable_count: 7,
+        other_version_count: 0,
+        other_anchor_count: 0,
+        seeds: AnnouncementCounts::default(),
+        upgrade_problems: UpgradeProblems::default(),
+    };
+    node.status.symptoms.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
+    change(&mut node);
+    node.list_problems()
+}
+
+#[test]
+fn leaver_is_not_called_a_joiner_before_its_retirement() {
+    let problems = list_problems(|node| {
+        (node.status.member_index, node.status.symptoms.deficits) = (None, vec![Deficit::MissingInitialKey])
+    });
+    assert!(problems[0].message.starts_with("this former member"), "{problems:?}");
+}
+
+#[test]
+fn each_cause_has_one_code() {
+    assert_eq!(list_codes(|node| node.other_anchor_count = 3), ["wrong_anchor"]);
+    assert_eq!(
+        list_codes(|node| {
+            (node.status.state, node.reachable_count) = (State::Recovering, 1);
+            node.status.symptoms.deficits = vec![Deficit::UnfinishedRecovery];
+        }),
+        ["catching_up"]
+    );
+    assert_eq!(list_codes(|node| (node.reachable_count, node.wait_duration) = (4, TIMEOUT)), ["no_quorum"]);
+    assert_eq!(
+        list_codes(|node| (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT)),
+        ["no_quorum"]
+    );
+    assert_eq!(list_codes(|node| node.wait_duration = TIMEOUT), ["stalled"]);
+    assert_eq!(list_codes(|node| node.status.symptoms.lag_height_count = 17), ["behind"]);
+    assert_eq!(
+        list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
+        ["chain_diverged"]
+    );
+    assert_eq!(list_codes(|node| node.feed.idle_duration = TIMEOUT + ROUND_INTERVAL), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.feed.last_height = Some(30)), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.feed.last_height = Some(70)), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.finality_lag = TIMEOUT + ROUND_INTERVAL), ["slow_finality"]);
+    assert_eq!(
+        list_codes(|node| (node.finality_lag, node.wait_duration) = (TIMEOUT * 2, TIMEOUT)),
+        ["stalled"]
+    );
+}
+
+#[test]
+fn each_deficit_has_one_code() {
+    for (deficit, expected_code) in [
+        (Deficit::MissingShare { epoch: 1 }, "no_share"),
+        (Deficit::StalledJournal, "disk_stalled"),
+        (Deficit::OutdatedLog, "behind"),
+        (Deficit::MissingCeremonyKey, "no_key"),
+        (Deficit::MissingInheritedKey, "no_key"),
+        (Deficit::MissingInitialKey, "no_key"),
+        (Deficit::MissingRegisteredKey, "no_key"),
+        (Deficit::OpenInstances, "restoring"),
+        (Deficit::OpenCeremony, "restoring"),
+        (Deficit::UnseenVotes, "restoring"),
+        (Deficit::AwaitedHandoff, "joining"),
+        (Deficit::OpenRegistration, "restoring"),
+        (Deficit::UnreadRoster, "restoring"),
+        (Deficit::StalledStorage, "disk_stalled"),
+        (Deficit::StalledJob, "behind"),
+        (Deficit::MissingHeights, "backfilling"),
+        (Deficit::UnsyncedHistory, "restoring"),
+        (Deficit::MissingBundles, "restoring"),
+        (Deficit::DamagedBlobs, "restoring"),
+    ] {
+        assert_eq!(list_codes(|node| node.status.symptoms.deficits = vec![deficit]), [expected_code]);
+    }
+}
+
+#[test]
+fn holders_that_are_not_restored_still_make_a_quorum() {
+    let codes = list_codes(|node| {
+        (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT);
+        node.status.symptoms.unrestored_holder_count = 1;
+    });
+    assert_eq!(codes, ["stalled"]);
+}
+
+#[test]
+fn member_is_unready_until_a_submitted_block_is_final_in_the_same_version() {
+    assert_eq!(list_codes(|node| node.feed.last_height = None), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.status.symptoms.final_submission = None), ["no_blocks"]);
+    let other_version = Some(FinalSubmission { height: 50, is_same_version: false });
+    assert_eq!(list_codes(|node| node.status.symptoms.final_submission = other_version), ["chain_diverged"]);
+}
+
+#[test]
+fn isolated_joiner_or_leaver_has_no_quorum() {
+    for (state, final_age, expected) in [
+        (State::Joining, TIMEOUT, &["no_quorum"][..]),
+        (State::Active, TIMEOUT, &["no_quorum"]),
+        (State::Joining, Duration::ZERO, &[]),
+        (State::Retired, TIMEOUT, &[]),
+    ] {
+        let codes = list_codes(|node| {
+            (node.status.state, node.status.member_index) = (state, None);
+            (node.reachable_count, node.final_age) = (4, final_age);
+        });
+        assert_eq!(codes, expected, "{state:?}, final_age {final_age:?}");
+    }
+}
+
+#[test]
+fn leaver_has_no_quorum_in_a_stall_for_want_of_share_holders() {
+    for (margin, final_age, expected) in
+        [(-1, TIMEOUT, &["no_quorum"][..]), (0, TIMEOUT, &[]), (-1, Duration::ZERO, &[])]
+    {
+        let codes = list_codes(|node| {
+            (node.status.member_index, node.status.share_holder_margin, node.final_age) =
+                (None, margin, final_age);
+        });
+        assert_eq!(codes, expected, "margin {margin}, final_age {final_age:?}");
+    }
+}
+
+#[test]
+fn wrong_wire_version_precedes_the_missing_quorum() {
+    assert_eq!(
+        list_codes(|node| (node.other_version_count, node.reachable_count) = (3, 4)),
+        ["wrong_wire_version", "no_quorum"]
+    );
+    assert_eq!(list_codes(|node| (node.other_version_count, node.reachable_count) = (2, 4)), ["no_quorum"]);
+}
+
+#[test]
+fn batch_may_be_awaited_missed_or_unfinished_for_one_interval() {
+    let codes = list_codes(|node| {
+        node.max_block_interval = ROUND_INTERVAL * 32;
+        (node.feed.idle_duration, node.finality_lag) = (node.max_block_interval, node.max_block_interval);
+        node.feed.last_height = Some(50 - 32);
+    });
+    assert!(codes.is_empty(), "{codes:?}");
+}
+
+#[test]
+fn tolerated_faults_and_idle_non_members_have_none() {
+    assert!(list_codes(|node| (node.reachable_count, node.other_anchor_count) = (5, 2)).is_empty());
+    assert!(list_codes(|node| node.feed.orphan_count = 100).is_empty());
+    assert!(
+        list_codes(|node| (node.status.member_index, node.feed.idle_duration) = (None, TIMEOUT * 2))
+            .is_empty()
+    );
+}

@@ -1,0 +1,181 @@
+//! Starts the transport, the HTTP server and the tasks around the driver.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use pelagic_http::{Server, ServerConfig};
+use pelagic_transport::{
+    AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, Transport, TransportConfig,
+    Version,
+};
+use tokio::signal::unix::Signal;
+use tokio::sync::{mpsc, watch};
+
+use super::local_state::LocalState;
+use crate::api::chain_clock::ChainClock;
+use crate::api::client::ClientApiHost;
+use crate::api::rosters::Rosters;
+use crate::diagnostics::{ChainFeed, Diagnostics, MemberProber};
+use crate::runtime::commands::DriverHandle;
+use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
+use crate::runtime::relays::poll_relay;
+use crate::runtime::upgrade::{MembershipProver, Upgrade, UpgradeProblems, Upgrader};
+use crate::telemetry::metrics::Metrics;
+use crate::{NodeConfig, NodeError, create_random_generator};
+
+/// How many certificates from handshakes may await verification.
+const ANNOUNCED_CERTIFICATE_CAPACITY: usize = 256;
+
+/// What the services share.
+pub(super) struct Services<'a> {
+    config: &'a NodeConfig,
+    local: &'a LocalState,
+    runtimes: Runtimes,
+    driver: DriverHandle,
+    credentials: Arc<Credentials>,
+    pub(super) metrics: Arc<Metrics>,
+    pub(super) chain_clock: Arc<ChainClock>,
+    pub(super) feed: Arc<ChainFeed>,
+    /// The last published height.
+    pub(super) final_height: watch::Sender<Option<u64>>,
+}
+
+impl<'a> Services<'a> {
+    pub(super) fn new(
+        config: &'a NodeConfig,
+        local: &'a LocalState,
+        runtimes: Runtimes,
+        driver: DriverHandle,
+        upgrade_height: Option<u64>,
+    ) -> Self {
+        let credentials = Arc::new(Credentials {
+            key_pair: KeyPair::new(&local.keys.transport_key),
+            genesis_hash: local.owner.genesis_hash.0,
+            version: Version::new(config.wire_version),
+            instance_id: create_random_generator().generate_u64(),
+            upgrade_height: upgrade_height.into(),
+            chain: Arc::new(MembershipProver::new(local.directory.clone(), local.owner.transport_key)),
+        });
+        let stored_height = local.directory.get_history().and_then(|history| history.get_highest_height());
+        Self {
+            config,
+            local,
+            runtimes,
+            driver,
+            credentials,
+            metrics: Arc::new(Metrics::new()),
+            chain_clock: Arc::new(ChainClock::new(local.genesis.schedule.round_interval)),
+            feed: Arc::new(ChainFeed::new()),
+            final_height: watch::Sender::new(stored_height),
+        }
+    }
+
+    /// Also returns the certificates that peers announce in handshakes.
+    pub(super) fn create_transport(
+        &self,
+        datagram_socket: socket2::Socket,
+    ) -> io::Result<(Transport, Inbox, mpsc::Receiver<AnnouncedCertificate>)> {
+        let (announced_certificates, receiver) = mpsc::channel(ANNOUNCED_CERTIFICATE_CAPACITY);
+        let config = TransportConfig {
+            credentials: self.credentials.clone(),
+            datagram_socket,
+            socket_limits: self.local.connection_limits.peers,
+            max_round_trip: self.config.build_protocol_config().max_round_trip,
+            address_overrides: self.config.peer_addresses.clone(),
+            announced_certificates,
+        };
+        let (transport, inbox) = Transport::new(config, &self.runtimes, &self.metrics.transport)?;
+        Ok((transport, inbox, receiver))
+    }
+
+    /// Returns the upgrader's problems.
+    pub(super) fn spawn_upgrader(
+        &self,
+        monitor: &Arc<PeerMonitor>,
+        (upgrade, problems): (Option<Upgrade>, UpgradeProblems),
+        hangups: Signal,
+        announced_certificates: mpsc::Receiver<AnnouncedCertificate>,
+    ) -> watch::Receiver<UpgradeProblems> {
+        let (problems, receiver) = watch::channel(problems);
+        let upgrader = Upgrader {
+            config: self.config.clone(),
+            upgrade,
+            driver: self.driver.clone(),
+            hangups,
+            final_height: self.final_height.subscribe(),
+            announced_certificates,
+            credentials: self.credentials.clone(),
+            monitor: monitor.clone(),
+            directory: self.local.directory.clone(),
+            genesis_committee: self.local.genesis.committee.clone(),
+            scheduled_at: *self.final_height.borrow(),
+            problems,
+        };
+        self.runtimes.listener.spawn(upgrader.run());
+        receiver
+    }
+
+    /// Starts the diagnostics, and serves the client API on `listener`.
+    pub(super) fn start_client_api(
+        &self,
+        listener: TcpListener,
+        monitor: &Arc<PeerMonitor>,
+        upgrade_problems: watch::Receiver<UpgradeProblems>,
+    ) -> io::Result<Arc<Server>> {
+        let Self { config, local, driver, .. } = self;
+        let diagnostics = Arc::new(Diagnostics::new(
+            driver.clone(),
+            monitor.clone(),
+            self.feed.clone(),
+            upgrade_problems,
+            &local.genesis,
+            config,
+        ));
+        let prober = Arc::new(MemberProber::new(driver.clone(), monitor.clone(), self.credentials.clone()));
+        self.runtimes.listener.spawn(diagnostics.clone().watch_problems(prober.clone()));
+        let host = ClientApiHost {
+            driver: driver.clone(),
+            directory: local.directory.clone(),
+            metrics: self.metrics.clone(),
+            genesis: local.genesis.clone(),
+            chain_clock: self.chain_clock.clone(),
+            diagnostics,
+            prober,
+            read_lock: Default::default(),
+        };
+        let max_connections = local.connection_limits.client_connections;
+        let server_config = ServerConfig { max_connections, ..ServerConfig::for_node() };
+        let server = Arc::new(Server::start(listener, server_config, Arc::new(host))?);
+        if let Some(history) = local.directory.get_history() {
+            server.attach_history(history.clone());
+        }
+        Ok(server)
+    }
+
+    /// Starts the checks of the peers, the resubmission of stored rosters and the polls of relays.
+    pub(super) fn spawn_background_tasks(
+        &self,
+        monitor: &Arc<PeerMonitor>,
+    ) -> Result<Arc<Rosters>, NodeError> {
+        let (Self { local, driver, metrics, .. }, background) = (self, &self.runtimes.background);
+        let rosters = Arc::new(Rosters::new(
+            driver.clone(),
+            local.directory.clone(),
+            background.clone(),
+            &local.genesis,
+        ));
+        background.spawn(check_announcements(self.credentials.clone(), monitor.clone(), metrics.clone()));
+        background.spawn(check_roster_addresses(
+            local.genesis.committee.clone(),
+            rosters.subscribe(),
+            monitor.clone(),
+            metrics.clone(),
+        ));
+        rosters.start_resubmission()?;
+        for relay in self.config.parse_relays().map_err(NodeError::Config)? {
+            background.spawn(poll_relay(relay, driver.clone()));
+        }
+        Ok(rosters)
+    }
+}

@@ -1,0 +1,325 @@
+//! Chooses the medium of each Certification message, and probes the paths. It does no I/O and reads no clock.
+
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use pelagic_protocol::types::delivery::{Delivery, FALLBACK_DURATION};
+use pelagic_protocol::{Lane, NetworkConditions, PeerId};
+use snow::StatelessTransportState;
+use tokio::time::Instant;
+
+use super::control::Control;
+use super::link::Link;
+use super::loss::LossDetector;
+use super::pacer::{Datagram, Pacer};
+use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
+use super::path::{COMPARISON_INTERVAL, Medium, Path};
+use super::responsiveness::Responsiveness;
+use super::sweep::Sweep;
+use crate::TransportEvent;
+
+/// A later answer is from a process that was paused, and says nothing about a queue.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+
+/// What a connection of the Certification lane tells the endpoint.
+pub(crate) enum StreamEvent {
+    Opened {
+        session_id: SessionId,
+        cipher: Arc<StatelessTransportState>,
+        address: SocketAddr,
+    },
+    /// The peer's listed address has changed. `address` is `None` until a new host name resolves.
+    Moved {
+        session_id: SessionId,
+        address: Option<SocketAddr>,
+    },
+    Closed {
+        session_id: SessionId,
+    },
+    Control(Control),
+}
+
+/// What the endpoint has produced, besides datagrams. Its owner drains the fields.
+#[derive(Default)]
+pub(super) struct Output {
+    pub(super) inputs: Vec<TransportEvent>,
+    pub(super) stream_messages: Vec<(Vec<PeerId>, Arc<[u8]>)>,
+    /// Whether each peer's path is now confirmed.
+    pub(super) path_changes: Vec<(PeerId, bool)>,
+}
+
+pub(super) struct Endpoint {
+    pub(super) output: Output,
+    pub(super) responsiveness: Responsiveness,
+    /// The zero of the probes' timestamps.
+    origin: Instant,
+    links: HashMap<PeerId, Link>,
+    /// The suspended paths of the peers that have no link.
+    disconnected_paths: HashMap<PeerId, Path>,
+    session_peers: HashMap<SessionId, PeerId>,
+    /// In the order of their first queued message.
+    unflushed_peers: Vec<PeerId>,
+    /// The peers whose probes may have to be repeated.
+    probed_peers: BTreeSet<PeerId>,
+    /// The peers that have ever had a sample. Their first answer is one, but a reconnection grants no other.
+    sampled_peers: BTreeSet<PeerId>,
+    sweep: Sweep,
+    /// Paths tend to fail together, so until then each probe compares both media.
+    suspect_until: Instant,
+    pacer: Pacer,
+    loss_detector: LossDetector,
+    overloaded_until: Instant,
+    conditions: NetworkConditions,
+}
+
+impl Endpoint {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            output: Output::default(),
+            responsiveness: Responsiveness::default(),
+            origin: now,
+            links: HashMap::default(),
+            disconnected_paths: HashMap::default(),
+            session_peers: HashMap::default(),
+            unflushed_peers: Vec::new(),
+            probed_peers: BTreeSet::new(),
+            sampled_peers: BTreeSet::new(),
+            sweep: Sweep::new(now),
+            suspect_until: now,
+            pacer: Pacer::default(),
+            loss_detector: LossDetector::default(),
+            overloaded_until: now,
+            conditions: NetworkConditions::default(),
+        }
+    }
+
+    /// Returns when [`Self::poll_datagrams`] must be called at the latest.
+    pub(super) fn get_deadline(&self) -> Instant {
+        self.pacer.get_deadline().into_iter().fold(self.sweep.get_deadline(), Instant::min)
+    }
+
+    /// Records that the socket cannot keep up. For a while, every message then starts a fallback, and probes in
+    /// datagrams get no answer.
+    pub(super) fn record_overload(&mut self, now: Instant) {
+        self.overloaded_until = now + FALLBACK_DURATION;
+    }
+
+    pub(super) fn record_background_traffic(&mut self, message_count: usize) {
+        self.sweep.record_background_traffic(message_count);
+    }
+
+    pub(super) fn set_conditions(&mut self, conditions: NetworkConditions) {
+        self.conditions = conditions;
+    }
+
+    pub(super) fn handle_stream_event(&mut self, now: Instant, peer: PeerId, event: StreamEvent) {
+        match event {
+            StreamEvent::Opened { session_id, cipher, address } => {
+                let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
+                entry.insert(peer);
+                self.responsiveness.record_connection(peer, true);
+                let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
+                let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
+                if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
+                    self.session_peers.remove(&displaced);
+                }
+                self.output.path_changes.push((peer, false));
+            }
+            StreamEvent::Moved { session_id, address } => {
+                if self.links.get_mut(&peer).is_some_and(|link| link.move_session(session_id, address)) {
+                    self.output.path_changes.push((peer, false));
+                }
+            }
+            StreamEvent::Closed { session_id } => {
+                if let Entry::Occupied(mut entry) = self.links.entry(peer)
+                    && !entry.get_mut().close_session(session_id)
+                {
+                    let link = entry.remove();
+                    for session_id in link.iterate_session_ids() {
+                        self.session_peers.remove(&session_id);
+                    }
+                    if self.responsiveness.record_connection(peer, false) {
+                        self.sweep.request_fast_cycle();
+                    }
+                    self.disconnected_paths.insert(peer, link.path);
+                    self.disconnected_paths.retain(|_, path| path.is_suspended(now));
+                    self.output.path_changes.push((peer, false));
+                }
+            }
+            StreamEvent::Control(control) => self.handle_control(now, peer, Medium::Stream, control),
+        }
+    }
+
+    pub(super) fn handle_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Rejection> {
+        let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
+        let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
+        let link = self.links.get_mut(&peer).expect("each session has a link");
+        let payloads = link.decode_datagram(now, session_id, datagram, &mut self.loss_detector)?;
+        if payloads.iter().any(|payload| Control::decode(payload).is_none()) {
+            link.path.record_reply();
+        }
+        for payload in payloads {
+            match Control::decode(&payload) {
+                Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
+                None => self.output.inputs.push(TransportEvent::Message {
+                    peer,
+                    lane: Lane::Certification,
+                    payload,
+                }),
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_control(&mut self, now: Instant, peer: PeerId, medium: Medium, control: Control) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let was_confirmed = link.path.is_confirmed();
+        match control {
+            Control::Fallback => link.path.start_fallback(now),
+            Control::Probe { .. } if medium == Medium::Datagram && now < self.overloaded_until => {}
+            Control::Probe { sent_at_us } => {
+                // One direction works, so a probe of the other shares the answer's datagram.
+                let needs_probe = medium == Medium::Datagram
+                    && !was_confirmed
+                    && (link.path.is_untested() || link.path.has_probe_expired(now));
+                self.send_control(peer, medium, Control::Answer { sent_at_us });
+                if needs_probe {
+                    self.send_probe(now, peer);
+                }
+            }
+            Control::Answer { sent_at_us } => {
+                self.responsiveness.record_answer(peer);
+                let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
+                let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
+                let round_trip = link.path.record_answer(now, medium, round_trip);
+                let sent_at = self.origin + Duration::from_micros(sent_at_us);
+                let is_awaited = link.swept_at.take_if(|swept_at| sent_at <= *swept_at).is_some();
+                if self.sampled_peers.insert(peer) || is_awaited {
+                    self.output.inputs.push(TransportEvent::RoundTrips(vec![(peer, round_trip)]));
+                }
+                if link.path.is_confirmed() != was_confirmed {
+                    self.output.path_changes.push((peer, !was_confirmed));
+                    if was_confirmed {
+                        self.sweep.record_failure();
+                        self.suspect_until = now + COMPARISON_INTERVAL;
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_control(&mut self, peer: PeerId, medium: Medium, control: Control) {
+        let message = control.encode().into();
+        if medium == Medium::Stream {
+            self.output.stream_messages.push((vec![peer], message));
+        } else if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
+            self.unflushed_peers.push(peer);
+        }
+    }
+
+    fn send_probe(&mut self, now: Instant, peer: PeerId) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
+        if link.path.record_probe(now, now < self.suspect_until) {
+            self.responsiveness.record_probe(now, peer, link.path.get_stream_round_trip());
+            self.send_control(peer, Medium::Stream, probe);
+        }
+        self.send_control(peer, Medium::Datagram, probe);
+        self.probed_peers.insert(peer);
+    }
+
+    /// Queues `payload` for each of `recipients`, in datagrams, on the stream, or both.
+    pub(super) fn send_message(
+        &mut self,
+        now: Instant,
+        recipients: Vec<PeerId>,
+        payload: Arc<[u8]>,
+        delivery: Delivery,
+    ) {
+        self.conditions.has_loss = self.loss_detector.has_recent_loss(now);
+        let needs_stream =
+            |recipient: &(usize, PeerId)| self.route_message(now, *recipient, &payload, delivery);
+        let recipients: Vec<PeerId> =
+            recipients.into_iter().enumerate().filter(needs_stream).map(|(_, peer)| peer).collect();
+        if !recipients.is_empty() {
+            self.output.stream_messages.push((recipients, payload));
+        }
+    }
+
+    /// Queues the datagrams of `payload` for `peer`, and returns whether the stream must carry it.
+    fn route_message(
+        &mut self,
+        now: Instant,
+        (index, peer): (usize, PeerId),
+        payload: &Arc<[u8]>,
+        delivery: Delivery,
+    ) -> bool {
+        let Some(link) = self.links.get_mut(&peer) else { return true };
+        let may_lose_datagrams = self.conditions.is_stalled
+            || now < self.overloaded_until
+            || link.path.has_failed()
+            || (delivery.is_retry && link.path.is_reply_overdue(now));
+        let requests_fallback = may_lose_datagrams && link.path.request_fallback(now);
+        let needs_probe = delivery.uses_datagram && link.path.is_untested();
+        let is_in_fallback = link.path.is_in_fallback(now);
+        let datagram_count = match link.path.is_confirmed() {
+            true => delivery.count_datagrams(index, is_in_fallback, self.conditions),
+            false => 0,
+        };
+        if datagram_count > 0 && delivery.copied_recipient_count > 0 {
+            link.path.record_signature(now);
+        }
+        if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {
+            self.unflushed_peers.push(peer);
+        }
+        if requests_fallback {
+            self.send_control(peer, Medium::Stream, Control::Fallback);
+        }
+        if needs_probe {
+            self.send_probe(now, peer);
+        }
+        datagram_count == 0 || is_in_fallback
+    }
+
+    /// Sends the probes that are due, encodes the queued messages, and returns the datagrams to send now.
+    pub(super) fn poll_datagrams(&mut self, now: Instant) -> Vec<Datagram> {
+        self.poll_probes(now);
+        let mut datagrams = Vec::with_capacity(self.unflushed_peers.len());
+        for peer in self.unflushed_peers.drain(..) {
+            if let Some(link) = self.links.get_mut(&peer) {
+                link.flush_messages(&mut datagrams);
+            }
+        }
+        self.pacer.schedule_datagrams(now, datagrams);
+        self.pacer.poll_datagrams(now)
+    }
+
+    fn poll_probes(&mut self, now: Instant) {
+        let Some(sampled_peers) =
+            self.sweep.poll_tick(now, self.links.keys().copied(), self.conditions.is_congested)
+        else {
+            return;
+        };
+        if self.responsiveness.poll_timeouts(now) {
+            self.sweep.request_fast_cycle();
+        }
+        for peer in std::mem::take(&mut self.probed_peers) {
+            match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
+                Some(path) if path.has_probe_expired(now) => self.send_probe(now, peer),
+                Some(_) => drop(self.probed_peers.insert(peer)),
+                None => {}
+            }
+        }
+        for peer in sampled_peers {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.swept_at = Some(now);
+            if !link.path.is_awaiting_answer() {
+                self.send_probe(now, peer);
+            }
+        }
+    }
+}

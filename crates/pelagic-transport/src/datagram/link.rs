@@ -1,0 +1,118 @@
+//! What the endpoint keeps for one peer: its sessions, its path, and the messages of the next flush.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pelagic_protocol::Lane;
+use tokio::time::Instant;
+
+use super::loss::LossDetector;
+use super::pacer::Datagram;
+use super::packet::{PacketCodec, Rejection, SessionId};
+use super::path::Path;
+use crate::limits::{RECORD_COST, RateLimiter, get_limits};
+
+/// One per direction. After simultaneous dials, the two sides briefly disagree on which one remains.
+const MAX_SESSION_COUNT: usize = 2;
+
+struct Session {
+    codec: PacketCodec,
+    address: Option<SocketAddr>,
+    /// A closed session only receives.
+    is_open: bool,
+}
+
+pub(super) struct Link {
+    pub(super) path: Path,
+    /// The peer's last turn in the sweep, until it answers a probe from no later. Only that answer is a sample, so
+    /// no peer adds samples, or moves its turn.
+    pub(super) swept_at: Option<Instant>,
+    /// Closed ones first, and then by age. The last one sends.
+    sessions: Vec<Session>,
+    rate_limiter: RateLimiter,
+    /// Each with whether it is sent twice.
+    unflushed: Vec<(Arc<[u8]>, bool)>,
+}
+
+impl Link {
+    pub(super) fn new(now: Instant, path: Path) -> Self {
+        Self {
+            path,
+            swept_at: None,
+            sessions: Vec::new(),
+            rate_limiter: RateLimiter::new(now),
+            unflushed: Vec::new(),
+        }
+    }
+
+    /// Adds a session, whose path is untested. Returns the one that it displaces.
+    pub(super) fn open_session(&mut self, codec: PacketCodec, address: SocketAddr) -> Option<SessionId> {
+        self.path = self.path.create_successor();
+        self.sessions.reserve_exact(1);
+        self.sessions.push(Session { codec, address: Some(address), is_open: true });
+        let is_displaced = self.sessions.len() > MAX_SESSION_COUNT && !self.sessions[0].is_open;
+        is_displaced.then(|| self.sessions.remove(0).codec.get_session_id())
+    }
+
+    /// Changes the address of a session, whose path is then untested. Returns whether the session exists.
+    pub(super) fn move_session(&mut self, session_id: SessionId, address: Option<SocketAddr>) -> bool {
+        let Some(session) = self.find_session(session_id) else { return false };
+        session.address = address;
+        self.path = self.path.create_successor();
+        true
+    }
+
+    /// Returns whether an open session remains.
+    pub(super) fn close_session(&mut self, session_id: SessionId) -> bool {
+        if let Some(session) = self.find_session(session_id) {
+            session.is_open = false;
+        }
+        self.sessions.sort_by_key(|session| session.is_open);
+        self.sessions.iter().any(|session| session.is_open)
+    }
+
+    pub(super) fn iterate_session_ids(&self) -> impl Iterator<Item = SessionId> {
+        self.sessions.iter().map(|session| session.codec.get_session_id())
+    }
+
+    fn find_session(&mut self, session_id: SessionId) -> Option<&mut Session> {
+        self.sessions.iter_mut().find(|session| session.codec.get_session_id() == session_id)
+    }
+
+    /// Returns the messages of `datagram`, within the same rate limit as the stream's.
+    pub(super) fn decode_datagram(
+        &mut self,
+        now: Instant,
+        session_id: SessionId,
+        datagram: &[u8],
+        loss_detector: &mut LossDetector,
+    ) -> Result<Vec<Vec<u8>>, Rejection> {
+        let rate = get_limits(Lane::Certification).rate;
+        if !self.rate_limiter.compute_delay(now, rate).is_zero() {
+            return Err(Rejection::Throttled);
+        }
+        let codec = &mut self.find_session(session_id).ok_or(Rejection::Invalid)?.codec;
+        let messages = codec.decode_datagram(datagram)?;
+        loss_detector.record_datagram(now, codec.get_gap_change());
+        self.rate_limiter.charge_cost(now, rate, datagram.len() + messages.len() * RECORD_COST);
+        Ok(messages)
+    }
+
+    /// Returns whether `message` is the first since the last flush.
+    pub(super) fn queue_message(&mut self, message: Arc<[u8]>, needs_copy: bool) -> bool {
+        self.unflushed.push((message, needs_copy));
+        self.unflushed.len() == 1
+    }
+
+    /// Packs the queued messages. Those that are sent twice share no datagram with the others.
+    pub(super) fn flush_messages(&mut self, datagrams: &mut Vec<Datagram>) {
+        let unflushed = std::mem::take(&mut self.unflushed);
+        let Some(Session { codec, address: Some(address), .. }) = self.sessions.last_mut() else { return };
+        for needs_copy in [false, true] {
+            let messages = unflushed.iter().filter(|entry| entry.1 == needs_copy).map(|entry| &*entry.0);
+            codec.encode_messages(messages, |bytes| {
+                datagrams.push(Datagram { address: *address, bytes, needs_copy })
+            });
+        }
+    }
+}

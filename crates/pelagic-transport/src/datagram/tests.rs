@@ -1,0 +1,405 @@
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
+use pelagic_protocol::{NetworkConditions, PeerId};
+use tokio::time::Instant;
+
+use super::control::Control;
+use super::endpoint::{Endpoint, StreamEvent};
+use super::fixture::{PEER, check_datagram, open_session, run_handshake};
+use super::pacer::{Datagram, Pacer};
+use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
+use super::sweep::Sweep;
+use crate::TransportEvent;
+
+const SIGNATURE: Delivery =
+    Delivery { uses_datagram: true, copied_recipient_count: 1, lossy_recipient_count: 2, is_retry: false };
+const OUTCOME: Delivery =
+    Delivery { uses_datagram: true, copied_recipient_count: 0, lossy_recipient_count: 0, is_retry: false };
+const RETRY: Delivery = Delivery::RETRY;
+const MESSAGE: [u8; 200] = [0; 200];
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Two endpoints, one millisecond apart.
+struct Pair {
+    endpoints: [Endpoint; 2],
+    now: Instant,
+    /// Whether the datagrams that each side sends are lost.
+    is_blocked: [bool; 2],
+    is_stream_blocked: bool,
+    /// How long the datagrams of side 0 wait in a queue that the stream bypasses.
+    datagram_delay: Duration,
+    queued_datagrams: VecDeque<(Instant, Datagram)>,
+    /// How often [`MESSAGE`] was sent in datagrams, and on the stream.
+    copy_counts: (usize, usize),
+}
+
+impl Pair {
+    fn connect() -> Self {
+        let now = Instant::now();
+        let endpoints = [Endpoint::new(now), Endpoint::new(now)];
+        let mut pair = Self {
+            endpoints,
+            now,
+            is_blocked: [false; 2],
+            is_stream_blocked: false,
+            datagram_delay: Duration::ZERO,
+            queued_datagrams: VecDeque::new(),
+            copy_counts: (0, 0),
+        };
+        pair.open_session(0);
+        pair.advance_time(SECOND);
+        pair
+    }
+
+    fn open_session(&mut self, session_id: u64) {
+        for (endpoint, cipher) in self.endpoints.iter_mut().zip(run_handshake()) {
+            open_session(endpoint, self.now, session_id, cipher);
+        }
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        for sender in (0..duration.as_millis()).flat_map(|_| [0, 1]) {
+            let mut datagrams = self.endpoints[sender].poll_datagrams(self.now);
+            if sender == 0 {
+                self.queued_datagrams.extend(datagrams.drain(..).map(|datagram| (self.now, datagram)));
+                let due_count = self
+                    .queued_datagrams
+                    .partition_point(|(time, _)| *time + self.datagram_delay <= self.now);
+                datagrams.extend(self.queued_datagrams.drain(..due_count).map(|(_, datagram)| datagram));
+            }
+            let stream_messages = std::mem::take(&mut self.endpoints[sender].output.stream_messages);
+            self.now += MILLISECOND / 2;
+            let recipient = &mut self.endpoints[1 - sender];
+            for datagram in datagrams {
+                self.copy_counts.0 += datagram.bytes.len() / MESSAGE.len();
+                if !self.is_blocked[sender] {
+                    assert_ne!(recipient.handle_datagram(self.now, &datagram.bytes), Err(Rejection::Invalid));
+                }
+            }
+            for (_, message) in stream_messages {
+                match Control::decode(&message) {
+                    Some(_) if self.is_stream_blocked => {}
+                    Some(control) => {
+                        recipient.handle_stream_event(self.now, PEER, StreamEvent::Control(control))
+                    }
+                    None => self.copy_counts.1 += 1,
+                }
+            }
+        }
+    }
+
+    /// Returns the resulting [`Self::copy_counts`].
+    fn send_message(&mut self, sender: usize, delivery: Delivery) -> (usize, usize) {
+        self.endpoints[sender].send_message(self.now, vec![PEER], MESSAGE.into(), delivery);
+        self.advance_time(2 * COPY_DELAY);
+        std::mem::take(&mut self.copy_counts)
+    }
+
+    /// Returns the numbers of messages and of samples that `side` has delivered since the last call.
+    fn count_inputs(&mut self, side: usize) -> (usize, usize) {
+        let inputs = std::mem::take(&mut self.endpoints[side].output.inputs);
+        let message_count =
+            inputs.iter().filter(|input| matches!(input, TransportEvent::Message { .. })).count();
+        (message_count, inputs.len() - message_count)
+    }
+}
+
+fn create_codecs() -> [PacketCodec; 2] {
+    run_handshake().map(|cipher| PacketCodec::new(0, cipher))
+}
+
+#[test]
+fn packs_messages_up_to_the_size_limit() {
+    let [mut sender, mut recipient] = create_codecs();
+    let messages = [MAX_DATAGRAM_MESSAGE_SIZE, 582, 582, 1].map(|size| vec![7; size]);
+    let mut datagrams = Vec::new();
+    sender.encode_messages(messages.iter().map(Vec::as_slice), |datagram| datagrams.push(datagram));
+    assert_eq!(
+        datagrams.iter().map(Vec::len).collect::<Vec<_>>(),
+        [MAX_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, 35]
+    );
+    assert!(datagrams.iter().flat_map(|datagram| recipient.decode_datagram(datagram).unwrap()).eq(messages));
+}
+
+#[test]
+fn accepts_each_nonce_once_and_only_within_the_window() {
+    let [mut sender, mut recipient] = create_codecs();
+    let datagrams: Vec<Vec<u8>> = (0..200).map(|_| sender.encrypt_datagram(&[0, 1, 7])).collect();
+    for (index, is_new) in [
+        (1, true),
+        (1, false),
+        (0, true),
+        (128, true),
+        (1, false),
+        (199, true),
+        (71, false),
+        (72, true),
+        (72, false),
+    ] {
+        let expected = if is_new { Ok(vec![vec![7]]) } else { Err(Rejection::Duplicate) };
+        assert_eq!(recipient.decode_datagram(&datagrams[index]), expected, "{index}");
+    }
+}
+
+#[test]
+fn rejects_forgeries_reflections_and_stream_records_without_moving_the_window() {
+    let ciphers = run_handshake();
+    let [mut sender, mut recipient] = ciphers.clone().map(|cipher| PacketCodec::new(0, cipher));
+    let datagram = sender.encrypt_datagram(&[0, 1, 7]);
+    for index in 0..datagram.len() {
+        let mut altered = datagram.clone();
+        altered[index] ^= 1;
+        for forgery in [&altered, &datagram[..index]] {
+            assert_eq!(recipient.decode_datagram(forgery), Err(Rejection::Invalid));
+        }
+    }
+    assert_eq!(sender.decode_datagram(&datagram), Err(Rejection::Invalid));
+    let mut record = [0; 35];
+    ciphers[0].write_message(0, &[0, 1, 7], &mut record[16..]).unwrap();
+    assert_eq!(recipient.decode_datagram(&record), Err(Rejection::Duplicate));
+    assert_eq!(recipient.decode_datagram(&datagram), Ok(vec![vec![7]]));
+    for plaintext in [&[][..], &[0], &[0, 0], &[0, 2, 7], &[0, 1, 7, 0], &[0, 1, 7].repeat(390)] {
+        assert_eq!(recipient.decode_datagram(&sender.encrypt_datagram(plaintext)), Err(Rejection::Invalid));
+    }
+}
+
+#[test]
+fn repeated_and_impossible_control_messages_add_no_samples_or_traffic() {
+    for sent_at_us in [0, u64::MAX] {
+        for control in [Control::Probe { sent_at_us }, Control::Answer { sent_at_us }] {
+            check_datagram(&control.encode());
+            check_datagram(&[&[0, 9], &control.encode()[..]].concat().repeat(106));
+        }
+    }
+}
+
+#[test]
+fn sends_a_signature_twice_unless_congested_and_delivers_it_once() {
+    let mut pair = Pair::connect();
+    assert_eq!([SIGNATURE, OUTCOME].map(|delivery| pair.send_message(0, delivery)), [(2, 0), (1, 0)]);
+    assert_eq!(pair.count_inputs(1).0, 2);
+    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
+    assert_eq!(
+        [SIGNATURE, RETRY, SIGNATURE].map(|delivery| pair.send_message(0, delivery)),
+        [(1, 0), (0, 1), (1, 0)]
+    );
+}
+
+#[test]
+fn first_retry_starts_a_fallback_only_if_no_outcome_followed_the_signature() {
+    for (is_blocked, expected) in [(false, (1, 0)), (true, (0, 1))] {
+        let mut pair = Pair::connect();
+        pair.send_message(0, SIGNATURE);
+        pair.is_blocked[1] = is_blocked;
+        pair.send_message(1, OUTCOME);
+        pair.is_blocked[1] = false;
+        pair.advance_time(SECOND);
+        assert_eq!([pair.send_message(0, RETRY), pair.send_message(1, OUTCOME)], [(0, 1), expected]);
+    }
+}
+
+#[test]
+fn stalled_sender_moves_both_directions_to_the_stream_for_a_while() {
+    let mut pair = Pair::connect();
+    pair.endpoints[0].set_conditions(NetworkConditions { is_stalled: true, ..Default::default() });
+    assert_eq!(pair.send_message(0, RETRY), (0, 1));
+    pair.endpoints[0].set_conditions(NetworkConditions::default());
+    assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(0, 1), (1, 1)]);
+    pair.advance_time(FALLBACK_DURATION);
+    assert_eq!([pair.send_message(1, OUTCOME), pair.send_message(0, SIGNATURE)], [(1, 0), (2, 0)]);
+}
+
+#[test]
+fn one_blocked_direction_moves_messages_and_samples_to_the_stream_until_it_heals() {
+    let mut pair = Pair::connect();
+    for (is_blocked, expected) in [(true, (0, 1)), (false, (2, 0))] {
+        pair.is_blocked[0] = is_blocked;
+        pair.advance_time(2 * SECOND);
+        assert_eq!([0, 1].map(|side| pair.send_message(side, SIGNATURE)), [expected; 2]);
+        pair.count_inputs(0);
+        pair.advance_time(SECOND);
+        assert_eq!(pair.count_inputs(0), (0, 4));
+    }
+}
+
+#[test]
+fn queue_of_only_the_datagrams_moves_messages_and_samples_to_the_stream() {
+    for delay_ms in [300, 1200] {
+        let mut pair = Pair::connect();
+        pair.datagram_delay = delay_ms * MILLISECOND;
+        pair.advance_time(2 * SECOND);
+        pair.count_inputs(0);
+        pair.advance_time(SECOND);
+        let is_prompt = |input: &TransportEvent| matches!(input, TransportEvent::RoundTrips(samples) if samples[0].1 < 5 * MILLISECOND);
+        assert_eq!(Vec::from_iter(pair.endpoints[0].output.inputs.iter().map(is_prompt)), [true; 4]);
+        pair.datagram_delay = Duration::ZERO;
+        for (seconds, expected) in [(5, (0, 1)), (120, (2, 0))] {
+            pair.advance_time(seconds * SECOND);
+            assert_eq!([0, 1].map(|side| pair.send_message(side, SIGNATURE)), [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn suspension_of_a_queued_path_outlasts_its_connection() {
+    for is_closed_first in [false, true] {
+        let mut pair = Pair::connect();
+        pair.datagram_delay = 300 * MILLISECOND;
+        pair.advance_time(3 * SECOND);
+        pair.datagram_delay = Duration::ZERO;
+        for endpoint in pair.endpoints.iter_mut().filter(|_| is_closed_first) {
+            endpoint.handle_stream_event(pair.now, PEER, StreamEvent::Closed { session_id: 0 });
+        }
+        pair.open_session(1);
+        for (seconds, expected) in [(5, (0, 1)), (120, (2, 0))] {
+            pair.advance_time(seconds * SECOND);
+            assert_eq!([0, 1].map(|side| pair.send_message(side, SIGNATURE)), [expected; 2]);
+        }
+    }
+}
+
+#[test]
+fn neither_a_repeated_probe_nor_a_reconnection_gives_a_peer_a_sample_outside_its_turn() {
+    let mut pair = Pair::connect();
+    pair.is_blocked = [true; 2];
+    pair.advance_time(SECOND / 2);
+    pair.count_inputs(0);
+    for reconnects in [false, true] {
+        if reconnects {
+            pair.endpoints[0].handle_stream_event(pair.now, PEER, StreamEvent::Closed { session_id: 0 });
+            pair.open_session(1);
+        }
+        let answer = StreamEvent::Control(Control::Answer { sent_at_us: 1_400_000 });
+        pair.endpoints[0].handle_stream_event(pair.now, PEER, answer);
+        assert_eq!(pair.count_inputs(0), (0, 0));
+    }
+}
+
+#[test]
+fn two_lost_probes_or_a_paused_peer_change_no_path() {
+    let mut pair = Pair::connect();
+    pair.is_blocked = [true; 2];
+    pair.advance_time(SECOND);
+    assert_eq!(pair.send_message(0, OUTCOME), (1, 0));
+    pair.is_stream_blocked = true;
+    pair.advance_time(5 * SECOND);
+    assert_eq!(pair.send_message(0, OUTCOME), (1, 0));
+}
+
+#[test]
+fn overloaded_socket_moves_the_peer_to_the_stream_by_a_message_or_by_its_probes() {
+    let mut pair = Pair::connect();
+    pair.endpoints[0].record_overload(pair.now);
+    assert_eq!([pair.send_message(0, SIGNATURE), pair.send_message(1, OUTCOME)], [(1, 1), (0, 1)]);
+    for _ in 0..4 {
+        pair.endpoints[0].record_overload(pair.now);
+        pair.advance_time(SECOND);
+    }
+    assert_eq!(pair.send_message(1, SIGNATURE), (0, 1));
+}
+
+#[test]
+fn new_session_is_probed_before_use_and_the_last_one_takes_its_keys_along() {
+    let mut pair = Pair::connect();
+    let close_session = |pair: &mut Pair, session_id| {
+        pair.endpoints[1].handle_stream_event(pair.now, PEER, StreamEvent::Closed { session_id });
+    };
+    pair.open_session(1);
+    close_session(&mut pair, 1);
+    assert_eq!([OUTCOME; 2].map(|delivery| pair.send_message(0, delivery)), [(0, 1), (1, 0)]);
+    assert_eq!(pair.count_inputs(1).0, 1);
+    close_session(&mut pair, 0);
+    pair.endpoints[0].send_message(pair.now, vec![PEER], MESSAGE.into(), OUTCOME);
+    let datagram = pair.endpoints[0].poll_datagrams(pair.now).remove(0);
+    assert_eq!(pair.endpoints[1].handle_datagram(pair.now, &datagram.bytes), Err(Rejection::Invalid));
+}
+
+#[test]
+fn further_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_reordering() {
+    let ([own, remote], origin) = (run_handshake(), Instant::now());
+    let (mut endpoint, mut sender) = (Endpoint::new(origin), PacketCodec::new(0, remote));
+    open_session(&mut endpoint, origin, 0, own);
+    let answer = [&[0, 9], &Control::Answer { sent_at_us: 0 }.encode()[..]].concat();
+    let datagrams = [(); 9].map(|()| sender.encrypt_datagram(&answer));
+    for (seconds, indices, expected) in
+        [(0, &[1, 3, 2][..], false), (1, &[4, 6], false), (2, &[7], true), (62, &[8], false)]
+    {
+        let now = origin + seconds * SECOND;
+        indices.iter().for_each(|index| endpoint.handle_datagram(now, &datagrams[*index]).unwrap());
+        endpoint.send_message(now, vec![PeerId([2; 32]), PEER], MESSAGE.into(), SIGNATURE);
+        assert_eq!(
+            endpoint.poll_datagrams(now).iter().any(|datagram| datagram.needs_copy),
+            expected,
+            "{seconds}"
+        );
+    }
+}
+
+#[test]
+fn throttles_a_peer_by_its_number_of_messages() {
+    let ([own, remote], now) = (run_handshake(), Instant::now());
+    let (mut endpoint, mut sender) = (Endpoint::new(now), PacketCodec::new(0, remote));
+    open_session(&mut endpoint, now, 0, own);
+    let results = [now, now, now, now, now + SECOND]
+        .map(|now| endpoint.handle_datagram(now, &sender.encrypt_datagram(&[0, 1, 7].repeat(389))));
+    assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(Rejection::Throttled), Ok(())]);
+}
+
+#[test]
+fn paces_a_broadcast_within_a_bounded_time() {
+    let datagram = Datagram { address: ([127, 0, 0, 1], 1).into(), bytes: Vec::new(), needs_copy: false };
+    for (count, expected) in [(11, vec![11]), (399, vec![100, 100, 100, 99]), (4000, vec![500; 8])] {
+        let mut pacer = Pacer::default();
+        pacer.schedule_datagrams(Instant::now(), vec![datagram.clone(); count]);
+        let sizes = std::iter::from_fn(|| pacer.get_deadline().map(|now| pacer.poll_datagrams(now).len()));
+        assert_eq!(sizes.collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn sweep_probes_each_peer_once_per_cycle_and_accelerates_after_a_failure() {
+    let (peers, mut sweep) = ((0..100).map(|byte| PeerId([byte; 32])), Sweep::new(Instant::now()));
+    let (mut probed, mut tick_count) = (Vec::new(), 0);
+    while probed.len() < peers.len() {
+        let batch = sweep.poll_tick(sweep.get_deadline(), peers.clone(), false).unwrap();
+        batch.iter().for_each(|_| sweep.record_failure());
+        probed.extend(batch);
+        tick_count += 1;
+    }
+    probed.sort();
+    assert!(probed.into_iter().eq(peers) && tick_count <= 4, "{tick_count}");
+}
+
+#[test]
+fn silent_host_causes_one_probe_of_every_peer_within_five_seconds() {
+    let (origin, peers) = (Instant::now(), (0..=255).map(|byte| PeerId([byte; 32])));
+    let mut sweep = Sweep::new(origin);
+    let mut count_probed_peers = |ticks: std::ops::Range<u32>, is_congested| {
+        sweep.request_fast_cycle();
+        let probed =
+            ticks.flat_map(|tick| sweep.poll_tick(origin + SECOND / 4 * tick, peers.clone(), is_congested));
+        std::collections::BTreeSet::from_iter(probed.flatten()).len()
+    };
+    let counts = [(0..10, true), (10..30, false), (30..50, false)];
+    assert_eq!(counts.map(|(ticks, is_congested)| count_probed_peers(ticks, is_congested)), [40, 256, 40]);
+}
+
+/// Expected to fail: only its turn in the sweep reveals a single silent host, and a faster sweep costs every validator processor time.
+#[test]
+#[should_panic(expected = "known issue")]
+fn each_of_399_peers_is_probed_within_ten_seconds() {
+    let [control_count, count] = [79u16, 399].map(|peer_count| {
+        let peers =
+            (0..peer_count).map(|index| PeerId(std::array::from_fn(|byte| index.to_le_bytes()[byte % 2])));
+        let origin = Instant::now();
+        let mut sweep = Sweep::new(origin);
+        let probed =
+            (0..40).flat_map(|tick| sweep.poll_tick(origin + SECOND / 4 * tick, peers.clone(), false));
+        std::collections::BTreeSet::from_iter(probed.flatten()).len()
+    });
+    assert_eq!(control_count, 79);
+    assert_eq!(count, 399, "known issue: the margin counts a silent host that has had no probe");
+}

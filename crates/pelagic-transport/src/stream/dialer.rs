@@ -1,0 +1,158 @@
+//! Opens outgoing connections.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_protocol::PeerId;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::address::Address;
+use super::lane::LaneContext;
+use super::router::Router;
+use super::socket::configure_socket;
+use crate::error::TransportError;
+use crate::limits::HANDSHAKE_TIMEOUT;
+use crate::peers::{DialPlan, Direction};
+use crate::session::handshake::{Purpose, Session};
+
+const MAX_CONCURRENT_ATTEMPTS: usize = 3;
+/// An attempt without demand waits for a random time in this range per disconnected peer: 4 to 14 s when 400
+/// validators start together, so that their recovery precedes it, and almost none after one failure. Both sides of a
+/// pair do so, and the later one stops.
+const STAGGER_PER_PEER_US: std::ops::Range<u64> = 10_000..35_000;
+
+/// The task that dials the peer `id`.
+pub(crate) struct Dialer {
+    pub(crate) router: Arc<Router>,
+    pub(crate) id: PeerId,
+    pub(crate) plan_changed: Arc<Notify>,
+}
+
+impl Dialer {
+    /// Dials for as long as the peer lacks a connection that the lane needs.
+    pub(crate) async fn connect_peer(self) {
+        let Self { router, id, .. } = &self;
+        while let Some(DialPlan { address, .. }) = router.plan_attempt(*id) {
+            let Some(result) = self.dial_address(&address).await else { continue };
+            if let Err(error) =
+                result.and_then(|session| router.register_session(session, Direction::Outbound, None))
+            {
+                router.context.metrics.failed_dials.inc();
+                router.context.log_failure(&address.text, &error);
+                router.access_table(|table| table.record_dial_failure(Instant::now(), *id, &error));
+            }
+        }
+    }
+
+    /// Makes one attempt, at the time that the backoff allows. Returns `None` once the lane no longer needs a
+    /// connection to `address`.
+    async fn dial_address(&self, address: &Arc<Address>) -> Option<Result<Session, TransportError>> {
+        let context = &self.router.context;
+        let admitted_count = self.router.access_table(|table| table.count_admitted());
+        let disconnected_count = admitted_count.saturating_sub(context.connected_peers.count_peers());
+        let stagger =
+            Duration::from_micros(fastrand::u64(STAGGER_PER_PEER_US)) * disconnected_count.max(1) as u32;
+        let mut stall_changes = context.is_stalled.subscribe();
+        loop {
+            let (plan, is_stalled) = (self.poll_plan(address)?, *stall_changes.borrow_and_update());
+            let dial_time =
+                plan.backoff.compute_dial_time(&context.limits, plan.has_demand, is_stalled, stagger);
+            if dial_time <= Instant::now() {
+                break;
+            }
+            tokio::select! {
+                () = sleep_until(dial_time) => {}
+                () = self.plan_changed.notified() => {}
+                _ = stall_changes.changed() => {}
+            }
+        }
+        // A recovering validator has no open height, so only its connections show that it lacks a quorum.
+        let lacks_quorum = context.limits.is_full_mesh && 3 * disconnected_count > admitted_count;
+        if lacks_quorum || *stall_changes.borrow() {
+            address.reset_lookup_interval();
+        }
+        context.own_address.wait_until_checked().await;
+        let stream = match Box::pin(self.connect_socket(address)).await? {
+            Ok(stream) => stream,
+            Err(error) => return Some(Err(error.into())),
+        };
+        let mut handshake =
+            Box::pin(run_handshake(context, stream, Purpose::Lane(context.lane), Some(self.id)));
+        loop {
+            tokio::select! {
+                biased;
+                () = self.plan_changed.notified() => self.poll_plan(address)?,
+                result = &mut handshake => return Some(result),
+            };
+        }
+    }
+
+    /// Returns `None` if dialing `address` must stop.
+    fn poll_plan(&self, address: &Arc<Address>) -> Option<DialPlan> {
+        let plan = self.router.access_table(|table| table.plan_dial(Instant::now(), self.id));
+        plan.filter(|plan| Arc::ptr_eq(&plan.address, address))
+    }
+
+    /// With demand after a network failure, starts one more attempt per `attempt_interval`. A healed partition
+    /// is thus noticed before the kernel's next SYN, and a path with a longer round trip still connects.
+    async fn connect_socket(&self, address: &Arc<Address>) -> Option<io::Result<TcpStream>> {
+        let mut attempts = JoinSet::new();
+        let mut next_attempt = Instant::now();
+        let context = &self.router.context;
+        loop {
+            let DialPlan { has_demand, address, backoff } = self.poll_plan(address)?;
+            let attempt_limit =
+                if has_demand && backoff.has_network_failure() { MAX_CONCURRENT_ATTEMPTS } else { 1 };
+            if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
+                next_attempt = Instant::now() + context.limits.attempt_interval;
+                let (spare_sockets, connect_timeout) =
+                    (context.spare_sockets.clone(), context.limits.connect_timeout);
+                if let Ok(permit) =
+                    spare_sockets.clone().try_acquire_many_owned(u32::from(!attempts.is_empty()))
+                {
+                    attempts.spawn(async move {
+                        let _permit = permit;
+                        timeout(connect_timeout, address.connect_socket(&spare_sockets)).await?
+                    });
+                }
+            }
+            tokio::select! {
+                Some(result) = attempts.join_next() => return result.ok(),
+                () = self.plan_changed.notified() => {}
+                () = sleep_until(next_attempt), if attempts.len() < attempt_limit => {}
+            }
+        }
+    }
+}
+
+/// Connects to `address` once, and runs the handshake. Nothing is known about the path, so segments are small.
+pub(crate) async fn open_session(
+    context: &LaneContext,
+    address: &Address,
+    purpose: Purpose,
+    expected_peer_id: Option<PeerId>,
+) -> Result<Session, TransportError> {
+    let attempt = address.connect_socket(&context.spare_sockets);
+    run_handshake(
+        context,
+        timeout(context.limits.connect_timeout, attempt).await.map_err(io::Error::from)??,
+        purpose,
+        expected_peer_id,
+    )
+    .await
+}
+
+pub(crate) async fn run_handshake(
+    context: &LaneContext,
+    stream: TcpStream,
+    purpose: Purpose,
+    expected_peer_id: Option<PeerId>,
+) -> Result<Session, TransportError> {
+    configure_socket(&stream, &context.limits)?;
+    let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| TransportError::create_timeout())?
+}

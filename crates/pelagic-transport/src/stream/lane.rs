@@ -1,0 +1,89 @@
+//! What all connections of one lane share.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pelagic_protocol::{Lane, PeerId};
+use prometheus_client::metrics::counter::Counter;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
+
+use crate::AnnouncedCertificate;
+use crate::TransportEvent;
+use crate::datagram::StreamEvent;
+use crate::error::TransportError;
+use crate::limits::{LaneLimits, Rate, RateLimiter};
+use crate::metrics::LaneMetrics;
+use crate::own_address::OwnAddress;
+use crate::peer_set::PeerSet;
+use crate::session::announcement::Announcement;
+use crate::session::handshake::Credentials;
+
+/// With [`WARNING_COST`], one warning per 10 s after the first three.
+const WARNING_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(20) };
+const WARNING_COST: usize = 10;
+
+pub(crate) struct LaneContext {
+    pub(crate) lane: Lane,
+    pub(crate) limits: LaneLimits,
+    pub(crate) credentials: Arc<Credentials>,
+    pub(crate) own_address: Arc<OwnAddress>,
+    /// Whether an open height or log entry has needed a second retry.
+    pub(crate) is_stalled: watch::Sender<bool>,
+    /// The bytes per second that each connection may write, or 0 without a limit.
+    pub(crate) stream_rate: AtomicU32,
+    /// Polls the established connections.
+    pub(crate) runtime: Handle,
+    pub(crate) handshake_runtime: Handle,
+    pub(crate) inbox: mpsc::Sender<Vec<TransportEvent>>,
+    /// Present if this lane's sessions key the datagrams.
+    pub(crate) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
+    /// Receives the unverified final certificates that peers with a higher wire version announce.
+    pub(crate) announced_certificates: mpsc::Sender<AnnouncedCertificate>,
+    pub(crate) connected_peers: PeerSet,
+    /// By address, the last announcement of each seed other than this node.
+    pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,
+    pub(crate) metrics: LaneMetrics,
+    pub(crate) duplicate_handshakes: Counter,
+    /// Bounds the sockets of concurrent connection attempts, beyond one per peer.
+    pub(crate) spare_sockets: Arc<Semaphore>,
+    pub(crate) non_member_rate_limiter: Mutex<RateLimiter>,
+    pub(crate) warning_rate_limiter: Mutex<RateLimiter>,
+}
+
+impl LaneContext {
+    /// Logs a failed connection to or from `address`: a misconfiguration as a rate-limited warning.
+    pub(crate) fn log_failure(&self, address: &str, error: &TransportError) {
+        if !matches!(error, TransportError::Io(_) | TransportError::Preamble { .. }) && self.admit_warning() {
+            tracing::warn!(address, lane = ?self.lane, %error, "cannot connect to a peer");
+        } else {
+            tracing::debug!(address, lane = ?self.lane, %error, "cannot connect to a peer");
+        }
+    }
+
+    /// Counts and logs a connection to `peer` whose data stayed unacknowledged.
+    pub(crate) fn report_stall(&self, peer: PeerId, address: Option<SocketAddr>) {
+        self.metrics.stalled_connections.inc();
+        if self.admit_warning() {
+            tracing::warn!(
+                %peer,
+                address = address.map(tracing::field::display),
+                "a transfer stalled: the peer's host is down, or the path drops packets"
+            );
+        }
+    }
+
+    fn admit_warning(&self) -> bool {
+        let (mut limiter, now) = (self.warning_rate_limiter.lock(), Instant::now());
+        let is_admitted = limiter.compute_delay(now, WARNING_RATE).is_zero();
+        if is_admitted {
+            limiter.charge_cost(now, WARNING_RATE, WARNING_COST);
+        }
+        is_admitted
+    }
+}

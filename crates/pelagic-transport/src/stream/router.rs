@@ -1,0 +1,190 @@
+//! Connects the [`PeerTable`] of one lane to its sockets and tasks.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pelagic_protocol::PeerId;
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::connection::Connection;
+use super::dialer::Dialer;
+use super::lane::LaneContext;
+use super::serving::serve_connection;
+use super::socket::relax_keepalive;
+use crate::AnnouncedCertificate;
+use crate::TransportEvent;
+use crate::error::TransportError;
+use crate::peers::{Action, DialPlan, Direction, PeerTable};
+use crate::session::handshake::Session;
+
+pub(crate) struct Router {
+    pub(crate) context: LaneContext,
+    /// It is locked before any connection.
+    state: Mutex<State>,
+}
+
+struct State {
+    table: PeerTable<Arc<Connection>>,
+    /// Wakes the dialing task of each peer that has one.
+    dialers: HashMap<PeerId, Arc<Notify>>,
+}
+
+impl Router {
+    pub(crate) fn new(context: LaneContext, max_non_member_count: usize) -> Self {
+        let table = PeerTable::new(context.credentials.get_peer_id(), context.limits, max_non_member_count);
+        Self { context, state: Mutex::new(State { table, dialers: HashMap::new() }) }
+    }
+
+    /// Calls `access` with the peer table, and executes the resulting actions.
+    pub(crate) fn access_table<T>(
+        self: &Arc<Self>,
+        access: impl FnOnce(&mut PeerTable<Arc<Connection>>) -> T,
+    ) -> T {
+        let state = &mut *self.state.lock();
+        let result = access(&mut state.table);
+        while let Some((id, action)) = state.table.poll_action() {
+            self.execute_action(state, id, action);
+        }
+        self.context.metrics.dropped_messages.inc_by(state.table.take_dropped_count());
+        result
+    }
+
+    fn execute_action(self: &Arc<Self>, state: &mut State, id: PeerId, action: Action<Arc<Connection>>) {
+        let (State { table, dialers }, context) = (state, &self.context);
+        match action {
+            Action::Close(connection, closure) => {
+                let messages = connection.close_socket(closure);
+                if let Some(peer) = table.find_peer(id) {
+                    context
+                        .metrics
+                        .dropped_messages
+                        .inc_by(peer.queue.restore_messages(Instant::now(), messages));
+                }
+            }
+            Action::Flush => {
+                if let Some(peer) = table.find_peer(id)
+                    && let Some(connection) = peer.get_connection().cloned()
+                    && let Err(error) = connection.write_messages(&mut peer.queue, context)
+                {
+                    connection.report_write_error(error);
+                }
+            }
+            Action::Update => {
+                context.connected_peers.set_member(id, table.is_admitted(id) && table.is_connected(id));
+                context.metrics.connected_non_members.set(table.count_non_members() as i64);
+                if let Some(peer) = table.find_peer(id) {
+                    peer.iterate_connections().for_each(|connection| connection.peer_updated.notify_one());
+                }
+                if let Some(plan_changed) = dialers.get(&id) {
+                    plan_changed.notify_one();
+                } else if table.plan_dial(Instant::now(), id).is_some() {
+                    let plan_changed = dialers.entry(id).or_default().clone();
+                    context
+                        .handshake_runtime
+                        .spawn(Dialer { router: self.clone(), id, plan_changed }.connect_peer());
+                }
+            }
+            Action::ReportLoss => drop(
+                context.inbox.try_send(vec![TransportEvent::PeerConnected { peer: id, lane: context.lane }]),
+            ),
+        }
+    }
+
+    /// Returns the plan for the next attempt of the dialing task of `id`. After `None`, that task must end.
+    pub(crate) fn plan_attempt(&self, id: PeerId) -> Option<DialPlan> {
+        let state = &mut *self.state.lock();
+        let plan = state.table.plan_dial(Instant::now(), id);
+        if plan.is_none() {
+            state.dialers.remove(&id);
+        }
+        plan
+    }
+
+    /// Replaces the admitted peers.
+    pub(crate) fn set_peers(self: &Arc<Self>, peers: &[(PeerId, String)]) {
+        self.access_table(|table| table.set_peers(Instant::now(), peers));
+    }
+
+    /// Queues each of `messages` for its recipients, and writes with one system call per peer.
+    pub(crate) fn send_messages(self: &Arc<Self>, messages: Vec<(Vec<PeerId>, Arc<[u8]>)>) {
+        if !messages.is_empty() {
+            let now = Instant::now();
+            self.access_table(|table| {
+                for (recipients, payload) in messages {
+                    recipients.into_iter().for_each(|id| table.queue_message(now, id, &payload));
+                }
+            });
+        }
+    }
+
+    /// Records the announcement of `session`, and fails if it names another wire version, or is a duplicate's.
+    pub(crate) fn check_announcement(
+        self: &Arc<Self>,
+        session: &mut Session,
+        direction: Direction,
+    ) -> Result<(), TransportError> {
+        let credentials = &self.context.credentials;
+        if session.peer_id == credentials.get_peer_id()
+            && session.announcement.instance_id != credentials.instance_id
+        {
+            self.context.duplicate_handshakes.inc();
+            return Err(TransportError::DuplicateIdentity);
+        }
+        let certificate = session.announcement.final_certificate.take();
+        let membership_proof = session.announcement.membership_proof.take();
+        let is_admitted = self.access_table(|table| {
+            if let Some(peer) = table.find_peer(session.peer_id) {
+                peer.announcement = Some(session.announcement.clone());
+            }
+            table.is_admitted(session.peer_id)
+        });
+        let (remote, local) = (&session.announcement.version, &credentials.version);
+        let queue = &self.context.announced_certificates;
+        let is_from_non_member = !is_admitted && direction != Direction::Outbound;
+        // Non-members get only half of the queue, so that they cannot keep it full.
+        if let Some(encoded) =
+            certificate.filter(|_| !is_from_non_member || queue.capacity() > queue.max_capacity() / 2)
+        {
+            let _ = queue.try_send(AnnouncedCertificate {
+                peer_id: session.peer_id,
+                is_from_non_member,
+                encoded,
+                membership_proof: membership_proof.filter(|_| remote.wire > local.wire),
+            });
+        }
+        if remote.wire != local.wire {
+            return Err(TransportError::WireVersion { remote: remote.clone(), local: local.clone() });
+        }
+        Ok(())
+    }
+
+    /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3). One that was
+    /// dialed at a `seed_address` is also closed if the peer has a better connection (T9).
+    pub(crate) fn register_session(
+        self: &Arc<Self>,
+        mut session: Session,
+        direction: Direction,
+        seed_address: Option<&str>,
+    ) -> Result<(), TransportError> {
+        self.check_announcement(&mut session, direction)?;
+        let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, .. } = session;
+        relax_keepalive(&stream, &self.context.limits)?;
+        let _context = self.context.runtime.enter();
+        let stream = TcpStream::from_std(stream)?;
+        let (connection, reader) =
+            Connection::new(stream, cipher.clone(), unsent_bytes, direction, self.context.lane);
+        let (router, connection) = (self.clone(), Arc::new(connection));
+        if self.access_table(|table| match seed_address {
+            Some(address) => table.add_seed_connection(Instant::now(), peer_id, address, connection.clone()),
+            None => table.add_connection(Instant::now(), peer_id, direction, connection.clone()),
+        }) {
+            tokio::spawn(serve_connection(router, peer_id, connection, reader, (session_id, cipher)));
+        } else {
+            self.context.metrics.refused_connections.inc();
+        }
+        Ok(())
+    }
+}

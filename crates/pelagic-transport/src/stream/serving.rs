@@ -1,0 +1,229 @@
+//! The task of one established connection: it reads, and continues the writes that found the socket full.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pelagic_protocol::PeerId;
+use snow::StatelessTransportState;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::connection::{Connection, Reader};
+use super::lane::LaneContext;
+use super::router::Router;
+use crate::TransportEvent;
+use crate::datagram::{Control, SessionId, StreamEvent};
+use crate::error::TransportError;
+use crate::limits::{NON_MEMBER_RATE, NON_MEMBER_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_NON_MEMBER_RATE};
+use crate::peers::{Closure, Direction};
+use crate::queue::MessageQueue;
+
+/// Serves `connection` until it fails or either side closes it.
+pub(super) async fn serve_connection(
+    router: Arc<Router>,
+    peer: PeerId,
+    connection: Arc<Connection>,
+    mut reader: Reader,
+    (session_id, cipher): (SessionId, Arc<StatelessTransportState>),
+) {
+    let (router, context, connection) = (&router, &router.context, &connection);
+    let share_session = async {
+        if let Some(events) = &context.stream_events {
+            let mut cipher = Some(cipher);
+            let report_address = |address: Option<SocketAddr>| {
+                let event = match address.and_then(|address| Some((address, cipher.take()?))) {
+                    Some((address, cipher)) => StreamEvent::Opened { session_id, cipher, address },
+                    None => StreamEvent::Moved { session_id, address },
+                };
+                let _ = events.send((peer, event));
+            };
+            follow_datagram_address(router, peer, connection, report_address).await;
+        }
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        biased;
+        result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
+        result = share_session => result,
+        result = read_messages(router, peer, connection, &mut reader) => result,
+        result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
+        result = abort_on_silence(router, peer, connection), if !context.limits.is_thin_stream => result,
+    };
+    if let Some(events) = &context.stream_events {
+        let _ = events.send((peer, StreamEvent::Closed { session_id }));
+    }
+    if let Err(error) = &result {
+        tracing::debug!(%peer, lane = ?context.lane, %error, "a peer connection failed");
+        if !matches!(error, TransportError::Io(_)) {
+            context.metrics.invalid_frames.inc();
+        }
+    }
+    let is_ended = |other: &Arc<Connection>| Arc::ptr_eq(other, connection);
+    router
+        .access_table(|table| table.remove_connection(Instant::now(), peer, is_ended, result.err().as_ref()));
+}
+
+/// Passes each change of the socket address at which `peer` is listed to `report_address`, until the peer is removed.
+/// The source of a datagram is never used, so no one can redirect the traffic (T7).
+async fn follow_datagram_address(
+    router: &Arc<Router>,
+    peer: PeerId,
+    connection: &Connection,
+    mut report_address: impl FnMut(Option<SocketAddr>),
+) {
+    let Some(remote) = connection.get_remote_address() else { return };
+    let find_listed_address = || router.access_table(|table| table.find_peer(peer)?.get_address().cloned());
+    while let Some(address) = find_listed_address() {
+        let mut current = address.text.parse().ok();
+        report_address(current);
+        while find_listed_address().is_some_and(|listed| Arc::ptr_eq(&listed, &address)) {
+            // Dropping the set aborts its task, which may otherwise never end.
+            let (mut lookups, address) = (JoinSet::new(), address.clone());
+            if address.text.parse::<SocketAddr>().is_err() {
+                let lookup = async move { address.resolve_nearest(remote.ip(), current).await };
+                lookups.spawn_on(lookup, &router.context.handshake_runtime);
+            }
+            tokio::select! {
+                Some(Ok(resolved)) = lookups.join_next() => {
+                    current = Some(resolved);
+                    report_address(current);
+                }
+                () = connection.peer_updated.notified() => {}
+            }
+        }
+    }
+}
+
+/// Enforces T10.
+async fn abort_on_silence(
+    router: &Arc<Router>,
+    peer: PeerId,
+    connection: &Connection,
+) -> Result<(), TransportError> {
+    let send_probe = || send_control(router, peer, Control::Probe { sent_at_us: 0 });
+    connection.wait_for_silence(router.context.limits.acknowledgement_timeout, send_probe).await?;
+    Err(TransportError::create_timeout())
+}
+
+fn send_control(router: &Arc<Router>, peer: PeerId, control: Control) {
+    router.send_messages(vec![(vec![peer], control.encode().into())]);
+}
+
+fn handle_control(router: &Arc<Router>, peer: PeerId, control: Control) {
+    if let Some(events) = &router.context.stream_events {
+        let _ = events.send((peer, StreamEvent::Control(control)));
+    } else if let Control::Probe { sent_at_us } = control {
+        send_control(router, peer, Control::Answer { sent_at_us });
+    }
+}
+
+/// Enforces `acknowledgement_timeout` where the kernel does not.
+async fn abort_on_stall(
+    context: &LaneContext,
+    peer: PeerId,
+    connection: &Connection,
+) -> Result<(), TransportError> {
+    connection.wait_for_stall(context.limits.acknowledgement_timeout).await?;
+    context.report_stall(peer, connection.get_remote_address());
+    connection.reset_on_close()?;
+    Err(TransportError::create_timeout())
+}
+
+/// Continues the writes that found the socket full, and carries out [`Connection::close_socket`].
+async fn resume_writes(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connection>) -> io::Result<()> {
+    loop {
+        let (error, closure) = connection.poll_writer();
+        if closure == Some(Closure::Immediate) {
+            return Ok(());
+        }
+        match error.map_or_else(|| flush_connection(router, peer, connection), Err) {
+            Ok(()) if closure.is_some() => {
+                connection.shut_down_writes()?;
+                sleep(router.context.limits.linger_timeout).await;
+                return Ok(());
+            }
+            Ok(()) => connection.wait_for_change().await,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => tokio::select! {
+                result = connection.wait_until_writable() => result?,
+                () = connection.wait_for_change() => {}
+            },
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Writes the remaining ciphertext, and the queue if `connection` is the one that carries outgoing messages.
+fn flush_connection(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connection>) -> io::Result<()> {
+    router.access_table(|table| match table.find_peer(peer) {
+        Some(peer) if peer.get_connection().is_some_and(|sender| Arc::ptr_eq(sender, connection)) => {
+            connection.write_messages(&mut peer.queue, &router.context)
+        }
+        _ => connection.write_messages(&mut MessageQueue::default(), &router.context),
+    })
+}
+
+async fn read_messages(
+    router: &Arc<Router>,
+    peer: PeerId,
+    connection: &Connection,
+    reader: &mut Reader,
+) -> Result<(), TransportError> {
+    let (context, lane) = (&router.context, router.context.lane);
+    // It applies once the table has removed the peer, and the connection is closing.
+    let mut closing_limiter = RateLimiter::new(Instant::now());
+    let _ = context.inbox.send(vec![TransportEvent::PeerConnected { peer, lane }]).await;
+    loop {
+        reader.wait_until_readable().await?;
+        let is_non_member = connection.direction == Direction::Inbound
+            && !router.access_table(|table| table.is_admitted(peer));
+        let rate = if is_non_member { NON_MEMBER_RATE } else { context.limits.rate };
+        // A non-member may be a leaver, which answers any request.
+        let message_limit = lane.get_message_limit();
+        let now = Instant::now();
+        let mut delay = router.access_table(|table| {
+            table.find_peer(peer).map_or(&closing_limiter, |peer| &peer.rate_limiter).compute_delay(now, rate)
+        });
+        if is_non_member {
+            delay =
+                delay.max(context.non_member_rate_limiter.lock().compute_delay(now, TOTAL_NON_MEMBER_RATE));
+        }
+        if !delay.is_zero() {
+            context.metrics.throttled_reads.inc();
+            sleep(delay).await;
+        }
+        // T2: the permit precedes the read. Permits are granted in order, so peers take turns.
+        let Ok(permit) = context.inbox.reserve().await else { return Ok(()) };
+        let read_size = if is_non_member { NON_MEMBER_READ_SIZE } else { context.limits.read_size };
+        let mut payloads = Vec::new();
+        let Some((size, record_count)) = reader.read_once(read_size, message_limit, &mut payloads).await?
+        else {
+            continue;
+        };
+        if size == 0 {
+            return Ok(());
+        }
+        context.metrics.received_bytes.inc_by(size as u64);
+        let (now, cost) = (Instant::now(), size + record_count.max(1) * RECORD_COST);
+        if is_non_member {
+            context.non_member_rate_limiter.lock().charge_cost(now, TOTAL_NON_MEMBER_RATE, cost);
+        }
+        router.access_table(|table| match table.find_peer(peer) {
+            Some(peer) => {
+                peer.last_received = now;
+                peer.rate_limiter.charge_cost(now, rate, cost);
+            }
+            None => closing_limiter.charge_cost(now, rate, cost),
+        });
+        if record_count > 0 {
+            connection.record_answer();
+        }
+        payloads.retain(|payload| {
+            Control::decode(payload).map(|control| handle_control(router, peer, control)).is_none()
+        });
+        if !payloads.is_empty() {
+            let create_input = |payload| TransportEvent::Message { peer, lane, payload };
+            permit.send(payloads.into_iter().map(create_input).collect());
+        }
+    }
+}
