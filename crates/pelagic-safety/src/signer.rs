@@ -498,8 +498,7 @@ impl Signer {
                 if !epoch.get_live_sharings().contains(sharing) {
                     return None;
                 }
-                let body =
-                    quorum.build_certificate_body(&self.genesis, epoch.committee.get_root(), *sharing)?;
+                let body = quorum.build_certificate_body(&self.genesis, &epoch.committee, *sharing)?;
                 let subject = Subject::Certificate { quorum: (**quorum).clone(), sharing: *sharing };
                 let height = Height(body.height);
                 let is_allowed = ledger.find_certified_value(height).is_none_or(|value| value == vote.value)

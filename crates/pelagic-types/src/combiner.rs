@@ -10,7 +10,7 @@ use pelagic_crypto::threshold::{
 };
 use pelagic_dkg::PublicSharing;
 
-use super::bytes::{Bytes, Hash};
+use super::bytes::Bytes;
 use super::committee::Committee;
 use super::hasher::Hasher;
 use super::message::{Hint, MemberSignature, Subject};
@@ -59,15 +59,14 @@ pub fn combine_subject(
     rng: &mut RandomGenerator,
     subject: Subject,
     signatures: &[(u16, MemberSignature)],
-    committee_root: Hash,
+    committee: &Committee,
     keys: Keys<'_>,
     creates_hint: bool,
 ) -> Combined<CombinedSubject> {
     let (message, certificate) = match &subject {
         Subject::Statement(statement) => (hasher.hash_statement(statement), None),
         Subject::Certificate { quorum, sharing } => {
-            let Some(body) = quorum.build_certificate_body(hasher.get_genesis(), committee_root, *sharing)
-            else {
+            let Some(body) = quorum.build_certificate_body(hasher.get_genesis(), committee, *sharing) else {
                 return (None, Vec::new());
             };
             (hasher.hash_certificate(&body), Some(Certificate { body, signature: [0; 48], receipt: None }))

@@ -113,15 +113,15 @@ impl Completion {
     }
 
     /// Returns the limit on [`Self::late_receivers`]: a third of the members that skip a proof.
-    pub fn count_max_late_receivers(committee: &Committee) -> usize {
-        (committee.get_quorum() - committee.get_weak_quorum()) / 3
+    pub fn count_max_late_receivers(endorsers: &Committee) -> usize {
+        (endorsers.get_quorum() - endorsers.get_weak_quorum()) / 3
     }
 
-    fn compute_max_size(format: Format, receivers: &Committee) -> usize {
+    fn compute_max_size(format: Format, dealers: &Committee, receivers: &Committee) -> usize {
         let member_count = receivers.get_members().len();
         let without_encryption = Self {
             dealing_hash: Bytes([0; 32]),
-            late_receivers: vec![0; Self::count_max_late_receivers(receivers)],
+            late_receivers: vec![0; Self::count_max_late_receivers(dealers)],
             bitmap: vec![0; member_count.div_ceil(8)],
             acknowledgements: Bytes([0; 48]),
             encryption: Vec::new(),
@@ -185,7 +185,7 @@ impl CeremonyParameters {
             source,
         )?;
         let dealing_size = ceremony.get_dealing_size();
-        let max_completion_size = Completion::compute_max_size(ceremony.get_format(), &receivers);
+        let max_completion_size = Completion::compute_max_size(ceremony.get_format(), &dealers, &receivers);
         Ok(Self {
             genesis_hash,
             open,
@@ -237,7 +237,7 @@ impl CeremonyParameters {
         for (index, (dealing, completion)) in items.iter().enumerate() {
             let receiver_count = self.list_unacknowledged(&completion.bitmap).len();
             verdicts[index] &= dealing.get_hash() == completion.dealing_hash.0
-                && completion.late_receivers.len() <= Completion::count_max_late_receivers(&self.receivers)
+                && completion.late_receivers.len() <= Completion::count_max_late_receivers(&self.dealers)
                 && completion.encryption.len()
                     == compute_encryption_size(self.ceremony.get_format(), receiver_count);
             if verdicts[index] {

@@ -9,6 +9,7 @@ use pelagic_crypto::bls::HINT_SIZE;
 use pelagic_dkg::{Complaint, Format, compute_bundle_size, compute_encryption_size};
 
 use super::bytes::{Bytes, Hash, encode_value};
+use super::committee::Committee;
 use super::entry::{KeyRegistration, OpenHeader};
 use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, Position, View};
 use super::object::ObjectId;
@@ -391,14 +392,15 @@ impl Subject {
         }
     }
 
-    /// Returns whether a correct member of a committee of `committee_size` could sign this subject.
-    pub fn is_well_formed(&self, committee_size: u16) -> bool {
+    /// Returns whether a correct member of `committee`, or of any if that is unknown, could sign this subject.
+    pub fn is_well_formed(&self, committee: Option<&Committee>) -> bool {
         match self {
             Self::Statement(Statement::Vote(_) | Statement::Timeout { .. }) => true,
             Self::Statement(Statement::Commit(vote)) => matches!(vote.instance, InstanceId::Entry(_)),
             Self::Statement(Statement::Endorsement { .. } | Statement::LegacyTimeout { .. }) => false,
             Self::Certificate { quorum, .. } => {
-                quorum.bitmap.len() == usize::from(committee_size.div_ceil(8))
+                committee
+                    .is_none_or(|committee| quorum.bitmap.len() == committee.get_members().len().div_ceil(8))
                     && matches!(quorum.get_vote(), Some(Vote { instance: InstanceId::Block { .. }, .. }))
             }
             Self::Receipt { certificate, .. } => certificate.0.receipt.is_none(),

@@ -196,7 +196,7 @@ impl QuorumCertificate {
     pub fn build_certificate_body(
         &self,
         genesis: &Genesis,
-        committee_root: Hash,
+        committee: &Committee,
         sharing: Hash,
     ) -> Option<CertificateBody> {
         let Vote { instance: InstanceId::Block { height, .. }, view, value } = self.get_vote()? else {
@@ -209,9 +209,9 @@ impl QuorumCertificate {
             view: view.0,
             block_hash: value.hash.0,
             parent_hash: value.parent.0,
-            committee_root: committee_root.0,
+            committee_root: committee.get_root().0,
             transcript_root: sharing.0,
-            committee_size: genesis.committee.get_size(),
+            committee_size: committee.get_size(),
             signer_bitmap: self.bitmap.clone(),
         })
     }

@@ -137,8 +137,7 @@ impl Fixture {
 
     pub fn create_certificate(&self, block: &Block) -> Verified<Certificate> {
         let quorum = self.create_quorum(Statement::Vote(self.create_vote(block, 0)));
-        let body =
-            quorum.build_certificate_body(&self.genesis, self.genesis.committee.get_root(), SHARING).unwrap();
+        let body = quorum.build_certificate_body(&self.genesis, &self.genesis.committee, SHARING).unwrap();
         let signature =
             sign_message(&self.group_secret, &Hasher::new(self.genesis.clone()).hash_certificate(&body));
         Verified::from_fixture(Certificate { body, signature: signature.to_bytes(), receipt: None })

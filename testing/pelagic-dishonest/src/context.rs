@@ -163,7 +163,7 @@ impl Context {
             Subject::Statement(statement) => statement.hash_to_curve(&genesis.hash),
             Subject::Certificate { quorum, sharing } => {
                 let committee = self.load_committee(subject.get_position())?;
-                let body = quorum.build_certificate_body(&genesis, committee.get_root(), *sharing)?;
+                let body = quorum.build_certificate_body(&genesis, &committee, *sharing)?;
                 HashedMessage::hash(&body.compute_digest(&genesis.chain_id))
             }
             Subject::Receipt { certificate, .. } => HashedMessage::hash(&compute_receipt_digest(

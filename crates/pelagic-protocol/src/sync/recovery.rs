@@ -46,7 +46,8 @@ enum Stage {
 
 impl Recovery {
     pub fn new(context: &mut Context) -> Self {
-        let duration = context.config.connection_delay_per_member * context.get_committee_size().into();
+        let duration =
+            context.config.connection_delay_per_member * context.get_certifying_committee().get_size().into();
         Self {
             poll: RecoveryPoll::new(context.get_rng()),
             polled: BTreeSet::new(),

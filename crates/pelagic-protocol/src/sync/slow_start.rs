@@ -46,16 +46,18 @@ impl SlowStart {
     /// and the signal of its queue takes the longer, the farther they are.
     pub fn compute_upload_limit(&self, context: &Context) -> f64 {
         let peers = context.admitted_peers.iter().copied();
-        let round_trip =
-            context.find_covering_round_trip(peers, context.get_quorum() - 1).unwrap_or_default();
+        let round_trip = context
+            .find_covering_round_trip(peers, context.get_certifying_committee().get_quorum() - 1)
+            .unwrap_or_default();
         let interval = round_trip.min(context.config.max_round_trip) * UPLOAD_ROUND_TRIP_COUNT;
         MIN_UPLOAD_LIMIT.max(self.compute_window_size(context) as f64 / interval.as_secs_f64())
     }
 
     fn compute_window_size(&self, context: &Context) -> usize {
-        let completion_size =
-            Request::Completion(Hash::ZERO).estimate_response_size(context.get_committee_size());
-        completion_size * context.get_quorum() / INITIAL_WINDOW_DIVISOR + self.growth
+        let completion_size = Request::Completion(Hash::ZERO)
+            .estimate_response_size(context.get_certifying_committee().get_size());
+        completion_size * context.get_certifying_committee().get_quorum() / INITIAL_WINDOW_DIVISOR
+            + self.growth
     }
 
     /// Adds the `size` of a response to the window, if its `duration` leaves no room for a queue.

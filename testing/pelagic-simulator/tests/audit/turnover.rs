@@ -186,7 +186,7 @@ fn sign_subject(genesis: &Genesis, share: &SecretScalar, subject: &Subject) -> O
     let digest = match subject {
         Subject::Statement(_) => return None,
         Subject::Certificate { quorum, sharing } => quorum
-            .build_certificate_body(genesis, genesis.committee.get_root(), *sharing)?
+            .build_certificate_body(genesis, &genesis.committee, *sharing)?
             .compute_digest(&genesis.chain_id),
         Subject::Receipt { certificate, .. } => {
             compute_receipt_digest(&certificate.0.body.compute_digest(&genesis.chain_id))

@@ -27,7 +27,7 @@ fn sign_subject(simulation: &Simulation, subject: Subject) -> Option<Message> {
     let (key, message) = match &subject {
         Subject::Statement(statement) => (&node.keys.vote_key, statement.hash_to_curve(&genesis.hash)),
         Subject::Certificate { quorum, sharing } => {
-            let body = quorum.build_certificate_body(genesis, genesis.committee.get_root(), *sharing)?;
+            let body = quorum.build_certificate_body(genesis, &genesis.committee, *sharing)?;
             (&share, HashedMessage::hash(&body.compute_digest(&genesis.chain_id)))
         }
         Subject::Receipt { certificate, .. } => {

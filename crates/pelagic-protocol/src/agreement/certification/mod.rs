@@ -117,7 +117,7 @@ impl Certifier {
             }
             AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry } => {
                 Misbehavior::check_count("sources", sources.len(), MAX_SOURCE_COUNT)?;
-                if !subject.is_well_formed(context.get_committee_size()) {
+                if !subject.is_well_formed(replica.find_epoch(position).map(|epoch| &*epoch.committee)) {
                     return Err(Misbehavior::InvalidSubject);
                 }
                 self.handle_attachments(context, replica, sender, outcomes)?;

@@ -91,7 +91,7 @@ impl Collection {
 
     fn measure_claim(&self, context: &Context) -> LeaderClaim {
         let senders = self.pool.iterate_senders().map(|index| self.committee.get_peer(index));
-        let quorum = context.get_quorum();
+        let quorum = self.committee.get_quorum();
         let responsive: Vec<PeerId> =
             self.committee.iterate_peers().filter(|peer| context.is_responsive(peer)).collect();
         // The steps wait for a quorum, and the final certificate then travels to everyone.
@@ -142,18 +142,19 @@ impl Collection {
 
     /// Returns whether `subject` is a timeout of view 0, and fewer than `q` of its signers' votes have arrived. A member
     /// repeats its vote with its timeout, which may overtake that, and would then start a needless view (C5).
-    fn awaits_votes(&self, context: &Context, subject: &Subject) -> bool {
+    fn awaits_votes(&self, subject: &Subject) -> bool {
         let Subject::Statement(Statement::Timeout { view: View(0), .. }) = subject else { return false };
         let is_vote = |other: &Subject| matches!(other, Subject::Statement(Statement::Vote(_)));
         let voters = self.pool.list_senders(is_vote);
-        self.pool.list_senders(|other| other == subject).intersection(&voters).count() < context.get_quorum()
+        self.pool.list_senders(|other| other == subject).intersection(&voters).count()
+            < self.committee.get_quorum()
     }
 
     /// Returns the needed subjects that have had a quorum of signatures for their hedging delay.
     fn poll_due_subjects(&mut self, context: &mut Context, progress: &impl Progress) -> Vec<Subject> {
         let mut complete = Vec::new();
         for group in self.pool.iterate_groups_mut() {
-            if group.signatures.len() >= context.get_quorum() && progress.is_needed(&group.subject) {
+            if group.signatures.len() >= self.committee.get_quorum() && progress.is_needed(&group.subject) {
                 complete.push((group.subject.clone(), *group.quorum_at.get_or_insert(context.now)));
             }
         }
@@ -162,7 +163,7 @@ impl Collection {
         complete.sort_by_key(|(subject, _)| get_timeout_value(subject).map(Value::get_order));
         complete.retain(|(subject, quorum_at)| {
             let delay = self.compute_hedging_delay(context, subject);
-            if self.awaits_votes(context, subject) {
+            if self.awaits_votes(subject) {
                 return poll_scaled_delay(
                     context,
                     Timer::Collection,
@@ -333,7 +334,7 @@ impl Collector {
             && !self.quarantine.contains_key(&collection.committee.get_peer(sender))
         {
             collection.pool.add_signature(subject, sender, signature);
-            if collection.pool.count_senders() >= context.get_quorum() {
+            if collection.pool.count_senders() >= collection.committee.get_quorum() {
                 context.trigger_timer(Timer::Collection);
             }
         }
@@ -546,7 +547,7 @@ fn combine_outcome(
     let creates_hint = committee.get_size() >= context.config.min_hinted_committee_size;
     let (hasher, rng) = context.get_hasher_and_rng();
     let (combined, invalid_senders) =
-        combine_subject(hasher, rng, subject, signatures, committee.get_root(), keys, creates_hint);
+        combine_subject(hasher, rng, subject, signatures, committee, keys, creates_hint);
     let build_outcome = |(combined, hint)| match combined {
         CombinedSubject::Quorum(quorum) => (VerifiedOutcome::Quorum(quorum), hint),
         CombinedSubject::Certificate(certificate) => (VerifiedOutcome::Certificate(certificate), hint),

@@ -166,7 +166,11 @@ impl Bundles {
         let held_roots = Vec::from_iter(self.endorsed_roots.iter().chain(&scope.recovered_roots).copied());
         let live: Vec<_> =
             live.iter().map(|sharing| (sharing.get_root(), sharing.get_sharing().clone())).collect();
-        let copy_count = count_copies(&context.genesis.committee);
+        let copy_count = log
+            .get_epochs()
+            .iterate_epochs()
+            .map(|(_, epoch)| count_copies(&epoch.committee))
+            .fold(1, usize::max);
         self.is_sweeping = true;
         context.spawn_job(queue, move |store| {
             let files = EndorsementFile::list_files(store)?;

@@ -197,6 +197,7 @@ impl Dealer {
             .count();
         if !self.window.poll_close(
             context,
+            &self.parameters.receivers,
             next_height,
             arrived_count,
             missing_count,
@@ -231,7 +232,7 @@ impl Dealer {
         let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
         let is_endorser = |receiver: &u16| dealers.find_index(&receivers.get_peer(*receiver)).is_some();
         let endorsers = self.arrival_order.iter().rev().copied().filter(is_endorser);
-        endorsers.take(Completion::count_max_late_receivers(receivers)).collect()
+        endorsers.take(Completion::count_max_late_receivers(&self.parameters.dealers)).collect()
     }
 
     fn describe_completion(&self, completion: &HashedCompletion) -> Contribution {
@@ -247,7 +248,7 @@ impl Dealer {
     /// K2: all dealings at once would delay heights. The lead has time to spread them, unless it needs that time for
     /// the encryptions to `absent_count` receivers.
     fn compute_dealing_spacing(&self, context: &Context, absent_count: usize) -> Duration {
-        let member_count = context.get_committee_size();
+        let member_count = self.parameters.receivers.get_size();
         if self.parameters.open.header.kind == CeremonyKind::Genesis
             || absent_count * MEMBERS_PER_ABSENT_RECEIVER > member_count.into()
         {

@@ -140,14 +140,15 @@ impl DraftSource for ActivateDrafts<'_> {
         draft: &Draft,
     ) -> Option<Draft> {
         let Draft::Activate { dealings, complaints } = draft else { return None };
-        let (items, quorum) = (&self.board.items, context.get_quorum());
+        let items = &self.board.items;
+        let (dealer_count, quorum) =
+            (items.get_parameters().dealers.get_size(), items.get_parameters().dealers.get_quorum());
         let is_confirmed = |named: &CompleteDealing| self.confirmations.is_confirmed(items, named);
         if !self.confirmations.has_conflict() || (complaints.is_empty() && dealings.iter().all(is_confirmed))
         {
             return None;
         }
-        let qualified =
-            (0..context.get_committee_size()).filter(|dealer| !self.complaints.contains_key(dealer));
+        let qualified = (0..dealer_count).filter(|dealer| !self.complaints.contains_key(dealer));
         let names = Vec::from_iter(
             qualified.filter_map(|dealer| items.find_announced_name(dealer)).filter(is_confirmed),
         );
@@ -174,7 +175,7 @@ impl DraftSource for ActivateDrafts<'_> {
         proposer: u16,
     ) -> Preparation {
         let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
-        if !is_well_formed(dealings, complaints, context.get_quorum()) {
+        if !is_well_formed(dealings, complaints, self.board.items.get_parameters().dealers.get_quorum()) {
             return Preparation::Invalid;
         }
         self.confirmations.record_draft(&self.board.items, dealings, complaints);

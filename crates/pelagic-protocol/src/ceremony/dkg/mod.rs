@@ -109,7 +109,7 @@ impl Ceremonies {
                 self.registry.key_holders.handle_confirmation(sender, holder, inviter_id, round);
             }
             CeremonyMessage::Contribution(contribution) => {
-                self.participation.handle_contribution(context, sender, contribution)?;
+                self.participation.handle_contribution(sender, contribution)?;
             }
             CeremonyMessage::Candidate { position, draft, kind } => {
                 self.candidates.handle_candidate(sender, position, kind, draft)
@@ -173,7 +173,7 @@ impl Ceremonies {
         payload: Vec<u8>,
     ) -> Result<(), Misbehavior> {
         match request {
-            Request::Draft(hash) => self.candidates.handle_response(context, hash, &payload),
+            Request::Draft(hash) => self.candidates.handle_response(hash, &payload),
             _ => self
                 .participation
                 .get_session()

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_safety::Signer;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::identifiers::{CeremonyId, PeerId};
@@ -62,19 +63,17 @@ impl Participation {
 
     pub fn handle_contribution(
         &mut self,
-        context: &Context,
         sender: PeerId,
         mut contribution: Contribution,
     ) -> Result<(), Misbehavior> {
-        Misbehavior::check_count(
-            "complaints",
-            contribution.complaints.len(),
-            context.get_committee_size().into(),
-        )?;
+        let session = self.get_session().filter(|session| session.get_id() == contribution.ceremony);
+        // A message can precede the Open that names its dealers.
+        let max_complaint_count =
+            session.as_ref().map_or(MAX_COMMITTEE_SIZE, |session| session.count_dealers()).into();
+        Misbehavior::check_count("complaints", contribution.complaints.len(), max_complaint_count)?;
         let inline_size = contribution.encoded_completion.as_ref().map_or(0, Vec::len);
         Misbehavior::check_count("encoded_completion", inline_size, MAX_INLINE_COMPLETION_SIZE)?;
-        if let Some(session) = self.get_session().filter(|session| session.get_id() == contribution.ceremony)
-        {
+        if let Some(session) = session {
             return session.handle_contribution(sender, contribution);
         }
         if let Some(earlier) =
@@ -88,7 +87,7 @@ impl Participation {
             }
             contribution.acknowledgement = contribution.acknowledgement.or(earlier.acknowledgement);
             contribution.complaints.extend(earlier.complaints);
-            contribution.complaints.truncate(context.get_committee_size().into());
+            contribution.complaints.truncate(max_complaint_count);
         }
         self.mailbox.insert(sender, contribution);
         Ok(())
@@ -100,15 +99,21 @@ impl Participation {
         signer: &Signer,
         parameters: Arc<CeremonyParameters>,
     ) {
-        if matches!(self.stage, Stage::Preparing(ceremony) if ceremony == parameters.get_id()) {
+        if let Stage::Preparing(ceremony) = self.stage
+            && ceremony == parameters.get_id()
+        {
+            let dealer_count = parameters.dealers.get_size().into();
             self.stage = Stage::Running(Box::new(Session::new(
                 parameters,
                 &context.own_keys,
                 signer.create_exemption(),
             )));
-            for (sender, contribution) in std::mem::take(&mut self.mailbox) {
+            for (sender, mut contribution) in std::mem::take(&mut self.mailbox) {
+                if contribution.ceremony == ceremony {
+                    contribution.complaints.truncate(dealer_count);
+                }
                 if context.admitted_peers.binary_search(&sender).is_ok()
-                    && let Err(misbehavior) = self.handle_contribution(context, sender, contribution)
+                    && let Err(misbehavior) = self.handle_contribution(sender, contribution)
                 {
                     context.report_misbehavior(sender, misbehavior);
                 }
@@ -130,7 +135,8 @@ impl Participation {
                 until: context.now + context.config.ceremony_linger,
                 needs_archive: self.retain_transcripts
                     || log.get_current_epoch().own_index.is_some_and(|index| {
-                        index % context.get_committee_size().div_ceil(DEFAULT_ARCHIVE_COUNT) == 0
+                        index % log.get_current_epoch().committee.get_size().div_ceil(DEFAULT_ARCHIVE_COUNT)
+                            == 0
                     }),
             },
             (Stage::Lingering { until, .. }, None) if context.now >= until => Stage::Idle,

@@ -195,7 +195,7 @@ impl Registry {
             self.verified.iter().filter(|(_, (verified, _))| verified.get_registration().needs_share);
         let is_requested = plan.is_due(requests.filter_map(|(owner, _)| plan.receivers.find_index(owner)));
         self.refresh_requested_at = is_requested.then(|| self.refresh_requested_at.unwrap_or(context.now));
-        let delay = context.config.refresh_delay_per_member * context.get_committee_size().into();
+        let delay = context.config.refresh_delay_per_member * plan.receivers.get_size().into();
         self.refresh_requested_at.is_some_and(|time| context.poll_deadline(Timer::Control, time + delay))
     }
 
@@ -266,6 +266,7 @@ impl Registry {
         let (_, window) = self.window.get_or_insert((plan.header, Window::default()));
         window.poll_close(
             context,
+            &plan.receivers,
             next_height,
             arrived_count,
             missing_count,

@@ -69,15 +69,18 @@ impl DealerSelection {
             .iterate_announcements()
             .filter(|(dealer, known)| known.dealing.is_some() && is_qualified(*dealer));
         let names: Vec<_> = dealt.map(|(dealer, _)| board.items.find_announced_name(dealer)).collect();
-        let (quorum, complete_count) = (context.get_quorum(), names.iter().flatten().count());
-        if self.order.is_empty() && !self.poll_close(context, complete_count, names.len()) {
+        let dealers = board.items.get_parameters().dealers.clone();
+        let (quorum, complete_count) = (dealers.get_quorum(), names.iter().flatten().count());
+        if self.order.is_empty()
+            && (complete_count < quorum || !self.poll_close(context, complete_count, names.len()))
+        {
             // These are among the first `q`, whichever others complete.
             for named in names.into_iter().take(quorum).flatten() {
                 board.require_announced(context, downloader, named);
             }
             return false;
         }
-        self.names.resize(context.get_committee_size().into(), None);
+        self.names.resize(dealers.get_size().into(), None);
         for named in names.into_iter().flatten() {
             if let slot @ None = &mut self.names[usize::from(named.dealer)] {
                 *slot = Some(named);
@@ -103,9 +106,6 @@ impl DealerSelection {
     }
 
     fn poll_close(&mut self, context: &mut Context, complete_count: usize, dealt_count: usize) -> bool {
-        if complete_count < context.get_quorum() {
-            return false;
-        }
         let duration = context.config.completion_grace_period + context.get_broadcast_duration();
         let close_at = *self.close_at.get_or_insert(context.now + duration.min(context.get_phase_window()));
         complete_count == dealt_count || context.poll_deadline(Timer::Control, close_at)

@@ -114,6 +114,10 @@ impl Session {
         }
     }
 
+    pub fn count_dealers(&self) -> u16 {
+        self.parameters.dealers.get_size()
+    }
+
     pub fn handle_contribution(
         &mut self,
         sender: PeerId,
@@ -176,7 +180,7 @@ impl Session {
         Misbehavior::check_count(
             "completion list",
             payload.len(),
-            request.estimate_response_size(context.get_committee_size()),
+            request.estimate_response_size(self.board.items.get_parameters().dealers.get_size()),
         )?;
         if ceremony == self.get_id() {
             let list: Vec<_> = borsh::from_slice(&payload)?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::Height;
 
 use crate::context::Context;
@@ -56,22 +57,23 @@ impl Window {
         self.quorum_at
     }
 
-    /// K8: returns whether `q` participants have arrived, and the `missing_count` others have had their time. That is
+    /// K8: returns whether `q` of the `receivers` have arrived, and the `missing_count` others have had their time. That is
     /// `duration`, or longer while others keep arriving: each one that is left out costs
     /// everyone more arithmetic.
     pub fn poll_close(
         &mut self,
         context: &mut Context,
+        receivers: &Committee,
         next_height: Height,
         arrived_count: usize,
         missing_count: usize,
         duration: Duration,
     ) -> bool {
-        if arrived_count < context.genesis.committee.get_weak_quorum() {
+        if arrived_count < receivers.get_weak_quorum() {
             return false;
         }
         let weak_quorum_at = *self.weak_quorum_at.get_or_insert(context.now);
-        if arrived_count < context.get_quorum() {
+        if arrived_count < receivers.get_quorum() {
             return false;
         }
         let start = *self.quorum_at.get_or_insert(Timestamp::new(context, next_height));
@@ -103,13 +105,21 @@ mod tests {
         heights_per_second: u64,
     ) -> Option<u64> {
         let (mut context, mut window) = (Fixture::new(4).create_context(0), Window::default());
+        let genesis = context.genesis.clone();
         let closed_at = (0..1000).find(|now_s: &u64| {
             context.now = Duration::from_secs(*now_s);
             let (height, count) = (
                 Height(now_s * heights_per_second),
                 2 + (now_s + 1).saturating_sub(quorum_s).min(late_count + 1) as usize,
             );
-            window.poll_close(&mut context, height, count, 1, Duration::from_secs(duration_s))
+            window.poll_close(
+                &mut context,
+                &genesis.committee,
+                height,
+                count,
+                1,
+                Duration::from_secs(duration_s),
+            )
         });
         Some(closed_at? - quorum_s)
     }

@@ -103,7 +103,7 @@ impl CandidateProposer {
             }
             State::Unverified { draft, proposed_at } => {
                 let has_weak_quorum =
-                    self.endorsements.count_senders() >= context.genesis.committee.get_weak_quorum();
+                    self.endorsements.count_senders() >= endorser.get_committee().get_weak_quorum();
                 let delay = compute_endorsement_delay(context).mul_f64(slowdown)
                     * UNVERIFIED_DELAY_COUNTS[usize::from(has_weak_quorum)];
                 if context.poll_deadline(Timer::Control, *proposed_at + delay) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_safety::{CheckedEntry, Signer};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::entry::{Draft, OpenHeader};
@@ -124,13 +125,12 @@ impl Candidates {
         }
     }
 
-    pub fn handle_response(
-        &mut self,
-        context: &Context,
-        hash: Hash,
-        payload: &[u8],
-    ) -> Result<(), Misbehavior> {
-        let size_limit = MAX_DRAFT_SIZE_PER_MEMBER * usize::from(context.get_committee_size());
+    pub fn handle_response(&mut self, hash: Hash, payload: &[u8]) -> Result<(), Misbehavior> {
+        // An Open has an item per receiver, and an Activate per dealer.
+        let member_count = self.roles.as_ref().map_or(MAX_COMMITTEE_SIZE, |roles| {
+            roles.endorser.get_committee().get_size() + roles.endorser.get_committee().get_churn_limit()
+        });
+        let size_limit = MAX_DRAFT_SIZE_PER_MEMBER * usize::from(member_count);
         Misbehavior::check_count("draft", payload.len(), size_limit)?;
         let draft: Draft = borsh::from_slice(payload)?;
         if draft.compute_hash() != hash {

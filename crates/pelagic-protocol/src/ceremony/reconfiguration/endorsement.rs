@@ -152,13 +152,17 @@ impl Endorser {
         self.drafts.get(&self.best_endorsed?).filter(|draft| matches!(draft, Draft::Activate { .. }))
     }
 
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
     pub fn compute_rank(&self, context: &Context, proposer: u16, kind: &DraftKind) -> Rank {
         match kind {
             DraftKind::Open(_) => {
                 let index = self.ranking.iter().position(|member| *member == proposer);
                 Rank::from_ranking(context, index.expect("`proposer` is a member") as u16)
             }
-            DraftKind::Activate(ticket) => Rank::from_ticket(context, ticket),
+            DraftKind::Activate(ticket) => Rank::from_ticket(context, &self.committee, ticket),
         }
     }
 

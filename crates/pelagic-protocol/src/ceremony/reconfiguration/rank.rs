@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pelagic_types::committee::Committee;
 use pelagic_types::statement::{Ticket, compute_tier};
 
 use crate::context::Context;
@@ -33,9 +34,9 @@ impl Rank {
     }
 
     /// Returns the rank for an Activate.
-    pub fn from_ticket(context: &Context, ticket: &Ticket) -> Self {
+    pub fn from_ticket(context: &Context, committee: &Committee, ticket: &Ticket) -> Self {
         let (index, tier_delay) =
-            (ticket.compute_rank(context.get_committee_size()), compute_endorsement_delay(context));
+            (ticket.compute_rank(committee.get_size()), compute_endorsement_delay(context));
         let step = context.config.max_round_trip.min(tier_delay / 16);
         Self {
             tier: compute_tier(index / FIRST_TIER_SIZE),
