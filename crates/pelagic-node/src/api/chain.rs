@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::header::{
-    ALLOW, AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderMap, HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH,
+    ALLOW, AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH,
     WWW_AUTHENTICATE,
 };
 use hyper::service::service_fn;
@@ -32,7 +32,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
-use crate::api::rosters::{Precondition, Refusal, Rosters};
+use crate::api::rosters::{Refusal, Rosters};
 use crate::diagnostics::ChainFeed;
 use crate::files::{FileError, read_text_file};
 use crate::runtime::commands::{DriverHandle, Stopped};
@@ -88,11 +88,6 @@ impl From<Refusal> for ApiError {
                 let message =
                     format!("If-None-Match is *, and this node already stores a roster of epoch {epoch}");
                 return Self::new(StatusCode::PRECONDITION_FAILED, "roster_exists", message);
-            }
-            Refusal::OtherRevision { epoch, revision } => {
-                let message =
-                    format!("this node stores no roster of epoch {epoch} with the ETag \"{revision}\"");
-                return Self::new(StatusCode::PRECONDITION_FAILED, "roster_changed", message);
             }
             Refusal::Unreadable(error) => {
                 let message =
@@ -235,9 +230,7 @@ impl ChainApi {
                 Some(epoch) if head.method == Method::POST => self.check_candidates(epoch, body).await,
                 Some(_) => return refuse_method("POST"),
                 None if head.method == Method::PUT => self.submit_roster(suffix, body, &head.headers).await,
-                None if head.method == Method::GET => {
-                    return self.read_roster(suffix).await.unwrap_or_else(ApiError::into_response);
-                }
+                None if head.method == Method::GET => self.read_roster(suffix).await,
                 None => return refuse_method("GET, PUT"),
             },
             None if path == "/v1/probes" && head.method == Method::POST => self.probe_identity(body).await,
@@ -328,19 +321,13 @@ impl ChainApi {
         }
     }
 
-    async fn read_roster(&self, epoch: &str) -> Result<Response<Full<Bytes>>, ApiError> {
+    async fn read_roster(&self, epoch: &str) -> Result<Value, ApiError> {
         let epoch = parse_epoch(epoch)?;
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
-        let (stored, revision) = self.rosters.clone().read_roster(epoch).await?;
-        let roster = stored.and_then(|stored| serde_json::from_slice(&stored).ok()).ok_or_else(|| {
+        let stored = self.rosters.clone().read_roster(epoch).await?;
+        stored.and_then(|stored| serde_json::from_slice(&stored).ok()).ok_or_else(|| {
             ApiError::not_found("unknown_roster", format!("this node stores no roster of epoch {epoch}"))
-        })?;
-        let mut response = create_json_response(&roster);
-        if let Some(revision) = revision {
-            let tag = format!("\"{revision}\"").try_into().expect("digits and quotes are valid in a header");
-            response.headers_mut().insert(ETAG, tag);
-        }
-        Ok(response)
+        })
     }
 
     async fn submit_roster(
@@ -349,7 +336,13 @@ impl ChainApi {
         body: Incoming,
         headers: &HeaderMap,
     ) -> Result<Value, ApiError> {
-        let (epoch, precondition) = (parse_epoch(epoch)?, parse_precondition(headers)?);
+        let epoch = parse_epoch(epoch)?;
+        if headers.contains_key(IF_MATCH) {
+            let message =
+                "a roster has no ETag, so If-Match cannot hold; compare the members of a GET instead";
+            return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, "roster_changed", message));
+        }
+        let requires_absence = headers.get(IF_NONE_MATCH).is_some_and(|value| value == "*");
         let allows_earlier_joiners =
             headers.get("pelagic-allow-earlier-joiners").is_some_and(|value| value == "true");
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
@@ -358,24 +351,11 @@ impl ChainApi {
             .submit_roster(
                 epoch,
                 read_body(body, MAX_ROSTER_SIZE).await?,
-                precondition,
+                requires_absence,
                 allows_earlier_joiners,
             )
             .await?;
         Ok(json!({"epoch": epoch}))
-    }
-}
-
-fn parse_precondition(headers: &HeaderMap) -> Result<Option<Precondition>, ApiError> {
-    let requires_absence = headers.get(IF_NONE_MATCH).is_some_and(|value| value == "*");
-    let Some(tag) = headers.get(IF_MATCH) else {
-        return Ok(requires_absence.then_some(Precondition::Absent));
-    };
-    match tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok()) {
-        Some(revision) if !requires_absence => Ok(Some(Precondition::Revision(revision))),
-        _ => Err(create_parameter_error(
-            "If-Match must be one ETag of GET /v1/rosters/{epoch}, and excludes If-None-Match",
-        )),
     }
 }
 

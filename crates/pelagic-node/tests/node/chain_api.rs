@@ -269,52 +269,6 @@ fn compares_the_roster_of_an_ended_epoch_with_the_history_or_asks_for_a_retry() 
 }
 
 #[test]
-fn roster_etag_rises_despite_the_clock_and_if_match_replaces_only_that_revision() {
-    let network = Network::create();
-    let (member, members) = (&network.members[0], network.list_identities());
-    let reversed = Vec::from_iter(members.iter().rev().cloned());
-    let _node = ScriptedNode::start(&member.config);
-    let send_request = |method: &str, header: &str, body: String| {
-        let (mut stream, mut response) =
-            (TcpStream::connect(member.config.chain_listen).unwrap(), String::new());
-        let head =
-            format!("{method} /v1/rosters/1 HTTP/1.1\r\nauthorization: Bearer {TOKEN}\r\nconnection: close");
-        write!(stream, "{head}\r\n{header}content-length: {}\r\n\r\n{body}", body.len()).unwrap();
-        stream.read_to_string(&mut response).unwrap();
-        response
-    };
-    let replace_revision = |revision: u64, members: &[_]| {
-        let header = format!("if-match: \"{revision}\"\r\n");
-        send_request("PUT", &header, json!({"members": members}).to_string())[9..12].to_owned()
-    };
-    let get_revision = || -> u64 {
-        let response = send_request("GET", "", String::new());
-        response
-            .lines()
-            .find_map(|line| line.strip_prefix("etag: "))
-            .unwrap()
-            .trim_matches('"')
-            .parse()
-            .unwrap()
-    };
-    assert_eq!(replace_revision(1, &members), "412");
-    assert!(send_request("PUT", "if-match: x\r\n", String::new()).contains("invalid_parameter"));
-    assert_eq!(member.call_chain_api("PUT", "/v1/rosters/1", json!({"members": members}).to_string()).0, 200);
-    let file = std::fs::File::open(member.config.data_directory.join("rosters/1")).unwrap();
-    file.set_modified(std::time::SystemTime::now() + std::time::Duration::from_secs(3600)).unwrap();
-    let revision = get_revision();
-    assert_eq!(replace_revision(revision, &reversed), "200");
-    assert_eq!(get_revision(), revision + 1);
-    assert_eq!(replace_revision(revision, &members), "412");
-    assert_eq!(member.call_chain_api("GET", "/v1/rosters/1", "").1, json!({"members": reversed}));
-    assert_eq!(
-        member.call_chain_api("PUT", "/v1/rosters/1", json!({"members": reversed}).to_string()).0,
-        200
-    );
-    assert_eq!(replace_revision(revision + 1, &members), "412", "a repeated roster has a new revision");
-}
-
-#[test]
 fn conditional_request_replaces_no_stored_roster() {
     let network = Network::create();
     let (member, mut members) = (&network.members[0], network.list_identities());
