@@ -13,8 +13,8 @@ use crate::hosts::Host;
 
 /// The committee sizes that the protocol supports.
 pub const COMMITTEE_SIZES: std::ops::RangeInclusive<u16> = 4..=1000;
-/// The height of the simulated chain's first block.
-pub const FIRST_HEIGHT: u64 = 1;
+/// The height of the first block, unless the plan names another.
+pub const DEFAULT_FIRST_HEIGHT: u64 = 1;
 /// The time between two rounds of the Pelagic Chain.
 pub const DEFAULT_ROUND_INTERVAL_MS: u64 = 500;
 const SEED_INDEX_COUNT: u32 = 3;
@@ -28,6 +28,9 @@ const PORT_SETS_PER_INDEX: u32 = 2;
 pub struct Plan {
     /// The chain's name in the trust anchor.
     pub chain_id: String,
+    /// The first height that is certified.
+    #[serde(default = "get_default_first_height", skip_serializing_if = "is_default_first_height")]
+    pub first_height: u64,
     /// The time between two rounds.
     pub round_interval_ms: u64,
     /// The number of heights in an epoch.
@@ -46,6 +49,14 @@ pub struct Plan {
     pub upgrade_height: Option<u64>,
     /// The `upgrade_binary` of every validator.
     pub upgrade_binary: Option<std::path::PathBuf>,
+}
+
+fn get_default_first_height() -> u64 {
+    DEFAULT_FIRST_HEIGHT
+}
+
+fn is_default_first_height(height: &u64) -> bool {
+    *height == DEFAULT_FIRST_HEIGHT
 }
 
 /// The ports of one validator.
@@ -80,6 +91,7 @@ impl Plan {
     pub fn new_local(validator_count: u16, base_port: u16) -> Self {
         Self {
             chain_id: "pelagic-devnet".into(),
+            first_height: DEFAULT_FIRST_HEIGHT,
             upgrade_height: None,
             upgrade_binary: None,
             round_interval_ms: DEFAULT_ROUND_INTERVAL_MS,

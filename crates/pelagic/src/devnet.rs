@@ -47,6 +47,9 @@ pub struct PlanArguments {
     /// The time between blocks [default: 500]
     #[arg(long, value_name = "MS")]
     pub round_interval_ms: Option<u64>,
+    /// The first height that is certified; with --no-chain, one near the head of your chain [default: 1]
+    #[arg(long, value_name = "HEIGHT")]
+    first_height: Option<u64>,
     /// Heights per epoch [default: one minute of rounds, or two above 100 validators]
     #[arg(long, value_name = "HEIGHTS")]
     epoch_length: Option<u64>,
@@ -100,6 +103,7 @@ impl PlanArguments {
             if chain_mode == ChainMode::External { 0 } else { compute_max_churn(validator_count) };
         let plan = Plan {
             chain_id: self.chain_id.clone().unwrap_or(defaults.chain_id.clone()),
+            first_height: self.first_height.unwrap_or(defaults.first_height),
             round_interval_ms,
             epoch_length: self.epoch_length.unwrap_or(default_epoch_length),
             phase_window_ms: self.phase_window_ms,
@@ -145,6 +149,7 @@ impl PlanArguments {
                 format_value(self.round_interval_ms),
                 format_value(Some(plan.round_interval_ms)),
             ),
+            ("first-height", format_value(self.first_height), format_value(Some(plan.first_height))),
             ("epoch-length", format_value(self.epoch_length), format_value(Some(plan.epoch_length))),
             ("churn", format_value(self.churn), format_value(Some(plan.churn))),
             ("phase-window-ms", format_value(self.phase_window_ms), format_value(plan.phase_window_ms)),

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use pelagic_devnet::deployment::{Deployment, provision_hosts};
 use pelagic_devnet::hosts::parse_hosts;
-use pelagic_devnet::plan::{DEFAULT_ROUND_INTERVAL_MS, Plan, compute_max_churn};
+use pelagic_devnet::plan::{DEFAULT_FIRST_HEIGHT, DEFAULT_ROUND_INTERVAL_MS, Plan, compute_max_churn};
 use pelagic_devnet::supervisor::{ChainMode, lock_directory};
 use pelagic_node::files::read_text_file;
 
@@ -84,6 +84,7 @@ fn build_plan(arguments: &ProvisionArguments) -> Result<Plan> {
     let hosts = parse_hosts(&read_text_file(&arguments.hosts)?, arguments.validators)
         .with_context(|| arguments.hosts.display().to_string())?;
     let mut plan = Plan {
+        first_height: DEFAULT_FIRST_HEIGHT,
         upgrade_height: None,
         upgrade_binary: None,
         chain_id: arguments.chain_id.clone(),

@@ -13,7 +13,6 @@ use pelagic_protocol::compute_committee_root;
 use super::{Event, Supervisor};
 use crate::link::RosterRequest;
 use crate::observer::{Delivery, order_for_failover};
-use crate::plan::FIRST_HEIGHT;
 
 /// A joiner connects to every member, so starting all at once would delay finality by seconds on a shared machine.
 /// They are started within the first `epoch_length / JOINING_PERIOD_DIVISOR` heights, at least one per height.
@@ -81,7 +80,7 @@ impl Supervisor {
             |&validator: &u32| self.deployment.is_local(validator) && !self.nodes.contains_node(validator);
         let pending: Vec<u32> = (committee.end..next_committee.end).filter(is_missing).collect();
         let remaining_height_count = (plan.epoch_length / JOINING_PERIOD_DIVISOR)
-            .saturating_sub((body.height - FIRST_HEIGHT) % plan.epoch_length);
+            .saturating_sub((body.height - plan.first_height) % plan.epoch_length);
         let due = &pending[..pending.len().div_ceil(remaining_height_count.max(1) as usize)];
         let joiners: Vec<u32> = committee.clone().filter(is_missing).chain(due.iter().copied()).collect();
         self.has_pending_joiners = due.len() < pending.len();

@@ -30,7 +30,6 @@ use crate::feeder::{BlockProducer, Feeder};
 use crate::files::{read_optional_json, write_json};
 use crate::manifest::{MANIFEST_VERSION, Manifest, NodeEntry};
 use crate::observer::follow_certificates;
-use crate::plan::FIRST_HEIGHT;
 use crate::status::{Status, poll_retirements, poll_statuses, wait_for_shares};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -152,7 +151,7 @@ impl Supervisor {
                 timer
             });
 
-        let first_height = self.anchor.is_none().then_some(FIRST_HEIGHT);
+        let first_height = self.anchor.is_none().then_some(self.deployment.get_plan().first_height);
         let anchor = loop {
             tokio::select! {
                 Some(status) = statuses.recv() => self.handle_status(status),

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::chain::SimulatedChain;
 use crate::deployment::Deployment;
 use crate::files::{read_optional_json, write_json};
-use crate::plan::FIRST_HEIGHT;
 
 const STATE_VERSION: u32 = 1;
 const STATE_FILE: &str = "state.json";
@@ -42,7 +41,7 @@ impl SavedState {
                 .collect(),
             genesis_time_ms: None,
             reserved_round: 0,
-            chain: SimulatedChain::new(deployment.get_chain_seed(), FIRST_HEIGHT),
+            chain: SimulatedChain::new(deployment.get_chain_seed(), deployment.get_plan().first_height),
         });
         ensure!(
             state.version == STATE_VERSION,
