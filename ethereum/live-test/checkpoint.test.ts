@@ -53,8 +53,7 @@ test("no roster seats a former identity, even before the epoch of its old exclus
   await network.finalizeThrough(3, MEMBERS);
   await assertSubmitted(1, MEMBERS);
   const roster = [0, 1, 2, 4].map((index) => network.getOperator(index).identity);
-  const revision = (await member.client.getHeldRoster(1))?.revision;
-  await assert.rejects(member.client.submitRosterIfAbsent(1, roster, revision), {
+  await assert.rejects(member.client.submitRoster(1, roster), {
     status: 422,
     message: /may be a former network's/,
   });
@@ -71,17 +70,16 @@ test("a roster seats a joiner that has signed with the genesis file", async () =
   await assertSubmitted(2, [0, 1, 2, 5]);
 });
 
-test("the adapter restores a correction after a rollback to the computed roster", async () => {
+test("the adapter restores a correction after its own restart and a rollback with new modification times", async () => {
   const [dataDirectory, snapshotDirectory] = [member.getPath("data"), member.getPath("snapshot")];
   const correction = MEMBERS.map((index) => network.getOperator(index).identity);
   await member.validator?.stopProcess("SIGKILL");
-  cpSync(dataDirectory, snapshotDirectory, { recursive: true, preserveTimestamps: true });
+  cpSync(dataDirectory, snapshotDirectory, { recursive: true });
   member.startValidator();
-  await member.waitForValidator("the correction", (client) =>
-    client.submitRoster(2, correction).then(() => true),
-  );
+  member.writeCorrection(2, correction);
   await member.adapter?.waitForOutput(/(roster_overridden)/);
   await member.validator?.stopProcess("SIGKILL");
+  await network.restartAdapters([0]);
   rmSync(dataDirectory, { recursive: true });
   renameSync(snapshotDirectory, dataDirectory);
   member.startValidator();

@@ -16,7 +16,7 @@ const olderIdentity = JSON.parse(runPelagic("keygen", { directory, address: "loc
 const nextSecondMs = Date.now() + 1000;
 await waitUntil("the next second", async () => Date.now() >= nextSecondMs);
 const network = await createNetwork(8);
-const [member, former] = [network.getOperator(0), network.getOperator(4)];
+const member = network.getOperator(0);
 const identities = MEMBERS.map((index) => network.getOperator(index).identity);
 
 test("the adapter seats no former network's registration, whatever its sequence", async () => {
@@ -34,20 +34,9 @@ test("the adapter seats no former network's registration, whatever its sequence"
   );
 });
 
-test("the validator refuses any chain node's joiner that is older than the genesis", async () => {
-  const verdict = await member.client.checkCandidate(1, olderIdentity);
-  assert.equal(verdict.valid || verdict.code, "stale_sequence");
-  await assert.rejects(member.client.submitRoster(1, identities.with(3, olderIdentity)), {
-    status: 422,
-    message: /may be a former network's/,
-  });
-  await member.client.submitRoster(1, identities.with(3, former.identity));
-});
-
-test("the validator accepts that joiner from an adapter, and keeps the roster after a restart", async () => {
+test("the validator accepts a joiner that is older than the genesis from an adapter, and keeps the roster after a restart", async () => {
   await member.adapter?.stopProcess("SIGKILL");
-  const revision = (await member.client.getHeldRoster(1))?.revision;
-  await member.client.submitRosterIfAbsent(1, identities.with(3, olderIdentity), revision);
+  await member.client.submitRoster(1, identities.with(3, olderIdentity));
   await member.validator?.stopProcess();
   member.startValidator();
   await member.validator?.waitForOutput(/(resubmitted the stored roster)/);

@@ -126,7 +126,7 @@ test("keeps a roster that the operators have corrected", async () => {
   leaver.renewIdentity();
   leaver.startValidator();
   const corrected = [...STAYERS, LEAVER].map((index) => getOperator(index).identity);
-  for (const { client } of STAYERS.map(getOperator)) await client.submitRoster(3, corrected);
+  for (const operator of STAYERS.map(getOperator)) operator.writeCorrection(3, corrected);
   for (const adapter of STAYERS.map(getAdapter)) await adapter.waitForOutput(/(roster_overridden)/);
   await finalizeThrough(2 * EPOCH_LENGTH + HANDOFF_OFFSET, [1]);
   await assertSealed(3, [...STAYERS, LEAVER]);

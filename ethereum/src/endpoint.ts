@@ -5,12 +5,14 @@
  */
 import { unescape as decodeComponent } from "node:querystring";
 import { fetchResponse } from "pelagic-client/node";
+import { WebSocket } from "ws";
 import { registerSecret } from "./redaction.ts";
 
 /** Shorter path segments and query values, such as `v3` and `eth`, are not API keys. */
 const MIN_KEY_LENGTH = 5;
 /** Shorter labels of a host name are not API keys. */
 const MIN_HOST_KEY_LENGTH = 32;
+const MAX_WEBSOCKET_MESSAGE_SIZE = 1 << 20;
 
 export class Endpoint {
   readonly #url: URL;
@@ -57,5 +59,15 @@ export class Endpoint {
     if (this.#authorization) headers.set("authorization", this.#authorization);
     // The global `fetch` decompresses without a limit, and follows a redirect to any host.
     return fetchResponse(url.href, { ...init, headers });
+  }
+
+  /** Upgrades a request for the URL itself. Like `sendRequest`, it neither decompresses nor follows a redirect. */
+  openWebSocket(): WebSocket {
+    const { origin, pathname, search } = this.#url;
+    return new WebSocket(origin + pathname + search, {
+      headers: this.#authorization ? { authorization: this.#authorization } : {},
+      perMessageDeflate: false,
+      maxPayload: MAX_WEBSOCKET_MESSAGE_SIZE,
+    });
   }
 }

@@ -4,6 +4,7 @@ import { addAdapterCommand } from "./adapter/command.ts";
 import { describeError } from "./problem.ts";
 import { redactUsageError } from "./redaction.ts";
 import { addDeployCommand, addRelayerCommand } from "./relayer/commands.ts";
+import { STOP_SIGNALS } from "./service.ts";
 
 const program = new Command("pelagic-ethereum")
   .description("Connects Pelagic to EVM chains")
@@ -13,7 +14,8 @@ addAdapterCommand(program);
 addDeployCommand(program);
 addRelayerCommand(program);
 
-// No command stores anything, so signals keep their default action.
+// The kernel discards a signal that the first process of a container does not handle.
+for (const signal of STOP_SIGNALS) process.on(signal, () => process.exit(1));
 try {
   await program.parseAsync();
 } catch (error) {

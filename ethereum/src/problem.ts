@@ -18,6 +18,7 @@ export type ProblemCode =
   | "round_drift"
   | "finality_stalled"
   | "roster_mismatch"
+  | "invalid_roster_file"
   | "unsupported_chain"
   | "no_certificates"
   | "anchor_mismatch"

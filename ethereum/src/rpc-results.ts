@@ -30,7 +30,10 @@ export function isValidResult({ method, params = [] }: RpcRequest, result: unkno
   }
 }
 
-function isHeader({ number, timestamp, hash, parentHash }: Record<string, unknown>): boolean {
+export function isHeader(
+  fields: Record<string, unknown>,
+): fields is Record<"number" | "timestamp" | "hash" | "parentHash", string> {
+  const { number, timestamp, hash, parentHash } = fields;
   return (
     [number, timestamp].every(isQuantity) &&
     [hash, parentHash].every((value) => isData(value) && isHash(value))

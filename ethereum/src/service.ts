@@ -10,6 +10,7 @@ import type { ListenAddress } from "./options.ts";
 import { Problem, type ProblemCode } from "./problem.ts";
 import { redactSecrets } from "./redaction.ts";
 
+export const STOP_SIGNALS = ["SIGINT", "SIGTERM"] as const;
 const RETRY_DELAY_MS = 500;
 /** No request has failed in a step that ends with one of these, so the next step is not delayed. */
 const NON_FAILURE_CODES: readonly ProblemCode[] = [
@@ -29,8 +30,18 @@ class LogDestination {
     this.#stream.write(line);
   }
 
+  /** Drops the buffered lines, for which the exit would otherwise wait. */
+  close(): void {
+    this.#stream.destroy();
+  }
+
   #openStream(): ReturnType<typeof destination> {
-    const stream = destination({ dest: 2, sync: false, maxLength: MAX_LOG_BUFFER_SIZE });
+    // Opening `process.stderr` makes a pipe non-blocking. A blocked write would prevent the exit.
+    const stream = destination({
+      dest: process.stderr.fd,
+      sync: false,
+      maxLength: MAX_LOG_BUFFER_SIZE,
+    });
     // The exit would otherwise retry those lines forever.
     return stream.once("error", () => {
       stream.on("error", () => undefined).destroy();
@@ -40,9 +51,10 @@ class LogDestination {
 }
 
 export class Service {
+  readonly #destination = new LogDestination();
   readonly logger: Logger = pino(
     { base: undefined, formatters: { level: (level) => ({ level }) } },
-    new LogDestination(),
+    this.#destination,
   );
   readonly app: Express = express().set("env", "production");
   readonly #name: string;
@@ -71,14 +83,30 @@ export class Service {
     return new Gauge({ name, help, labelNames, registers: [this.#registry] });
   }
 
+  /** From then on, a stop signal is a success. No service stores anything, so it exits at once. */
   async startListening({ host, port }: ListenAddress): Promise<void> {
+    for (const signal of STOP_SIGNALS) {
+      process.prependListener(signal, () => {
+        this.#destination.close();
+        process.exit(0);
+      });
+    }
     const server = this.app.listen(port, host);
     await once(server, "listening");
     this.logger.info({ host, port: (server.address() as AddressInfo).port }, "listening");
   }
 
-  /** Calls `runStep` forever, `intervalMs` apart. What it throws is the problem of `task`. */
-  async repeatTask(task: string, intervalMs: number, runStep: () => Promise<void>): Promise<never> {
+  /**
+   * Calls `runStep` forever. What it throws is the problem of `task`. `interval` is the time between
+   * two steps in milliseconds, or a function that waits for the next one.
+   */
+  async repeatTask(
+    task: string,
+    interval: number | (() => Promise<void>),
+    runStep: () => Promise<void>,
+  ): Promise<never> {
+    const waitForStep = (maxMs = Infinity): Promise<void> =>
+      typeof interval === "number" ? setTimeout(Math.min(interval, maxMs)) : interval();
     this.#problems.set(task, new Problem("starting", `task ${task} has not completed a step yet`));
     for (let hasWarned = false; ;) {
       try {
@@ -86,16 +114,13 @@ export class Service {
         this.#problems.delete(task);
         if (hasWarned) this.logger.info({ task }, "recovered");
         hasWarned = false;
-        await setTimeout(intervalMs);
+        await waitForStep();
       } catch (error) {
         const problem = Problem.fromError(error);
         this.#problems.set(task, problem);
         hasWarned = this.logWarning({ task, code: problem.code }, problem.message) || hasWarned;
-        await setTimeout(
-          NON_FAILURE_CODES.includes(problem.code)
-            ? Math.min(intervalMs, RETRY_DELAY_MS)
-            : RETRY_DELAY_MS,
-        );
+        if (NON_FAILURE_CODES.includes(problem.code)) await waitForStep(RETRY_DELAY_MS);
+        else await setTimeout(RETRY_DELAY_MS);
       }
     }
   }

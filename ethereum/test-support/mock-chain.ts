@@ -1,4 +1,5 @@
 /** A chain endpoint in memory, whose replies by tag and by number can come from different forks. */
+import { setImmediate } from "node:timers/promises";
 import type { PublicClient } from "viem";
 import { Chain } from "../src/adapter/chain.ts";
 
@@ -15,6 +16,9 @@ export class MockChain {
   /** The fork that answers requests by number. */
   numberForkHeight = 0;
   requestCount = 0;
+  /** How often a request has started while none was pending. */
+  roundTripCount = 0;
+  #pendingCount = 0;
   readonly chain = new Chain(this as unknown as PublicClient);
 
   constructor(headHeight: number) {
@@ -29,6 +33,9 @@ export class MockChain {
     blockNumber?: bigint;
   }): Promise<object> {
     this.requestCount++;
+    if (this.#pendingCount++ === 0) this.roundTripCount++;
+    await setImmediate();
+    this.#pendingCount--;
     const hash =
       blockNumber === undefined
         ? (blockHash?.slice(2) ?? this.headHash)

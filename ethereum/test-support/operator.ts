@@ -1,6 +1,6 @@
 /** One operator's validator and adapter, set up as the deployment guide describes. */
 import { execFileSync } from "node:child_process";
-import { copyFileSync, existsSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
@@ -36,6 +36,7 @@ export class Operator {
   constructor(scope: Scope, directory: string, port: number) {
     [this.#scope, this.#directory, this.#port] = [scope, directory, port];
     this.identity = JSON.parse(runPelagic("keygen", { directory, address: this.#getAddress(0) }));
+    mkdirSync(this.getPath("rosters"));
     this.client = new ValidatorClient({
       clientUrl: new Endpoint(`http://${this.#getAddress(1)}`),
       chainUrl: new Endpoint(`http://${this.#getAddress(2)}`),
@@ -49,6 +50,10 @@ export class Operator {
       "--reuse-keys",
     ]);
     this.identity = JSON.parse(output);
+  }
+
+  writeCorrection(epoch: number, members: readonly PublicIdentity[]): void {
+    writeFileSync(this.getPath(`rosters/${epoch}.json`), JSON.stringify({ members }));
   }
 
   getPath(name: string): string {
@@ -84,9 +89,10 @@ export class Operator {
       "client-url": `http://${this.#getAddress(1)}`,
       "chain-url": `http://${this.#getAddress(2)}`,
       "chain-token-file": tokenFile,
+      ...(options["staking-contract"] && { "roster-directory": this.getPath("rosters") }),
       ...options,
     };
-    const executable = createRestrictedExecutable(tokenFile);
+    const executable = createRestrictedExecutable(tokenFile, this.getPath("rosters"));
     this.adapter = new ServiceProcess(this.#scope, "adapter", allOptions, { executable });
     return this.adapter;
   }

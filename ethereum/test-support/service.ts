@@ -26,13 +26,13 @@ export function writeTemporaryFile(scope: Scope, content: string): string {
   return file;
 }
 
-/** Returns a command that can read only the repository and `file`, and can write or run nothing. */
-export function createRestrictedExecutable(file: string): string[] {
+/** Returns a command that can read only the repository and `readablePaths`, and can write or run nothing. */
+export function createRestrictedExecutable(...readablePaths: string[]): string[] {
   // Node.js 22.13 renamed the flag.
   const flag = ["--permission", "--experimental-permission"].find((name) =>
     process.allowedNodeEnvironmentFlags.has(name),
   );
-  const paths = [fileURLToPath(new URL("../../*", import.meta.url)), file];
+  const paths = [fileURLToPath(new URL("../../*", import.meta.url)), ...readablePaths];
   const permissions = formatOptions({ "allow-fs-read": paths });
   return [process.execPath, flag as string, "--no-warnings", ...permissions, MAIN_FILE];
 }

@@ -5,7 +5,7 @@ import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import {
   BATCH_LAG_TIMEOUT_MS,
   BlockSubmitter,
-  WINDOW_SIZE,
+  MIN_WINDOW_SIZE,
 } from "../src/adapter/block-submitter.ts";
 import { Chain, type Confirmations } from "../src/adapter/chain.ts";
 import { type RoundClock, RoundSchedule } from "../src/adapter/rounds.ts";
@@ -21,6 +21,7 @@ import { Problem } from "../src/problem.ts";
 import { createRpcClient } from "../src/rpc.ts";
 import { startAnvil } from "../test-support/anvil.ts";
 import {
+  createErrorReply,
   createRateLimit,
   createRotation,
   FAULTS,
@@ -33,11 +34,12 @@ const CLOCK: RoundClock = { genesisTimeMs: 1e6, roundIntervalMs: 4000, firstHeig
 class MockValidator extends ValidatorClient {
   blocks: Block[] = [];
   capacity = Infinity;
+  roundIntervalMs = 12_000;
   /** From height 1. */
   certified: Block[] = [];
 
   override async getSchedule(): Promise<Schedule> {
-    return { first_height: 1, epoch_length: 100 };
+    return { first_height: 1, epoch_length: 100, round_interval_ms: this.roundIntervalMs };
   }
 
   override async listBlocks(): Promise<HeldBlocks> {
@@ -99,17 +101,17 @@ async function createFixture(
 }
 
 test("submits a backlog window by window, and again what the validator refused or lost", async (context) => {
-  const { validator, runStep } = await createFixture(context, WINDOW_SIZE + 3);
+  const { validator, runStep } = await createFixture(context, MIN_WINDOW_SIZE + 3);
   validator.capacity = 10;
   assert.deepEqual(await runStep(), listIntegers(1, 10));
   validator.capacity = Infinity;
-  assert.deepEqual(await runStep(), listIntegers(11, WINDOW_SIZE - 10));
+  assert.deepEqual(await runStep(), listIntegers(11, MIN_WINDOW_SIZE - 10));
   assert.deepEqual(await runStep(), []);
   assert.ok(validator.blocks.every(({ height, round }) => round === 3 * height));
   validator.finalizeBlocks();
-  assert.deepEqual(await runStep(), listIntegers(WINDOW_SIZE + 1, 3));
+  assert.deepEqual(await runStep(), listIntegers(MIN_WINDOW_SIZE + 1, 3));
   validator.blocks = [];
-  assert.deepEqual(await runStep(), listIntegers(WINDOW_SIZE + 1, 3));
+  assert.deepEqual(await runStep(), listIntegers(MIN_WINDOW_SIZE + 1, 3));
 });
 
 test("follows a reorganization to a shorter chain, and reports one below a certificate", async (context) => {
@@ -138,6 +140,74 @@ test("follows a reorganization to a shorter chain, and reports one below a certi
   await mineFork(4, 16);
   assert.deepEqual(await runStep(), [8]);
 });
+
+test("widens the window for short rounds", async (context) => {
+  const { validator, runStep } = await createFixture(context, 330);
+  validator.roundIntervalMs = 100;
+  const heights = await waitUntil("the headers", () => runStep().catch(() => undefined));
+  assert.deepEqual(heights, listIntegers(1, 320));
+});
+
+test("sends each new head once, without a listing or a wait for any reply", async (context) => {
+  const { chain, client, createSubmitter, validator, runStep } = await createFixture(context, 1);
+  const submitter = createSubmitter(CLOCK);
+  await runStep(submitter);
+  const listBlocks = context.mock.method(validator, "listBlocks");
+  const submitBlock = context.mock.method(validator, "submitBlock", () => new Promise(() => {}));
+  for (const blocks of [1, 3, 0, 1]) {
+    await client.mine({ blocks });
+    await submitter.submitHead(await chain.getHead(0));
+  }
+  await waitUntil("five submissions", () => submitBlock.mock.callCount() >= 5);
+  assert.deepEqual(
+    submitBlock.mock.calls.map(({ arguments: [block] }) => [block?.height, block?.round]),
+    listIntegers(2, 5).map((height) => [height, 3 * height]),
+  );
+  assert.equal(listBlocks.mock.callCount(), 0);
+});
+
+test("sends no head before a reconciliation has checked the clock, or off the certified chain", async (context) => {
+  const { chain, client, createSubmitter, validator, runStep } = await createFixture(context, 1);
+  const id = await client.snapshot();
+  await client.mine({ blocks: 1 });
+  const [submitter, mistaken] = [createSubmitter(CLOCK), createSubmitter()];
+  await runStep(submitter);
+  validator.finalizeBlocks();
+  await runStep(submitter);
+  await client.mine({ blocks: 1 });
+  await mistaken.submitHead(await chain.getHead(0));
+  await assert.rejects(runStep(mistaken), { code: "round_mismatch" });
+  await mistaken.submitHead(await chain.getHead(0));
+  await client.revert({ id });
+  await client.setBlockTimestampInterval({ interval: 16 });
+  await client.mine({ blocks: 3 });
+  await submitter.submitHead(await chain.getHead(0));
+  await assert.rejects(runStep(submitter), { code: "chain_diverged" });
+  assert.deepEqual(validator.blocks, []);
+});
+
+for (const [forkHeight, earliestHeight, expectedHeight] of [
+  [29, 20, 29],
+  [27, 28, 28],
+] as const) {
+  test(`reports a fork at ${forkHeight} although the chain node has pruned below ${earliestHeight}`, async (context) => {
+    const { client, provider, validator, runStep } = await createFixture(context, forkHeight - 1);
+    const id = await client.snapshot();
+    await client.mine({ blocks: 31 - forkHeight });
+    await runStep();
+    validator.finalizeBlocks();
+    await client.revert({ id });
+    await client.setBlockTimestampInterval({ interval: 16 });
+    await client.mine({ blocks: 6 });
+    const refusePruned = createErrorReply(4444, "pruned history unavailable");
+    provider.behavior = (exchange) =>
+      (Number(exchange.request.params?.[0]) < earliestHeight ? refusePruned : forwardRequest)(
+        exchange,
+      );
+    const message = new RegExp(`height ${expectedHeight}:`);
+    await assert.rejects(runStep(), { code: "chain_diverged", message });
+  });
+}
 
 for (const [confirmations, expectedCount] of [
   [3, 7],

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { computeBlockHash, MockChain } from "../test-support/mock-chain.ts";
 
 test("confirms the head's ancestor, although a backend has an orphan at that height", async () => {
@@ -23,4 +24,19 @@ test("links each window of a long backlog to the head, with at most two requests
     assert.equal(ancestor.block_hash, computeBlockHash(height));
     height += 64;
   }
+});
+
+test("reads a backlog in a few round trips, and each header once", async () => {
+  const endpoint = new MockChain(127);
+  const head = await endpoint.chain.getHead(0);
+  const branches = await Promise.all(
+    [0, 0].map((height) => endpoint.chain.listBranch(head, height)),
+  );
+  for (const branch of branches) {
+    assert.deepEqual(
+      branch.map(({ block_hash }) => block_hash),
+      listIntegers(1, 127).map((height) => computeBlockHash(height)),
+    );
+  }
+  assert.deepEqual([endpoint.requestCount, endpoint.roundTripCount], [127, 7]);
 });

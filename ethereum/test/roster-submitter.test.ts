@@ -1,8 +1,11 @@
 import assert from "node:assert/strict";
+import { rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
 import { pino } from "pino";
 import type { Address } from "viem";
+import { createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
 import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
 import type { Header } from "../src/adapter/chain.ts";
 import { RosterSubmitter } from "../src/adapter/roster-submitter.ts";
@@ -30,14 +33,13 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     committees: [MEMBERS],
     /** By epoch. */
     rosters: new Map<number, PublicIdentity[]>(),
-    /** The `ETag` of every roster. */
-    revision: undefined as number | undefined,
+    isJoinerReachable: true,
     genesisVersion: 2,
     onRequest: (_request: string): unknown => undefined,
     stateHashes: [] as string[],
   };
   const url = await startServer(context, async ({ pathname }, response) => {
-    const { method, headers } = response.req;
+    const { method } = response.req;
     const body = (method === "GET" ? {} : await json(response.req)) as Record<
       string,
       PublicIdentity[]
@@ -65,20 +67,13 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
         results,
       });
     }
-    if (body.members) {
-      const isRefused = headers["if-none-match"] === "*" && state.rosters.has(number);
-      if (isRefused) return sendError(response, 412, "roster_exists");
-      if (headers["if-match"] && headers["if-match"] !== `"${state.revision}"`)
-        return sendError(response, 412, "roster_changed");
-      state.rosters.set(number, body.members);
-    }
-    if (state.revision) response.setHeader("etag", `"${state.revision}"`);
+    if (body.members) state.rosters.set(number, body.members);
     const reply = {
       info: { first_height: 1, epoch_length: 100 },
       status: state.status,
       epochs: { members: state.committees[number] },
       certificates: { height: number, block_hash: computeBlockHash(number) },
-      probes: { reachable: true },
+      probes: state.isJoinerReachable ? {} : { cause: "timeout" },
       rosters: state.rosters.has(number) && { members: state.rosters.get(number) },
     }[resource];
     return reply ? sendJson(response, reply) : sendError(response, 404, "unknown_roster");
@@ -99,10 +94,29 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
   } as unknown as StakingContract;
   const api = new Endpoint(url);
   const validator = new ValidatorClient({ clientUrl: api, chainUrl: api, token: "" });
-  const sources = { chain: endpoint.chain, validator, staking, exclusions: [] };
+  const correctionDirectory = createTemporaryDirectory(context);
+  const writeCorrection = (epoch: number, members: readonly PublicIdentity[]): void =>
+    writeFileSync(
+      join(correctionDirectory, `${epoch}.json`),
+      `\ufeff${JSON.stringify({ members })}\r\n`,
+    );
+  const sources = {
+    chain: endpoint.chain,
+    validator,
+    staking,
+    correctionDirectory,
+    exclusions: [],
+  };
   const createSubmitter = (): RosterSubmitter =>
     new RosterSubmitter(sources, pino({ enabled: false }));
-  return { state, endpoint, createSubmitter, submitter: createSubmitter() };
+  return {
+    state,
+    endpoint,
+    correctionDirectory,
+    writeCorrection,
+    createSubmitter,
+    submitter: createSubmitter(),
+  };
 }
 
 async function electRoster(context: TestContext, ...topRows: Row[]): Promise<unknown> {
@@ -121,112 +135,85 @@ test("reads no registrations from a head that does not descend from the certifie
   assert.deepEqual(state.rosters.get(1), ROSTER_WITH_JOINER);
 });
 
-for (const concurrentRequest of ["POST /v1/probes", "PUT /v1/rosters/1"]) {
-  test(`keeps a correction that arrives during its ${concurrentRequest}`, async (context) => {
-    const { state, submitter } = await createFixture(context);
-    state.onRequest = (request) => request === concurrentRequest && state.rosters.set(1, MEMBERS);
-    await submitter.submitNextRoster();
-    assert.deepEqual(state.rosters.get(1), MEMBERS);
-    assert.equal((await submitter.submitNextRoster())?.isOverridden, true);
-  });
-}
-
-test("restores a correction after the validator loses its disk, for that epoch only", async (context) => {
-  const { state, endpoint, submitter } = await createFixture(context);
-  state.rosters.set(1, MEMBERS);
-  await submitter.submitNextRoster();
-  state.rosters.clear();
-  await submitter.submitNextRoster();
-  assert.deepEqual(state.rosters.get(1), MEMBERS);
-  state.committees.push(MEMBERS);
-  state.status = { sealed_epoch: 1, final_height: 101 };
-  endpoint.headHash = computeBlockHash(101);
-  await submitter.submitNextRoster();
-  assert.deepEqual(state.rosters.get(2), ROSTER_WITH_JOINER);
-});
-
-test("restores a correction that differs only in a joiner's signed fields", async (context) => {
-  const { state, submitter } = await createFixture(context, [[{ ...JOINER, initial_key: "0xAB" }]]);
-  const createRoster = (initial_key: string) => MEMBERS.with(3, { ...JOINER, initial_key });
-  state.rosters.set(1, createRoster("ab"));
-  assert.equal((await submitter.submitNextRoster())?.isOverridden, false);
-  state.rosters.set(1, createRoster("cd"));
-  assert.equal((await submitter.submitNextRoster())?.isOverridden, true);
-  state.rosters.clear();
-  await submitter.submitNextRoster();
-  assert.deepEqual(state.rosters.get(1), createRoster("cd"));
-});
-
-test("restores a correction after the validator has reported an older epoch", async (context) => {
-  const { state, endpoint, submitter } = await createFixture(context);
-  const [olderStatus, status] = [state.status, { sealed_epoch: 1, final_height: 101 }];
-  state.committees.push(MEMBERS);
-  endpoint.headHash = computeBlockHash(101);
-  state.rosters.set(2, MEMBERS);
-  state.status = status;
-  await submitter.submitNextRoster();
-  for (state.status of [olderStatus, status]) {
-    state.rosters.clear();
-    await submitter.submitNextRoster();
-  }
-  assert.deepEqual(state.rosters.get(2), MEMBERS);
-});
-
 const OTHER_CORRECTION = MEMBERS.with(2, JOINER);
 
-for (const [description, revision, held, expected] of [
-  ["restores a correction after a rollback to the computed roster", 1, ROSTER_WITH_JOINER, MEMBERS],
-  ["restores a correction after a rollback to an earlier correction", 2, OTHER_CORRECTION, MEMBERS],
-  ["keeps an operator's return to the computed roster", 4, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
-  ["keeps a roster without a revision", undefined, ROSTER_WITH_JOINER, ROSTER_WITH_JOINER],
-  ["restores a correction after a rollback to an unknown roster", 1, MEMBERS.toReversed(), MEMBERS],
+for (const [description, held] of [
+  ["the loss of the disk", undefined],
+  ["a rollback to the computed roster", ROSTER_WITH_JOINER],
+  ["a rollback to an earlier correction", OTHER_CORRECTION],
+  ["a rollback to another order", MEMBERS.toReversed()],
 ] as const) {
-  test(description, async (context) => {
-    const { state, submitter } = await createFixture(context);
-    for (const step of [
-      [2, OTHER_CORRECTION],
-      [3, MEMBERS],
-      [revision, held],
-    ] as const) {
-      state.revision = step[0];
-      state.rosters.set(1, step[1]);
-      await submitter.submitNextRoster();
+  test(`restores a correction after ${description}, also if it has restarted`, async (context) => {
+    const { state, writeCorrection, createSubmitter, submitter } = await createFixture(context);
+    await submitter.submitNextRoster();
+    writeCorrection(1, MEMBERS);
+    for (const restorer of [submitter, submitter, createSubmitter()]) {
+      if (held) state.rosters.set(1, held);
+      else state.rosters.clear();
+      assert.equal((await restorer.submitNextRoster())?.isOverridden, true);
+      assert.deepEqual(state.rosters.get(1), MEMBERS);
     }
-    assert.deepEqual(state.rosters.get(1), expected);
   });
 }
 
-test("restores the computed roster after a rollback to a withdrawn correction", async (context) => {
-  const { state, submitter } = await createFixture(context);
-  for (state.revision of [1, 2, 1]) {
-    state.rosters.set(1, state.revision === 1 ? MEMBERS : ROSTER_WITH_JOINER);
-    await submitter.submitNextRoster();
-  }
-  assert.deepEqual(state.rosters.get(1), ROSTER_WITH_JOINER);
+test("applies a correction to its epoch only, also after the validator has reported an older one", async (context) => {
+  const { state, endpoint, writeCorrection, submitter } = await createFixture(context);
+  const [olderStatus, status] = [state.status, { sealed_epoch: 1, final_height: 101 }];
+  state.committees.push(ROSTER_WITH_JOINER);
+  endpoint.headHash = computeBlockHash(101);
+  writeCorrection(2, MEMBERS);
+  for (state.status of [status, olderStatus, status]) await submitter.submitNextRoster();
+  assert.deepEqual(Object.fromEntries(state.rosters), { 1: ROSTER_WITH_JOINER, 2: MEMBERS });
 });
 
-test("restores a correction after a rollback that sets new modification times", {
-  todo: "expected to fail: an operator's return to the computed roster gives the same reply",
-}, async (context) => {
-  const { state, submitter } = await createFixture(context);
-  for (state.revision of [2, 3]) {
-    state.rosters.set(1, state.revision === 2 ? MEMBERS : ROSTER_WITH_JOINER);
-    await submitter.submitNextRoster();
-  }
+test("submits a correction while the chain node contradicts the certificates", async (context) => {
+  const { state, endpoint, writeCorrection, submitter } = await createFixture(context);
+  endpoint.headHash = computeBlockHash(11, 1);
+  writeCorrection(1, MEMBERS);
+  await submitter.submitNextRoster();
   assert.deepEqual(state.rosters.get(1), MEMBERS);
 });
 
-test("keeps a correction that arrives while it undoes a rollback", async (context) => {
-  const { state, submitter } = await createFixture(context);
-  const storeRoster = (revision: number, roster: PublicIdentity[]) =>
-    Object.assign(state, { revision }).rosters.set(1, roster);
-  storeRoster(2, MEMBERS);
+for (const field of ["initial_key", "signature"]) {
+  test(`replaces a roster that differs in a joiner's ${field}, and not in its notation`, async (context) => {
+    const { state, writeCorrection, submitter } = await createFixture(context);
+    const createRoster = (value: string) => MEMBERS.with(3, { ...JOINER, [field]: value });
+    writeCorrection(1, createRoster("0xAB"));
+    for (const [held, expected] of [
+      ["ab", "ab"],
+      ["cd", "0xAB"],
+    ] as const) {
+      state.rosters.set(1, createRoster(held));
+      await submitter.submitNextRoster();
+      assert.deepEqual(state.rosters.get(1), createRoster(expected));
+    }
+  });
+}
+
+test("withdraws a correction whose file is deleted, and seats only a joiner that answers", async (context) => {
+  const { state, correctionDirectory, writeCorrection, submitter } = await createFixture(context);
+  writeCorrection(1, OTHER_CORRECTION);
   await submitter.submitNextRoster();
-  storeRoster(1, ROSTER_WITH_JOINER);
-  state.onRequest = (request) =>
-    request === "PUT /v1/rosters/1" && storeRoster(3, OTHER_CORRECTION);
-  await submitter.submitNextRoster();
-  assert.deepEqual(state.rosters.get(1), OTHER_CORRECTION);
+  rmSync(join(correctionDirectory, "1.json"));
+  for (state.isJoinerReachable of [false, true]) {
+    // The disk is rolled back to the correction.
+    state.rosters.set(1, OTHER_CORRECTION);
+    await submitter.submitNextRoster();
+    assert.deepEqual(state.rosters.get(1), state.isJoinerReachable ? ROSTER_WITH_JOINER : MEMBERS);
+  }
+});
+
+test("changes no roster while a correction or its directory is unreadable", async (context) => {
+  const { state, correctionDirectory, submitter } = await createFixture(context);
+  state.rosters.set(1, MEMBERS);
+  const expected = { code: "invalid_roster_file", message: /^1.json of --roster-directory/ };
+  for (const content of ["", '{"members": [', "null", '{"members": [null]}', "[]"]) {
+    writeFileSync(join(correctionDirectory, "1.json"), content);
+    await assert.rejects(submitter.submitNextRoster(), expected);
+  }
+  rmSync(correctionDirectory, { recursive: true });
+  await assert.rejects(submitter.submitNextRoster(), expected);
+  assert.deepEqual(state.rosters.get(1), MEMBERS);
 });
 
 /** The first height is 1. Only these identities have a verdict on the genesis. */
@@ -469,9 +456,10 @@ test("reports a committee that was sealed with another roster, until its epoch s
 });
 
 test("reports no mismatch if the operators' correction was sealed", async (context) => {
-  const { state, submitter } = await createFixture(context);
+  const { state, writeCorrection, submitter } = await createFixture(context);
   await submitter.submitNextRoster();
-  state.rosters.set(1, MEMBERS);
+  writeCorrection(1, MEMBERS);
+  await submitter.submitNextRoster();
   state.committees.push(MEMBERS);
   state.status.sealed_epoch = 1;
   assert.equal(await submitter.submitNextRoster(), undefined);

@@ -1,33 +1,44 @@
 /**
  * Submits the canonical blocks that the validator lacks.
  *
- * Each step compares what the two sides hold now, and remembers no submission. A reorganization, a
- * restart and a lost disk therefore need no handling of their own.
+ * A *reconciliation* compares what the two sides hold now, so a reorganization, a restart and a lost
+ * disk need no handling of their own. Between two of them, each new head that descends from the
+ * last one's final block is sent at once.
  */
 import { Problem } from "../problem.ts";
+import { Wakeup } from "../wakeup.ts";
+import { BlockSender } from "./block-sender.ts";
 import type { Chain, Confirmations, Header } from "./chain.ts";
 import { checkCertified } from "./divergence.ts";
 import { RoundHistory } from "./round-history.ts";
 import type { RoundSchedule } from "./rounds.ts";
-import {
-  type Block,
-  ignoreStatuses,
-  ResponseError,
-  type ValidatorClient,
-} from "./validator-client.ts";
+import type { Block, ValidatorClient } from "./validator-client.ts";
 
-/** How many heights above the final one are submitted. It exceeds the validators' pipeline depth. */
-export const WINDOW_SIZE = 64;
-/** The quorum's chain nodes may be ahead of this one by this many heights without a problem. */
-const MAX_CHAIN_LAG = 8;
+/** The *window*, the heights above the final one that are submitted, lasts this long, within its limits. */
+const WINDOW_DURATION_MS = 32_000;
+/** The lower limit holds two batches of a tag. */
+export const [MIN_WINDOW_SIZE, MAX_WINDOW_SIZE] = [64, 1024];
+/** The quorum's chain nodes may be ahead of this one by this part of the window without a problem. */
+const MAX_LAG_RATIO = 1 / 8;
 /** A tag advances by a batch of blocks, so they may be up to a window ahead for this long. */
 export const BATCH_LAG_TIMEOUT_MS = 30_000;
 /** How long the block above the final height may stay uncertified without a problem. */
 export const STALL_TIMEOUT_MS = 30_000;
+const RECONCILIATION_INTERVAL_MS = 1000;
+/** The interval while blocks wait above the window. */
+const BACKLOG_INTERVAL_MS = 50;
 
 export interface Heights {
   readonly chainHeight: number;
   readonly finalHeight: number;
+}
+
+/** The validator's state at a reconciliation. */
+interface Base {
+  /** Undefined until the first height is final. */
+  readonly final: Block | undefined;
+  readonly finalHeight: number;
+  readonly windowSize: number;
 }
 
 export class BlockSubmitter {
@@ -36,7 +47,12 @@ export class BlockSubmitter {
   readonly #confirmations: Confirmations;
   readonly #rounds: RoundSchedule;
   readonly #history: RoundHistory;
-  /** Since when the chain node has lagged by more than `MAX_CHAIN_LAG`. */
+  readonly #sender: BlockSender;
+  readonly #wakeup = new Wakeup();
+  /** Undefined unless its certificate matched the chain and the clock at the last reconciliation. */
+  #base: Base | undefined;
+  #hasBacklog = false;
+  /** Since when the chain node has lagged by more than `MAX_LAG_RATIO`. */
   #lagStartMs: number | undefined;
   /** The last block that was submitted at the height above the final one, and since when. */
   #awaited: { readonly hash: string; readonly startMs: number } | undefined;
@@ -52,37 +68,84 @@ export class BlockSubmitter {
     this.#confirmations = confirmations;
     this.#rounds = rounds;
     this.#history = new RoundHistory(chain, validator);
+    this.#sender = new BlockSender(validator);
   }
 
-  /** Calls `onHeights` as soon as they are known, even if the step then throws. */
+  /**
+   * Sends the blocks that `latest` confirms, and waits for no reply. In any doubt, it starts a
+   * reconciliation, which reports the problem.
+   */
+  async submitHead(latest: Header): Promise<void> {
+    const [base, reconcileNow] = [this.#base, (): void => this.#wakeup.wakeLoop()];
+    if (base === undefined || this.#hasBacklog) return reconcileNow();
+    try {
+      const head = await this.#chain.getHead(this.#confirmations, latest);
+      if (head.height > base.finalHeight + base.windowSize / 2) reconcileNow();
+      const branch = await this.#fetchBranch(head, base);
+      if (branch[0] && base.final && branch[0].parent_hash !== base.final.block_hash)
+        return reconcileNow();
+      this.#sender.sendBlocks(this.#assignRounds(branch, base)).catch(reconcileNow);
+    } catch {
+      reconcileNow();
+    }
+  }
+
+  /** Returns once the next reconciliation is due. */
+  waitForReconciliation(): Promise<void> {
+    const intervalMs = this.#hasBacklog ? BACKLOG_INTERVAL_MS : RECONCILIATION_INTERVAL_MS;
+    return this.#wakeup.waitForWakeup(intervalMs);
+  }
+
+  /** Runs a reconciliation. Calls `onHeights` as soon as they are known, even if it then throws. */
   async submitMissingBlocks(onHeights?: (heights: Heights) => void): Promise<void> {
+    const { base, head, branch } = await this.#compareSides(onHeights).catch((error: unknown) => {
+      [this.#base, this.#hasBacklog] = [undefined, true];
+      throw error;
+    });
+    const { final, finalHeight, windowSize } = base;
+    this.#base = head.height >= finalHeight ? base : undefined;
+    this.#hasBacklog = head.height > finalHeight + windowSize;
+    const blocks = this.#assignRounds(branch, base);
+    await this.#sender.sendBlocks(blocks);
+    if (blocks[0]) this.#checkProgress(blocks[0]);
+    if (final && head.height >= finalHeight) {
+      this.#rounds.checkDrift(await this.#chain.getBlockByHash(final.block_hash), final.round);
+    }
+  }
+
+  /** Throws unless the chain and the clock match the certificate of the highest height of both sides. */
+  async #compareSides(
+    onHeights?: (heights: Heights) => void,
+  ): Promise<{ base: Base; head: Header; branch: Header[] }> {
     const [chain, validator] = [this.#chain, this.#validator];
     const [held, head] = await Promise.all([
-      validator.listBlocks(),
+      this.#sender.listHeldBlocks(),
       chain.getHead(this.#confirmations),
     ]);
-    const final = await this.#getFinalBlock(held.final_height);
-    const finalHeight = final?.height ?? (await validator.getSchedule()).first_height - 1;
+    const base = await this.#readBase(held.final_height);
+    const { final, finalHeight } = base;
     onHeights?.({ chainHeight: head.height, finalHeight });
     if (head.height <= finalHeight) {
-      const certified = await validator.getCertifiedBlock(head.height);
-      if (certified) await this.#checkCertificate(certified, head);
+      const certified =
+        head.height === finalHeight ? final : await validator.getCertifiedBlock(head.height);
+      if (certified) await this.#checkCertificate(certified, head.block_hash);
     }
-    this.#checkLag(head.height, finalHeight);
+    this.#checkLag(head.height, base);
+    const branch = await this.#fetchBranch(head, base);
+    if (branch[0] && final) await this.#checkCertificate(final, branch[0].parent_hash);
+    return { base, head, branch };
+  }
 
-    const branch = await this.#fetchBranch(head, finalHeight);
-    if (branch[0]) {
-      if (final) await this.#checkCertificate(final, await chain.getParent(branch[0]));
-      const blocks = this.#rounds.assignRounds(branch, final?.round ?? -1);
-      const heldBlocks = new Map(held.blocks.map((block) => [formatBlockId(block), block]));
-      await Promise.all(
-        blocks.map((block) => this.#submitBlock(block, heldBlocks.get(formatBlockId(block)))),
-      );
-      this.#checkProgress(blocks[0] as Block);
-    }
-    if (final && head.height >= finalHeight) {
-      this.#rounds.checkDrift(await chain.getBlockByHash(final.block_hash), final.round);
-    }
+  async #readBase(heldHeight: number | null): Promise<Base> {
+    if (this.#base?.finalHeight === heldHeight) return this.#base;
+    const final = await this.#getFinalBlock(heldHeight);
+    const schedule = await this.#validator.getSchedule();
+    const heightCount = Math.ceil(WINDOW_DURATION_MS / (schedule.round_interval_ms ?? Infinity));
+    return {
+      final,
+      finalHeight: final?.height ?? schedule.first_height - 1,
+      windowSize: Math.min(Math.max(heightCount, MIN_WINDOW_SIZE), MAX_WINDOW_SIZE),
+    };
   }
 
   async #getFinalBlock(height: number | null): Promise<Block | undefined> {
@@ -92,9 +155,10 @@ export class BlockSubmitter {
     return (await validator.getCertifiedBlock(height)) ?? validator.getLatestBlock(height);
   }
 
-  /** Compares the hash and the round of `header` with the certificate of its height. */
-  async #checkCertificate(certified: Block, header: Header): Promise<void> {
-    await checkCertified(this.#chain, this.#validator, certified, header.block_hash);
+  /** Compares the hash and the round of the chain's block `chainHash` with the certificate of its height. */
+  async #checkCertificate(certified: Block, chainHash: string): Promise<void> {
+    await checkCertified(this.#chain, this.#validator, certified, chainHash);
+    const header = await this.#chain.getBlockByHash(chainHash);
     await this.#rounds.checkCertifiedRound(header, certified.round, () =>
       this.#history.findRunStart(certified),
     );
@@ -113,10 +177,10 @@ export class BlockSubmitter {
     );
   }
 
-  #checkLag(chainHeight: number, finalHeight: number): void {
+  #checkLag(chainHeight: number, { finalHeight, windowSize }: Base): void {
     const [lag, nowMs] = [finalHeight - chainHeight, performance.now()];
-    this.#lagStartMs = lag > MAX_CHAIN_LAG ? (this.#lagStartMs ?? nowMs) : undefined;
-    if (lag > WINDOW_SIZE || nowMs - (this.#lagStartMs ?? nowMs) > BATCH_LAG_TIMEOUT_MS) {
+    this.#lagStartMs = lag > windowSize * MAX_LAG_RATIO ? (this.#lagStartMs ?? nowMs) : undefined;
+    if (lag > windowSize || nowMs - (this.#lagStartMs ?? nowMs) > BATCH_LAG_TIMEOUT_MS) {
       throw new Problem(
         "chain_behind",
         `the chain node has confirmed height ${chainHeight}, and the validator needs height ${finalHeight + 1}`,
@@ -124,44 +188,13 @@ export class BlockSubmitter {
     }
   }
 
-  /** Submits `block` unless it equals `held`, the validator's block with its height and hash. */
-  async #submitBlock(block: Block, held: Block | undefined): Promise<void> {
-    if (held === undefined) return this.#submitNewBlock(block);
-    if (held.round === block.round && held.parent_hash === block.parent_hash) return;
-    // If the validator replaces its block, the problem ends at the next step.
-    await this.#validator.submitBlock(block).catch(ignoreStatuses(409, 429));
-    throw new Problem(
-      "block_conflict",
-      `the validator holds block 0x${block.block_hash} of height ${block.height} with round ` +
-        `${held.round} and parent 0x${held.parent_hash}, instead of round ${block.round} and ` +
-        `parent 0x${block.parent_hash}`,
-    );
-  }
-
-  async #submitNewBlock(block: Block): Promise<void> {
-    try {
-      // A block that gets 429 is still missing at the next step.
-      await this.#validator.submitBlock(block).catch(ignoreStatuses(429));
-    } catch (error) {
-      // The height may have become final during this step, before its certificate is stored.
-      if (!(error instanceof ResponseError && error.status === 503)) throw error;
-      if (((await this.#validator.listBlocks()).final_height ?? -1) < block.height) throw error;
-    }
-  }
-
   /** Returns the window's blocks, lowest first. Following parent hashes keeps them on one fork. */
-  async #fetchBranch(head: Header, finalHeight: number): Promise<Header[]> {
-    if (head.height <= finalHeight) return [];
-    let header = await this.#chain.limitHeight(head, finalHeight + WINDOW_SIZE);
-    const branch = [header];
-    for (let height = header.height - 1; height > finalHeight; height--) {
-      header = await this.#chain.getParent(header);
-      branch.unshift(header);
-    }
-    return branch;
+  async #fetchBranch(head: Header, { finalHeight, windowSize }: Base): Promise<Header[]> {
+    const tip = await this.#chain.limitHeight(head, finalHeight + windowSize);
+    return this.#chain.listBranch(tip, finalHeight);
   }
-}
 
-function formatBlockId({ height, block_hash }: Block): string {
-  return `${height}:${block_hash}`;
+  #assignRounds(branch: readonly Header[], { final }: Base): Block[] {
+    return this.#rounds.assignRounds(branch, final?.round ?? -1);
+  }
 }

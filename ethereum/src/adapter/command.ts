@@ -1,6 +1,6 @@
 import { type Command, InvalidArgumentError, Option } from "commander";
 import type { Address } from "viem";
-import type { Endpoint } from "../endpoint.ts";
+import { Endpoint } from "../endpoint.ts";
 import {
   createIntegerParser,
   createListenOption,
@@ -18,6 +18,7 @@ import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
 import type { Exclusion } from "./candidates.ts";
 import { Chain, type Confirmations } from "./chain.ts";
+import { HeadFollower } from "./head-follower.ts";
 import { RosterSubmitter } from "./roster-submitter.ts";
 import { type RoundClock, RoundSchedule } from "./rounds.ts";
 import { StakingContract } from "./staking.ts";
@@ -27,6 +28,7 @@ const ROSTER_INTERVAL_MS = 1000;
 const STATE_INTERVAL_MS = 1000;
 
 interface AdapterOptions extends RpcOptions {
+  readonly rpcWebsocketUrl?: Endpoint;
   readonly confirmations: Confirmations;
   /** The file's content. */
   readonly chainTokenFile: string;
@@ -34,6 +36,7 @@ interface AdapterOptions extends RpcOptions {
   readonly clientUrl: Endpoint;
   readonly stakingContract?: Address;
   readonly excludeRegistration?: readonly Exclusion[];
+  readonly rosterDirectory?: string;
   readonly roundClock?: readonly RoundClock[];
   readonly pollIntervalMs: number;
   readonly listen: ListenAddress;
@@ -44,6 +47,11 @@ export function addAdapterCommand(program: Command): void {
     .command("adapter")
     .description("submit an EVM chain's blocks and rosters to one validator")
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of your own chain node"))
+    .addOption(
+      new Option("--rpc-websocket-url <URL>", "where to subscribe to newHeads (default: --rpc-url)")
+        .env("ETH_WEBSOCKET_URL")
+        .argParser(parseWebSocketUrl),
+    )
     .addOption(createRpcTimeoutOption())
     .requiredOption(
       "--confirmations <COUNT|safe|finalized>",
@@ -64,13 +72,17 @@ export function addAdapterCommand(program: Command): void {
       appendExclusion,
     )
     .option(
+      "--roster-directory <DIR>",
+      "holds corrections: its file EPOCH.json replaces the roster of that epoch",
+    )
+    .option(
       "--round-clock <GENESIS_TIME_MS:ROUND_INTERVAL_MS[@HEIGHT]>",
       "derive rounds from block timestamps, from HEIGHT on (repeatable); without it, the round is the height",
       appendRoundClock,
     )
     .option(
       "--poll-interval-ms <MS>",
-      "the delay between polls for blocks",
+      "the least delay between polls for blocks, without newHeads",
       createIntegerParser(1, 60_000),
       50,
     )
@@ -90,13 +102,22 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   const blocks = new BlockSubmitter(chain, validator, options.confirmations, rounds);
   const chainGauge = service.createGauge("chain_height", "The highest confirmed height.");
   const finalGauge = service.createGauge("final_height", "The validator's final height.");
-  void service.repeatTask("blocks", options.pollIntervalMs, () =>
-    blocks.submitMissingBlocks(({ chainHeight, finalHeight }) => {
-      chainGauge.set(chainHeight);
-      finalGauge.set(finalHeight);
-    }),
+  void service.repeatTask(
+    "blocks",
+    () => blocks.waitForReconciliation(),
+    () =>
+      blocks.submitMissingBlocks(({ chainHeight, finalHeight }) => {
+        chainGauge.set(chainHeight);
+        finalGauge.set(finalHeight);
+      }),
   );
+  const heads = new HeadFollower(chain, options.pollIntervalMs, service.logger);
+  void heads.followHeads(options.rpcWebsocketUrl ?? options.rpcUrl, (head) =>
+    blocks.submitHead(head),
+  );
+  const subscriptionGauge = service.createGauge("subscribed", "1 while newHeads replaces polling.");
   void service.repeatTask("validator", STATE_INTERVAL_MS, async () => {
+    subscriptionGauge.set(Number(heads.hasSubscription()));
     const { state } = await validator.getStatus();
     if (["recovering", "genesis", "unresponsive", "stopping"].includes(state)) {
       throw new Problem(
@@ -106,9 +127,10 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
     }
   });
 
-  if (stakingContract === undefined) return;
-  const staking = new StakingContract(rpc, stakingContract);
-  const sources = { chain, validator, staking, exclusions: options.excludeRegistration ?? [] };
+  const { rosterDirectory: correctionDirectory, excludeRegistration: exclusions = [] } = options;
+  if (stakingContract === undefined && correctionDirectory === undefined) return;
+  const staking = stakingContract && new StakingContract(rpc, stakingContract);
+  const sources = { chain, validator, staking, correctionDirectory, exclusions };
   startRosterTask(service, new RosterSubmitter(sources, service.logger));
 }
 
@@ -131,7 +153,7 @@ function startRosterTask(service: Service, rosters: RosterSubmitter): void {
     if (status.isOverridden) {
       service.logWarning(
         { code: "roster_overridden" },
-        `the validator keeps a roster for epoch ${status.epoch} that differs from the computed one`,
+        `the roster of epoch ${status.epoch} is the correction in --roster-directory`,
       );
     }
   });
@@ -153,6 +175,11 @@ function parseChainUrl(text: string): Endpoint {
   throw new InvalidArgumentError(
     "Expected no user name or password, since the Authorization header carries the chain token.",
   );
+}
+
+function parseWebSocketUrl(text: string): Endpoint {
+  if (/^(ws|http)s?:\/\//i.test(text) && URL.canParse(text)) return new Endpoint(text);
+  throw new InvalidArgumentError("Expected a ws or wss URL.");
 }
 
 function parseConfirmations(text: string): Confirmations {

@@ -96,14 +96,16 @@ export function computeFaultBudget(memberCount: number): number {
 
 /**
  * Returns whether two valid rosters also agree in their signed fields, which a sealed committee lacks.
- * The signature in `initial_key` covers the other fields.
+ * `signature`, or that in `initial_key`, covers the other fields.
  */
 export function isSameSignedRoster(
   left: readonly PublicIdentity[],
   right: readonly PublicIdentity[],
 ): boolean {
   const formatKeys = (roster: readonly PublicIdentity[]): string =>
-    roster.map((member) => normalizeHex(String(member.initial_key ?? ""))).join();
+    roster
+      .map((member) => normalizeHex(String(member.signature ?? member.initial_key ?? "")))
+      .join();
   return isSameRoster(left, right) && formatKeys(left) === formatKeys(right);
 }
 

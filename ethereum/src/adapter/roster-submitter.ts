@@ -4,6 +4,9 @@
  * The roster of epoch `e + 1` depends only on the sealed state of `e`, on the registrations at the
  * first height of `e`, once that is certified, and on the exclusions. All validators agree on them.
  * Whether a joiner answers differs between validators, so it decides only when that roster is submitted.
+ *
+ * The adapter is the only writer of rosters, and takes a correction from a file. So each step needs
+ * only to compare contents, whatever has happened to the validator's disk or to this process.
  */
 import type { Logger } from "pino";
 import { Problem } from "../problem.ts";
@@ -15,16 +18,19 @@ import {
   computeRoster,
   type Election,
   isSameRoster,
+  isSameSignedRoster,
   type SkipHandler,
 } from "./election.ts";
-import { RosterHistory } from "./roster-history.ts";
+import { readCorrection } from "./roster-directory.ts";
 import type { StakingContract } from "./staking.ts";
-import { ResponseError, type ValidatorClient } from "./validator-client.ts";
+import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
 
 export interface RosterSources {
   readonly chain: Chain;
   readonly validator: ValidatorClient;
-  readonly staking: StakingContract;
+  /** Without it, only corrections are submitted. */
+  readonly staking: StakingContract | undefined;
+  readonly correctionDirectory: string | undefined;
   readonly exclusions: readonly Exclusion[];
 }
 
@@ -33,7 +39,7 @@ export interface RosterStatus {
   readonly deferredCount: number;
   /** Why the roster is not submitted yet. */
   readonly withholdingCause: string | undefined;
-  /** Whether the validator holds another roster than the computed one. */
+  /** Whether the roster is a correction. */
   readonly isOverridden: boolean;
 }
 
@@ -41,8 +47,8 @@ export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
   #election: (Election & { readonly epoch: number }) | undefined;
-  /** By epoch. */
-  readonly #histories = new Map<number, RosterHistory>();
+  /** The epoch of the last step that had a roster. */
+  #rosterEpoch: number | undefined;
   /** The last epoch whose sealed committee needs no further comparison with its roster. */
   #comparedEpoch = 0;
 
@@ -51,55 +57,67 @@ export class RosterSubmitter {
     this.#logger = logger;
   }
 
-  /**
-   * Submits the roster only if the validator has none, as after the loss of its disk, so that an
-   * operator's correction stays. Restores a correction that a disk loss or rollback has undone.
-   * Returns undefined if the roster's inputs are not final yet.
-   */
+  /** Submits the roster unless the validator holds it. Returns undefined if there is none yet. */
   async submitNextRoster(): Promise<RosterStatus | undefined> {
-    const { validator } = this.#sources;
+    const { validator, correctionDirectory } = this.#sources;
     const { sealed_epoch: sealedEpoch, final_height: finalHeight } = await validator.getStatus();
-    if (typeof sealedEpoch !== "number" || typeof finalHeight !== "number") return undefined;
+    if (typeof sealedEpoch !== "number") return undefined;
     const epoch = sealedEpoch + 1;
-    if (this.#election?.epoch !== epoch) {
-      const election = await this.#runElection(epoch, finalHeight);
-      if (election === undefined) return undefined;
-      this.#election = { ...election, epoch };
-      // A validator that was rolled back reaches the later epochs again.
-      for (const key of this.#histories.keys()) if (key < epoch) this.#histories.delete(key);
+    const schedule = await validator.getSchedule();
+    const snapshotHeight = schedule.first_height + sealedEpoch * schedule.epoch_length;
+    const hasStarted = finalHeight !== null && finalHeight >= snapshotHeight;
+    const correction = correctionDirectory && readCorrection(correctionDirectory, epoch);
+    if (correction) await this.#replaceRoster(epoch, await validator.getRoster(epoch), correction);
+    await this.#checkSealedCommittee(sealedEpoch, hasStarted);
+    if (!correction && hasStarted && this.#election?.epoch !== epoch) {
+      const election = await this.#runElection(epoch, snapshotHeight, finalHeight);
+      this.#election = election && { ...election, epoch };
     }
-    const { roster, deferredIds, criticalJoiners } = this.#election;
-    const history = this.#histories.get(epoch) ?? new RosterHistory();
-    this.#histories.set(epoch, history);
-    const needsProbe =
-      !history.getCorrection(roster) &&
-      criticalJoiners.length > 0 &&
-      !(await validator.getRoster(epoch));
-    const probeFailure = needsProbe ? await this.#probeJoiners(criticalJoiners) : undefined;
-    // An operator may have submitted a roster during the probe.
-    const held = await validator.getHeldRoster(epoch);
-    const isCurrent = held !== undefined && history.recordRoster(held);
-    const correction = history.getCorrection(roster);
-    const withholdingCause = held ? undefined : probeFailure;
-    if (!isCurrent && withholdingCause === undefined) {
-      await validator
-        .submitRosterIfAbsent(epoch, correction ?? roster, held?.revision)
-        .catch((error: unknown) => {
-          const isFixed = error instanceof ResponseError && error.status === 409;
-          throw isFixed ? new Problem("roster_mismatch", error.message) : error;
-        });
-    }
-    const isOverridden = correction !== undefined;
+    if (!correction && this.#election?.epoch !== epoch) return undefined;
+    this.#rosterEpoch = epoch;
+    return this.#election && !correction
+      ? this.#submitElection(epoch, this.#election)
+      : { epoch, deferredCount: 0, withholdingCause: undefined, isOverridden: true };
+  }
+
+  async #submitElection(epoch: number, election: Election): Promise<RosterStatus> {
+    const { validator } = this.#sources;
+    const { roster, deferredIds, criticalJoiners } = election;
+    const held = await validator.getRoster(epoch);
+    const isHeld = held !== undefined && isSameSignedRoster(held, roster);
+    const withholdingCause = isHeld ? undefined : await this.#probeJoiners(criticalJoiners);
+    if (withholdingCause) {
+      // A stored roster cannot be deleted, so the sealed members stand in for none.
+      if (held) await this.#replaceRoster(epoch, held, await validator.getMembers(epoch - 1));
+    } else if (!isHeld) await this.#replaceRoster(epoch, held, roster);
     const deferredCount = deferredIds.length + (withholdingCause ? criticalJoiners.length : 0);
-    return { epoch, deferredCount, withholdingCause, isOverridden };
+    return { epoch, deferredCount, withholdingCause, isOverridden: false };
+  }
+
+  /** Submits `roster` unless it equals `held`, the validator's. */
+  async #replaceRoster(
+    epoch: number,
+    held: readonly PublicIdentity[] | undefined,
+    roster: readonly PublicIdentity[],
+  ): Promise<void> {
+    if (held && isSameSignedRoster(held, roster)) return;
+    await this.#sources.validator.submitRoster(epoch, roster).catch((error: unknown) => {
+      const isFixed = error instanceof ResponseError && error.status === 409;
+      throw isFixed ? new Problem("roster_mismatch", error.message) : error;
+    });
+    if (held === undefined) return;
+    this.#logger.warn(
+      { code: "roster_replaced", epoch },
+      "replaced the validator's roster; a correction belongs in --roster-directory",
+    );
   }
 
   /**
    * Throws `roster_mismatch` if `epoch` was sealed with another roster than the validator's: until
-   * that epoch has started, and at least once if this process ran its election.
+   * that epoch has started, and at least once if this process had a roster for it.
    */
   async #checkSealedCommittee(epoch: number, hasStarted: boolean): Promise<void> {
-    if (epoch === this.#comparedEpoch || (hasStarted && this.#election?.epoch !== epoch)) return;
+    if (epoch === this.#comparedEpoch || (hasStarted && this.#rosterEpoch !== epoch)) return;
     const { validator } = this.#sources;
     const held = await validator.getRoster(epoch);
     const isMismatch = held && !isSameRoster(held, await validator.getMembers(epoch));
@@ -108,7 +126,7 @@ export class RosterSubmitter {
     throw new Problem(
       "roster_mismatch",
       `the sealed committee of epoch ${epoch} differs from this validator's roster: the operators' ` +
-        "--staking-contract or --exclude-registration differ, or the roster or the handoff was late",
+        "--staking-contract, --exclude-registration or corrections differ, or the roster or the handoff was late",
     );
   }
 
@@ -122,12 +140,14 @@ export class RosterSubmitter {
     return undefined;
   }
 
-  async #runElection(epoch: number, finalHeight: number): Promise<Election | undefined> {
+  /** Returns undefined while the chain node or the validator lacks an input. */
+  async #runElection(
+    epoch: number,
+    snapshotHeight: number,
+    finalHeight: number,
+  ): Promise<Election | undefined> {
     const { chain, validator, staking, exclusions } = this.#sources;
-    const schedule = await validator.getSchedule();
-    const snapshotHeight = schedule.first_height + (epoch - 1) * schedule.epoch_length;
-    await this.#checkSealedCommittee(epoch - 1, finalHeight >= snapshotHeight);
-    if (finalHeight < snapshotHeight) return undefined;
+    if (staking === undefined) return undefined;
     const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);
     if (ancestor.height < snapshotHeight) return undefined;
@@ -145,7 +165,7 @@ export class RosterSubmitter {
     const registrations = await staking.rankRegistrations(head, snapshotHeight);
     const candidates = await selectCandidates(
       validator,
-      { epoch, firstHeight: schedule.first_height, members, exclusions },
+      { epoch, firstHeight: (await validator.getSchedule()).first_height, members, exclusions },
       registrations,
       onSkip,
     );

@@ -1,4 +1,5 @@
 /** The requests that a chain node makes to its own validator, whose answers it trusts. */
+import { LRUCache } from "lru-cache";
 import { withTimeout } from "viem";
 import type { Endpoint } from "../endpoint.ts";
 import { describeError, Problem } from "../problem.ts";
@@ -6,6 +7,8 @@ import { describeError, Problem } from "../problem.ts";
 const REQUEST_TIMEOUT_MS = 5000;
 /** The validator ends a probe after 10 s. */
 const PROBE_TIMEOUT_MS = 10_000 + REQUEST_TIMEOUT_MS;
+/** Only a new genesis changes the schedule. */
+const SCHEDULE_TTL_MS = 10_000;
 /** The request timed out, the backlog is full, or the validator is catching up or stopping. */
 const RETRYABLE_STATUSES = [408, 429, 503];
 
@@ -45,21 +48,17 @@ interface CandidateReport {
   readonly genesis_indices?: readonly (number | null)[] | null;
 }
 
-export interface HeldRoster {
-  readonly members: PublicIdentity[];
-  /** Rises with each replacement. Undefined for a validator of an earlier build. */
-  readonly revision: number | undefined;
-}
-
 export interface Schedule {
   readonly first_height: number;
   readonly epoch_length: number;
+  readonly round_interval_ms?: number;
 }
 
 export interface ValidatorStatus {
   readonly state: string;
   readonly final_height: number | null;
   readonly sealed_epoch: number | null;
+  readonly round_interval_ms?: number;
 }
 
 export interface HeldBlocks {
@@ -71,13 +70,6 @@ export interface ValidatorAddress {
   readonly clientUrl: Endpoint;
   readonly chainUrl: Endpoint;
   readonly token: string;
-}
-
-interface RequestOptions<Body> {
-  readonly timeoutMs?: number;
-  readonly headers?: Record<string, string>;
-  /** By default, the result is the JSON body. */
-  readonly parseResponse?: (response: Response) => Promise<Body>;
 }
 
 /** An error response. `code` is `validator_unavailable` if a retry can succeed. */
@@ -104,13 +96,23 @@ export function ignoreStatuses(...statuses: number[]): (error: unknown) => undef
 /** Every request is idempotent, so the caller repeats one whose outcome is unknown. */
 export class ValidatorClient {
   readonly #address: ValidatorAddress;
+  readonly #schedules = new LRUCache<0, Schedule>({
+    max: 1,
+    ttl: SCHEDULE_TTL_MS,
+    fetchMethod: () => this.#fetchSchedule(),
+  });
 
   constructor(address: ValidatorAddress) {
     this.#address = address;
   }
 
   getSchedule(): Promise<Schedule> {
-    return this.#callClientApi("/v1/info");
+    return this.#schedules.forceFetch(0);
+  }
+
+  async #fetchSchedule(): Promise<Schedule> {
+    const anchor = await this.#callClientApi<Schedule>("/v1/info");
+    return { ...anchor, round_interval_ms: (await this.getStatus()).round_interval_ms };
   }
 
   getStatus(): Promise<ValidatorStatus> {
@@ -162,47 +164,27 @@ export class ValidatorClient {
 
   /** Returns why the validator cannot complete a handshake with `identity`, or undefined if it can. */
   async probeIdentity(identity: PublicIdentity): Promise<string | undefined> {
-    const request = this.#callChainApi<{ cause?: string }>("POST", "/v1/probes", identity, {
-      timeoutMs: PROBE_TIMEOUT_MS,
-    });
+    const request = this.#callChainApi<{ cause?: string }>(
+      "POST",
+      "/v1/probes",
+      identity,
+      PROBE_TIMEOUT_MS,
+    );
     return (await request).cause;
   }
 
   /** Returns the last roster that anyone has submitted for `epoch`, if the validator has one. */
   async getRoster(epoch: number): Promise<PublicIdentity[] | undefined> {
-    return (await this.getHeldRoster(epoch))?.members;
-  }
-
-  /** Like `getRoster`, with the revision. */
-  getHeldRoster(epoch: number): Promise<HeldRoster | undefined> {
-    const parseResponse = async (response: Response): Promise<HeldRoster> => {
-      const digits = /^"(\d+)"$/.exec(response.headers.get("etag") ?? "")?.[1];
-      const { members } = (await response.json()) as HeldRoster;
-      return { members, revision: digits === undefined ? undefined : Number(digits) };
-    };
-    const request = this.#callChainApi("GET", `/v1/rosters/${epoch}`, undefined, { parseResponse });
-    return request.catch(ignoreStatuses(404));
+    const request = this.#callChainApi<{ members: PublicIdentity[] }>(
+      "GET",
+      `/v1/rosters/${epoch}`,
+    );
+    return (await request.catch(ignoreStatuses(404)))?.members;
   }
 
   /** Submits the committee of `epoch`, in index order. */
   async submitRoster(epoch: number, members: readonly PublicIdentity[]): Promise<void> {
     await this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members });
-  }
-
-  /**
-   * Like `submitRoster`, but the validator keeps any roster of `epoch` except that of `staleRevision`.
-   * The caller must have excluded a former network's joiners.
-   */
-  async submitRosterIfAbsent(
-    epoch: number,
-    members: readonly PublicIdentity[],
-    staleRevision?: number,
-  ): Promise<void> {
-    const headers: Record<string, string> = { "pelagic-allow-earlier-joiners": "true" };
-    if (staleRevision === undefined) headers["if-none-match"] = "*";
-    else headers["if-match"] = `"${staleRevision}"`;
-    const request = this.#callChainApi("PUT", `/v1/rosters/${epoch}`, { members }, { headers });
-    await request.catch(ignoreStatuses(412));
   }
 
   #checkCandidates(epoch: number, candidates: readonly PublicIdentity[]): Promise<CandidateReport> {
@@ -217,15 +199,15 @@ export class ValidatorClient {
     method: string,
     path: string,
     body?: unknown,
-    options: RequestOptions<Body> = {},
+    timeoutMs?: number,
   ): Promise<Body> {
     const { chainUrl, token } = this.#address;
     const headers = {
       authorization: `Bearer ${token}`,
       "content-type": "application/json",
-      ...options.headers,
+      "pelagic-allow-earlier-joiners": "true",
     };
-    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, options);
+    return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, timeoutMs);
   }
 }
 
@@ -233,14 +215,14 @@ async function sendRequest<Body>(
   endpoint: Endpoint,
   path: string,
   init: RequestInit,
-  { timeoutMs = REQUEST_TIMEOUT_MS, parseResponse }: RequestOptions<Body> = {},
+  timeoutMs = REQUEST_TIMEOUT_MS,
 ): Promise<Body> {
   const request = `${init.method} ${path} at ${endpoint.origin}`;
   try {
     return await withTimeout(
       async ({ signal }) => {
         const response = await endpoint.sendRequest(path, { ...init, signal });
-        if (response.ok) return (await (parseResponse?.(response) ?? response.json())) as Body;
+        if (response.ok) return (await response.json()) as Body;
         throw new ResponseError(request, response.status, await response.text());
       },
       { timeout: timeoutMs, signal: true },

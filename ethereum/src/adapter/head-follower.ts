@@ -1,0 +1,122 @@
+/**
+ * Learns of each new head early: from `newHeads` while that subscription works, and else by polling.
+ *
+ * It only saves time. It reports no problem and may miss a head, since each reconciliation of the
+ * `BlockSubmitter` reads the head again.
+ */
+import type { Logger } from "pino";
+import type { Endpoint } from "../endpoint.ts";
+import { redactSecrets } from "../redaction.ts";
+import { Wakeup } from "../wakeup.ts";
+import type { Chain, Header } from "./chain.ts";
+import { subscribeToHeads } from "./head-subscription.ts";
+
+/** The delay between polls grows to this part of the head's age, which is all that it adds to a block time. */
+const IDLE_DELAY_RATIO = 0.05;
+/** The limit of that growth, and the delay after a failed poll. */
+const MAX_IDLE_DELAY_MS = 500;
+const SUBSCRIPTION_CHECK_INTERVAL_MS = 1000;
+/** A subscription that trails the chain node's replies for this long is replaced. */
+const MAX_SUBSCRIPTION_LAG_MS = 10_000;
+const MIN_RECONNECT_DELAY_MS = 1000;
+const MAX_RECONNECT_DELAY_MS = 60_000;
+
+interface Subscription {
+  readonly end: (cause: string) => void;
+  /** The last height that it has sent, or else the first that a poll has read since its start. */
+  height: number | undefined;
+  /** When it last had the chain node's height. */
+  currentTimeMs: number;
+}
+
+export class HeadFollower {
+  readonly #chain: Chain;
+  readonly #pollIntervalMs: number;
+  readonly #logger: Logger;
+  readonly #wakeup = new Wakeup();
+  #subscription: Subscription | undefined;
+  #reconnectDelayMs = MIN_RECONNECT_DELAY_MS;
+  #head: Header | undefined;
+  #headTimeMs = performance.now();
+  #hasPollFoundHead = true;
+
+  constructor(chain: Chain, pollIntervalMs: number, logger: Logger) {
+    this.#chain = chain;
+    this.#pollIntervalMs = pollIntervalMs;
+    this.#logger = logger;
+  }
+
+  /** Calls `onHead`, which must not throw, with the newest head whenever the last call has ended. */
+  async followHeads(endpoint: Endpoint, onHead: (head: Header) => Promise<void>): Promise<never> {
+    this.#subscribeToHeads(endpoint);
+    for (let delivered: Header | undefined; ;) {
+      const delayMs = this.#checkSubscription()
+        ? SUBSCRIPTION_CHECK_INTERVAL_MS
+        : await this.#pollHead().catch(() => MAX_IDLE_DELAY_MS);
+      if (this.#head && this.#head !== delivered) {
+        delivered = this.#head;
+        await onHead(delivered);
+      }
+      await this.#wakeup.waitForWakeup(delayMs);
+    }
+  }
+
+  hasSubscription(): boolean {
+    return this.#subscription !== undefined;
+  }
+
+  /** Returns whether the subscription has sent every height that the chain node has reported. */
+  #checkSubscription(): boolean {
+    const [subscription, nowMs] = [this.#subscription, performance.now()];
+    if (subscription?.height === undefined) return false;
+    const isCurrent = subscription.height >= this.#chain.getLatestHeight();
+    if (isCurrent) subscription.currentTimeMs = nowMs;
+    else if (nowMs - subscription.currentTimeMs > MAX_SUBSCRIPTION_LAG_MS)
+      subscription.end(`it has trailed the chain node for ${MAX_SUBSCRIPTION_LAG_MS} ms`);
+    return isCurrent;
+  }
+
+  /** Returns the delay before the next poll. */
+  async #pollHead(): Promise<number> {
+    // A block lists all its transactions, so one that is probably unchanged is not read again.
+    const height = this.#hasPollFoundHead
+      ? undefined
+      : await this.#chain.fetchLatestHeight().catch(() => undefined);
+    const isUnchanged = this.#head !== undefined && height === this.#head.height;
+    this.#hasPollFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0));
+    if (this.#subscription) this.#subscription.height ??= this.#head?.height;
+    const idleDelayMs = (performance.now() - this.#headTimeMs) * IDLE_DELAY_RATIO;
+    return Math.max(this.#pollIntervalMs, Math.min(idleDelayMs, MAX_IDLE_DELAY_MS));
+  }
+
+  /** Returns whether `head` is new. */
+  #recordHead(head: Header): boolean {
+    if (head.block_hash === this.#head?.block_hash) return false;
+    [this.#head, this.#headTimeMs] = [head, performance.now()];
+    return true;
+  }
+
+  #subscribeToHeads(endpoint: Endpoint): void {
+    const end = subscribeToHeads(endpoint, {
+      onSubscribe: () => {
+        this.#subscription = { end, height: undefined, currentTimeMs: performance.now() };
+        this.#logger.info("subscribed to newHeads");
+      },
+      onHead: (head) => {
+        if (this.#subscription) this.#subscription.height = head.height;
+        this.#reconnectDelayMs = MIN_RECONNECT_DELAY_MS;
+        this.#chain.recordLatest(head);
+        this.#recordHead(head);
+        this.#wakeup.wakeLoop();
+      },
+      onEnd: (cause) => {
+        if (this.#subscription || this.#reconnectDelayMs === MIN_RECONNECT_DELAY_MS)
+          this.#logger.info({ cause: redactSecrets(cause) }, "polling, for lack of newHeads");
+        this.#subscription = undefined;
+        this.#wakeup.wakeLoop();
+        setTimeout(() => this.#subscribeToHeads(endpoint), this.#reconnectDelayMs);
+        this.#reconnectDelayMs = Math.min(2 * this.#reconnectDelayMs, MAX_RECONNECT_DELAY_MS);
+      },
+    });
+  }
+}
