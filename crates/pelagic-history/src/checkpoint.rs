@@ -1,22 +1,21 @@
 //! The checkpoint file: big-endian `(first, last)` height pairs, then their CRC-32.
 
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-
-use pelagic_files::replace_file;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::directory::{open_for_owner, read_file};
-use crate::error::IoContext;
+use crate::directory::Directory;
 
 const FILE_NAME: &str = "ranges-v1.bin";
 
 /// Returns the checkpointed ranges. An absent or corrupt checkpoint has none.
-pub(crate) fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>, HistoryError> {
-    let path = directory.join(FILE_NAME);
-    let Some(contents) = read_file(&path)? else { return Ok(RangeInclusiveSet::new()) };
-    Ok(decode_ranges(&contents).unwrap_or_else(|| {
+pub(crate) fn read_checkpoint(directory: &Directory) -> Result<RangeInclusiveSet<u64>, HistoryError> {
+    let contents = match directory.read_file(FILE_NAME) {
+        Ok(None) => return Ok(RangeInclusiveSet::new()),
+        Err(error) if error.is_unreadable() => None,
+        result => result?,
+    };
+    Ok(contents.as_deref().and_then(decode_ranges).unwrap_or_else(|| {
+        let path = directory.path.join(FILE_NAME);
         tracing::warn!(path = %path.display(), "checkpoint is corrupt; scanning every record");
         RangeInclusiveSet::new()
     }))
@@ -24,22 +23,21 @@ pub(crate) fn read_checkpoint(directory: &Path) -> Result<RangeInclusiveSet<u64>
 
 /// Replaces the checkpoint. Every height in `ranges` must be durable.
 pub(crate) fn write_checkpoint(
-    directory: &Path,
+    directory: &Directory,
     ranges: &RangeInclusiveSet<u64>,
 ) -> Result<(), HistoryError> {
-    Ok(replace_file(&directory.join(FILE_NAME), &encode_ranges(ranges))?)
+    Ok(directory.replace_file(FILE_NAME, &encode_ranges(ranges))?)
 }
 
 /// Like [`write_checkpoint`], in place, so that the file keeps its owner. A torn one only lengthens the next scan.
 pub(crate) fn overwrite_checkpoint(
-    directory: &Path,
+    directory: &Directory,
     ranges: &RangeInclusiveSet<u64>,
 ) -> Result<(), HistoryError> {
-    let (path, contents) = (directory.join(FILE_NAME), encode_ranges(ranges));
-    let file = open_for_owner(&path)?;
-    let result =
-        file.set_len(0).and_then(|()| file.write_all_at(&contents, 0)).and_then(|()| file.sync_data());
-    result.add_context("write", &path)
+    let file = directory.open_for_owner(FILE_NAME)?;
+    file.set_size(0)?;
+    file.write_all_at(&encode_ranges(ranges), 0)?;
+    Ok(file.sync_data()?)
 }
 
 fn encode_ranges(ranges: &RangeInclusiveSet<u64>) -> Vec<u8> {

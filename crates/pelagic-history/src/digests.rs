@@ -3,18 +3,15 @@
 //! A CRC-32 misses some changes, and verifying signatures at every read would be too slow. The file is only a cache:
 //! if a digest is missing or differs, the signatures decide. So it needs no `fsync`, except for a [`REJECTED`] entry.
 
-use std::fs::File;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
 
 use pelagic_certificate::{Certificate, TrustAnchor, verify_final_certificates};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::sha256::compute_sha256;
-use pelagic_files::{monitor_access, read_readable_blocks, write_over_unreadable_blocks};
+use pelagic_files::DiskFile;
 
 use crate::HistoryError;
-use crate::directory::{Access, open_file, open_for_owner};
-use crate::error::IoContext;
+use crate::directory::{Access, Directory};
 
 type Digest = [u8; 8];
 
@@ -23,21 +20,21 @@ const FILE_NAME: &str = "digests-v1.bin";
 const REJECTED: Digest = [0xff; 8];
 
 pub(crate) struct DigestFile {
-    file: File,
-    path: PathBuf,
+    file: DiskFile,
     anchor: TrustAnchor,
 }
 
 impl DigestFile {
-    pub(crate) fn open(directory: &Path, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
-        let path = directory.join(FILE_NAME);
-        Ok(Self { file: open_file(&path, Access::ReadWrite)?, path, anchor: anchor.clone() })
+    pub(crate) fn open(directory: &Directory) -> Result<Self, HistoryError> {
+        Ok(Self {
+            file: directory.open_file(FILE_NAME, Access::ReadWrite)?,
+            anchor: directory.anchor.clone(),
+        })
     }
 
     /// Like [`Self::open`], for a tool that may run as root.
-    pub(crate) fn open_for_owner(directory: &Path, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
-        let path = directory.join(FILE_NAME);
-        Ok(Self { file: open_for_owner(&path)?, path, anchor: anchor.clone() })
+    pub(crate) fn open_for_owner(directory: &Directory) -> Result<Self, HistoryError> {
+        Ok(Self { file: directory.open_for_owner(FILE_NAME)?, anchor: directory.anchor.clone() })
     }
 
     /// Records that `certificates`, at consecutive heights from `first_height`, are valid.
@@ -83,7 +80,7 @@ impl DigestFile {
     }
 
     pub(crate) fn sync_data(&self) -> Result<(), HistoryError> {
-        monitor_access(|| self.file.sync_data()).add_context("fsync", &self.path)
+        Ok(self.file.sync_data()?)
     }
 
     fn verify_certificates<'a>(&self, certificates: impl IntoIterator<Item = &'a [u8]>) -> bool {
@@ -99,15 +96,13 @@ impl DigestFile {
 
     fn read_entries(&self, first_height: u64, entry_count: usize) -> Result<Vec<Digest>, HistoryError> {
         let mut entries = vec![Digest::default(); entry_count];
-        read_readable_blocks(&self.file, entries.as_flattened_mut(), self.compute_offset(first_height))
-            .add_context("read", &self.path)?;
+        self.file.read_readable_blocks(entries.as_flattened_mut(), self.compute_offset(first_height))?;
         Ok(entries)
     }
 
     fn write_entries(&self, first_height: u64, entries: &[Digest]) -> Result<(), HistoryError> {
-        write_over_unreadable_blocks(&self.file, entries.as_flattened(), self.compute_offset(first_height))
-            .map(drop)
-            .add_context("write", &self.path)
+        self.file.write_over_unreadable_blocks(entries.as_flattened(), self.compute_offset(first_height))?;
+        Ok(())
     }
 
     /// `height` has a record, whose offset is larger.

@@ -1,18 +1,11 @@
 //! Locks the history directory, and binds it to one trust anchor.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{
-    DirectoryLock, assign_directory_owner, is_unreadable, replace_file, sync_parent_directory,
-};
-use rustix::fs::OFlags;
+use pelagic_files::{Creation, DirectoryLock, Disk, DiskFile, FileError, OpenOptions, allow_missing};
 
 use crate::HistoryError;
-use crate::error::IoContext;
 use crate::records::RecordFile;
 
 const ANCHOR_FILE_NAME: &str = "anchor.json";
@@ -24,76 +17,90 @@ pub(crate) enum Access {
     ReadWrite,
 }
 
-/// Returns a handle to `directory` that holds its exclusive lock until dropped.
-pub(crate) fn lock_directory(directory: &Path) -> Result<DirectoryLock, HistoryError> {
-    DirectoryLock::try_acquire(directory)?
-        .ok_or_else(|| HistoryError::Locked { directory: directory.to_owned() })
+/// The location of a history, and the chain to which its files belong.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    pub(crate) disk: Disk,
+    pub(crate) path: PathBuf,
+    pub(crate) anchor: TrustAnchor,
 }
 
-/// Checks `anchor` against the one recorded, and records it if that is missing or corrupt.
-pub(crate) fn bind_anchor(
-    directory: &Path,
-    anchor: &TrustAnchor,
-    records: Option<&RecordFile>,
-    access: Access,
-) -> Result<(), HistoryError> {
-    let (path, expected) = (directory.join(ANCHOR_FILE_NAME), anchor.to_json());
-    let stored = match fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        Err(error) if !is_unreadable(&error) => return Err(error).add_context("read", &path),
-        Ok(contents) if contents == expected.as_bytes() => return Ok(()),
-        result => Some(result),
-    };
-    if let Some(stored) = stored {
-        // The checksum of a record covers its anchor.
-        let is_corrupt = match records {
-            Some(records) => records.has_valid_tail()?,
-            None => !stored.as_ref().is_ok_and(|contents| TrustAnchor::parse(contents).is_ok()),
+impl Directory {
+    pub(crate) fn new(disk: &Disk, path: &Path, anchor: &TrustAnchor) -> Self {
+        Self { disk: disk.clone(), path: path.to_owned(), anchor: anchor.clone() }
+    }
+
+    /// Returns a handle that holds the exclusive lock until it is dropped.
+    pub(crate) fn acquire_lock(&self) -> Result<DirectoryLock, HistoryError> {
+        DirectoryLock::try_acquire(&self.disk, &self.path)?
+            .ok_or_else(|| HistoryError::Locked { directory: self.path.clone() })
+    }
+
+    /// Checks the anchor against the one recorded, and records it if that is missing or corrupt.
+    pub(crate) fn bind_anchor(
+        &self,
+        records: Option<&RecordFile>,
+        access: Access,
+    ) -> Result<(), HistoryError> {
+        let (path, expected) = (self.path.join(ANCHOR_FILE_NAME), self.anchor.to_json());
+        let stored = match self.read_file(ANCHOR_FILE_NAME).transpose() {
+            Some(Err(error)) if !error.is_unreadable() => return Err(error.into()),
+            Some(Ok(contents)) if contents == expected.as_bytes() => return Ok(()),
+            result => result,
         };
-        if !is_corrupt {
-            stored.add_context("read", &path)?;
-            return Err(HistoryError::AnchorMismatch { path });
+        if let Some(stored) = stored {
+            // The checksum of a record covers its anchor.
+            let is_corrupt = match records {
+                Some(records) => records.has_valid_tail()?,
+                None => !stored.as_ref().is_ok_and(|contents| TrustAnchor::parse(contents).is_ok()),
+            };
+            if !is_corrupt {
+                stored?;
+                return Err(HistoryError::AnchorMismatch { path });
+            }
+            tracing::warn!(path = %path.display(), "the history's copy of the trust anchor is corrupt");
         }
-        tracing::warn!(path = %path.display(), "the history's copy of the trust anchor is corrupt");
+        if access == Access::ReadWrite {
+            self.disk.replace_file(&path, expected.as_bytes())?;
+        }
+        Ok(())
     }
-    if access == Access::ReadWrite {
-        replace_file(&path, expected.as_bytes())?;
-    }
-    Ok(())
-}
 
-/// Returns the contents of `path`, unless it is missing. Those of an unreadable file are empty.
-pub(crate) fn read_file(path: &Path) -> Result<Option<Vec<u8>>, HistoryError> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) if is_unreadable(&error) => Ok(Some(Vec::new())),
-        result => result.map(Some).add_context("read", path),
+    /// Returns the contents of the file `name`, unless it is missing.
+    pub(crate) fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+        allow_missing(self.disk.read_file(&self.path.join(name), u64::MAX))
     }
-}
 
-/// Opens `path` with `access`. A writer creates it if it is missing.
-pub(crate) fn open_file(path: &Path, access: Access) -> Result<File, HistoryError> {
-    let is_writable = access == Access::ReadWrite;
-    File::options()
-        .read(true)
-        .write(is_writable)
-        .create(is_writable)
-        .truncate(false)
-        .open(path)
-        .add_context("open", path)
-}
-
-/// Opens or durably creates `path` for a tool that may run as root. It follows no symbolic link, and gives a new file to
-/// the owner of the directory, whose server could not open it otherwise.
-pub(crate) fn open_for_owner(path: &Path) -> Result<File, HistoryError> {
-    let mut options = File::options();
-    options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
-    match options.open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        result => return result.add_context("open", path),
+    /// Durably replaces the file `name`.
+    pub(crate) fn replace_file(&self, name: &str, contents: &[u8]) -> Result<(), FileError> {
+        self.disk.replace_file(&self.path.join(name), contents)
     }
-    let file = options.create_new(true).open(path).add_context("create", path)?;
-    assign_directory_owner(&file, path).inspect_err(|_| drop(fs::remove_file(path)))?;
-    sync_parent_directory(path)?;
-    Ok(file)
+
+    /// Opens the file `name` with `access`. A writer creates it if it is missing.
+    pub(crate) fn open_file(&self, name: &str, access: Access) -> Result<DiskFile, FileError> {
+        let options = match access {
+            Access::ReadOnly => OpenOptions::READ,
+            Access::ReadWrite => OpenOptions { creation: Creation::IfMissing, ..OpenOptions::READ_WRITE },
+        };
+        self.disk.open_file(&self.path.join(name), options)
+    }
+
+    /// Opens or durably creates the file `name` for a tool that may run as root. It follows no symbolic link, and gives a new
+    /// file to the owner of the directory, whose server could not open it otherwise.
+    pub(crate) fn open_for_owner(&self, name: &str) -> Result<DiskFile, FileError> {
+        let (path, options) =
+            (self.path.join(name), OpenOptions { follows_link: false, ..OpenOptions::READ_WRITE });
+        if let Some(file) = allow_missing(self.disk.open_file(&path, options))? {
+            return Ok(file);
+        }
+        let file = self.disk.open_file(&path, OpenOptions { creation: Creation::Exclusive, ..options })?;
+        file.assign_directory_owner().inspect_err(|_| drop(self.disk.delete_file(&path)))?;
+        self.sync_entries()?;
+        Ok(file)
+    }
+
+    /// Makes the creation of each file durable.
+    pub(crate) fn sync_entries(&self) -> Result<(), FileError> {
+        self.disk.sync_directory(&self.path)
+    }
 }

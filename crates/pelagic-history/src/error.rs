@@ -1,16 +1,13 @@
 //! Storage errors.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 /// Why a history operation failed.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents its fields")]
 pub enum HistoryError {
-    /// A system call failed.
-    #[error("cannot {operation} {path}: {cause}")]
-    Io { operation: &'static str, path: PathBuf, cause: io::Error },
-    /// The checkpoint or the trust anchor cannot be replaced.
+    /// A system call failed, or an open file has lost its name.
     #[error(transparent)]
     File(#[from] pelagic_files::FileError),
     /// Several files that may hold the only copies of records are unreadable.
@@ -40,15 +37,4 @@ pub enum HistoryError {
     /// An earlier `fsync` failed, so unsynced records may be lost.
     #[error("an earlier fsync in {directory} failed ({cause}); the history must be reopened")]
     SyncFailed { directory: PathBuf, cause: String },
-}
-
-/// Adds the operation and the path to an I/O error.
-pub(crate) trait IoContext<T> {
-    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, HistoryError>;
-}
-
-impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
-    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, HistoryError> {
-        self.map_err(|cause| HistoryError::Io { operation, path: path.to_owned(), cause: cause.into() })
-    }
 }

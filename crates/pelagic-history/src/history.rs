@@ -3,19 +3,18 @@
 mod damage;
 
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::OnceLock;
 
 use parking_lot::{Mutex, RwLock};
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
-use pelagic_files::{DirectoryLock, create_directory, monitor_access};
+use pelagic_files::{DirectoryLock, Disk, monitor_access};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
 use crate::checkpoint::write_checkpoint;
 use crate::digests::DigestFile;
-use crate::directory::{Access, lock_directory};
-use crate::error::IoContext;
+use crate::directory::{Access, Directory};
 use crate::records::{Caller, Certificates, RecordFile, list_record_files};
 use crate::recovery::Recovery;
 use crate::snapshot::{CompletionWriter, Snapshot, SnapshotWriter};
@@ -26,8 +25,7 @@ const CHECKPOINT_INTERVAL: u64 = 8192;
 
 /// A chain's final certificates. Only a reader that finds a corrupt record waits for a write or an `fsync`.
 pub struct History {
-    directory: PathBuf,
-    anchor: TrustAnchor,
+    directory: Directory,
     /// Created by the first insertion, which reveals the certificate size.
     records: OnceLock<RecordFile>,
     /// Absent if the history is read-only.
@@ -79,24 +77,34 @@ impl Index {
 impl History {
     /// Opens or creates the history in `directory`, and locks it against other processes.
     pub fn open(directory: impl AsRef<Path>, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
-        create_directory(directory.as_ref())?;
-        Self::open_with_access(directory.as_ref(), anchor, Access::ReadWrite)
+        Self::open_on(&Disk::REAL, directory.as_ref(), anchor)
+    }
+
+    /// Like [`Self::open`], on `disk`.
+    pub fn open_on(disk: &Disk, directory: &Path, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
+        disk.create_directory(directory)?;
+        Self::open_with_access(Directory::new(disk, directory, anchor), Access::ReadWrite)
     }
 
     /// Like [`Self::open`], but changes and repairs no file. Reads verify only checksums, so the caller must verify the
     /// signatures. Insertions fail.
     pub fn open_read_only(directory: impl AsRef<Path>, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
-        Self::open_with_access(directory.as_ref(), anchor, Access::ReadOnly)
+        Self::open_read_only_on(&Disk::REAL, directory.as_ref(), anchor)
     }
 
-    fn open_with_access(
+    /// Like [`Self::open_read_only`], on `disk`.
+    pub fn open_read_only_on(
+        disk: &Disk,
         directory: &Path,
         anchor: &TrustAnchor,
-        access: Access,
     ) -> Result<Self, HistoryError> {
-        let directory_lock = lock_directory(directory)?;
+        Self::open_with_access(Directory::new(disk, directory, anchor), Access::ReadOnly)
+    }
+
+    fn open_with_access(directory: Directory, access: Access) -> Result<Self, HistoryError> {
+        let directory_lock = directory.acquire_lock()?;
         let Recovery { records, digests, snapshot, scanned, .. } =
-            Recovery::recover_files(directory, anchor, access)?;
+            Recovery::recover_files(&directory, access)?;
         let mut index = Index {
             window: CopyWindow::from_stored(&snapshot.durable),
             stored: snapshot.durable,
@@ -107,8 +115,7 @@ impl History {
         // They count as unsynced, so that the next sync can checkpoint them.
         scanned.into_iter().for_each(|range| index.add_range(range));
         Ok(Self {
-            directory: directory.to_owned(),
-            anchor: anchor.clone(),
+            directory,
             records: records.map(OnceLock::from).unwrap_or_default(),
             digests,
             index: RwLock::new(index),
@@ -122,19 +129,23 @@ impl History {
     }
 
     /// Returns whether `directory` has a record file, of any chain.
-    pub fn has_records(directory: &Path) -> Result<bool, HistoryError> {
-        Ok(!list_record_files(directory)?.is_empty())
+    pub fn has_records(disk: &Disk, directory: &Path) -> Result<bool, HistoryError> {
+        Ok(!list_record_files(disk, directory)?.is_empty())
     }
 
     /// Returns whether the checksum of one of the last records in `directory` shows that it was stored under `anchor`.
-    pub fn confirms_anchor(directory: &Path, anchor: &TrustAnchor) -> Result<bool, HistoryError> {
-        RecordFile::find(directory, anchor, Access::ReadOnly)?
+    pub fn confirms_anchor(
+        disk: &Disk,
+        directory: &Path,
+        anchor: &TrustAnchor,
+    ) -> Result<bool, HistoryError> {
+        RecordFile::find(&Directory::new(disk, directory, anchor), Access::ReadOnly)?
             .map_or(Ok(false), |records| records.has_valid_tail())
     }
 
     /// Returns the trust anchor of the stored chain.
     pub fn get_anchor(&self) -> &TrustAnchor {
-        &self.anchor
+        &self.directory.anchor
     }
 
     /// Writes each certificate whose height is missing, in any order, without an `fsync`.
@@ -310,7 +321,7 @@ impl History {
 
     /// Returns the maximal ranges of missing heights up to `last_height`, in ascending order.
     pub fn get_gaps(&self, last_height: u64) -> Vec<RangeInclusive<u64>> {
-        let heights = self.anchor.get_first_height()..=last_height;
+        let heights = self.directory.anchor.get_first_height()..=last_height;
         if heights.is_empty() { Vec::new() } else { self.index.read().stored.gaps(&heights).collect() }
     }
 
@@ -343,7 +354,7 @@ impl History {
     /// Returns the H4 error if an `fsync` has failed, on any thread.
     pub fn check_sync_state(&self) -> Result<(), HistoryError> {
         if let Some(cause) = self.index.read().sync_failure.clone() {
-            return Err(HistoryError::SyncFailed { directory: self.directory.clone(), cause });
+            return Err(HistoryError::SyncFailed { directory: self.directory.path.clone(), cause });
         }
         Ok(())
     }
@@ -353,8 +364,7 @@ impl History {
         if let Some(records) = self.records.get() {
             return Ok(records);
         }
-        let records =
-            RecordFile::open(&self.directory, &self.anchor, certificate.encode().len(), Access::ReadWrite)?;
+        let records = RecordFile::open(&self.directory, certificate.encode().len(), Access::ReadWrite)?;
         Ok(self.records.get_or_init(|| records))
     }
 
@@ -363,7 +373,7 @@ impl History {
     }
 
     fn get_digests(&self) -> Result<&DigestFile, HistoryError> {
-        self.digests.as_ref().ok_or_else(|| HistoryError::ReadOnly { directory: self.directory.clone() })
+        self.digests.as_ref().ok_or_else(|| HistoryError::ReadOnly { directory: self.directory.path.clone() })
     }
 
     fn sync_files(
@@ -380,19 +390,16 @@ impl History {
         // Taken before the `fsync`, which does not cover one that is written meanwhile.
         snapshot.copies = records.get_deferred_records();
         snapshot.copies.extend(records.read_boundaries(&completion.durable, window)?);
-        std::thread::scope(|scope| {
-            let snapshot_sync = std::thread::Builder::new()
-                .spawn_scoped(scope, || {
-                    snapshot_writer.write_snapshot(&self.directory, &self.anchor, &snapshot)
-                })
-                .add_context("start a thread to sync", &self.directory)?;
-            records.sync_data(caller).and(snapshot_sync.join().expect("the write does not panic"))
-        })?;
+        let file = records.get_sync_handle(caller).clone();
+        self.directory.disk.start_worker("history-sync", file.get_path())?.run_concurrently(
+            move || file.sync_data(),
+            || snapshot_writer.write_snapshot(&self.directory, &snapshot),
+        )?;
         records.check_link()?;
         if has_discards {
             digests.sync_data()?;
         }
-        self.completion_writer.lock().write_completion(&self.directory, &self.anchor, completion)
+        self.completion_writer.lock().write_completion(&self.directory, completion)
     }
 }
 

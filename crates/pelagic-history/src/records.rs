@@ -6,24 +6,17 @@
 mod copies;
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use parking_lot::Mutex;
-use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, TrustAnchor, VERSION, compute_final_size};
-use pelagic_files::{
-    BLOCK_SIZE, check_link, evict_cached_blocks, monitor_access, read_block_margins, read_readable_blocks,
-};
+use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, VERSION, compute_final_size};
+use pelagic_files::{BLOCK_SIZE, Disk, DiskFile};
 use rangemap::RangeInclusiveSet;
-use rustix::fs::SeekFrom;
-use rustix::io::Errno;
 
 use self::copies::Copies;
 use crate::HistoryError;
-use crate::directory::{Access, open_file};
-use crate::error::IoContext;
+use crate::directory::{Access, Directory};
 use crate::window::CopyWindow;
 
 const CHECKSUM_SIZE: usize = 4;
@@ -47,11 +40,10 @@ pub(crate) enum Caller {
 }
 
 pub(crate) struct RecordFile {
-    file: File,
+    file: DiskFile,
     /// One handle per [`Caller`]. The kernel reports a failed write-back once to each handle, so of two concurrent
     /// syncs on the same handle, one could succeed wrongly.
-    sync_handles: [File; 2],
-    path: PathBuf,
+    sync_handles: [DiskFile; 2],
     first_height: u64,
     certificate_size: usize,
     anchor_checksum: u32,
@@ -60,19 +52,17 @@ pub(crate) struct RecordFile {
 
 impl RecordFile {
     /// Opens the record file of `directory`, if it has one.
-    pub(crate) fn find(
-        directory: &Path,
-        anchor: &TrustAnchor,
-        access: Access,
-    ) -> Result<Option<Self>, HistoryError> {
+    pub(crate) fn find(directory: &Directory, access: Access) -> Result<Option<Self>, HistoryError> {
         let mut records = None;
-        for (path, suffix) in list_record_files(directory)? {
-            let size = suffix.strip_prefix("v1-").and_then(|rest| rest.strip_suffix(".bin")?.parse().ok());
+        for name in list_record_files(&directory.disk, &directory.path)? {
+            let size = name
+                .strip_prefix("certificates-v1-")
+                .and_then(|rest| rest.strip_suffix(".bin")?.parse().ok());
             match size {
                 Some(size) if CERTIFICATE_SIZES.contains(&size) && records.is_none() => {
-                    records = Some(Self::open(directory, anchor, size, access)?);
+                    records = Some(Self::open(directory, size, access)?);
                 }
-                _ => return Err(HistoryError::UnsupportedFormat { path }),
+                _ => return Err(HistoryError::UnsupportedFormat { path: directory.path.join(name) }),
             }
         }
         Ok(records)
@@ -80,20 +70,18 @@ impl RecordFile {
 
     /// Opens or creates the file for certificates of `certificate_size` bytes.
     pub(crate) fn open(
-        directory: &Path,
-        anchor: &TrustAnchor,
+        directory: &Directory,
         certificate_size: usize,
         access: Access,
     ) -> Result<Self, HistoryError> {
-        let path = directory.join(format!("certificates-v1-{certificate_size}.bin"));
-        let open_file = || open_file(&path, access);
+        let name = format!("certificates-v1-{certificate_size}.bin");
+        let open_file = || directory.open_file(&name, access);
         Ok(Self {
             file: open_file()?,
             sync_handles: [open_file()?, open_file()?],
-            path,
-            first_height: anchor.get_first_height(),
+            first_height: directory.anchor.get_first_height(),
             certificate_size,
-            anchor_checksum: crc32fast::hash(anchor.to_json().as_bytes()),
+            anchor_checksum: crc32fast::hash(directory.anchor.to_json().as_bytes()),
             copies: Mutex::default(),
         })
     }
@@ -116,13 +104,12 @@ impl RecordFile {
             buffer.extend(self.encode_record(*height, certificate)?);
         }
         self.copies.lock().certificates.extend(certificates);
-        let (_, is_readable) =
-            read_block_margins(&self.file, offset, buffer.len()).add_context("read", &self.path)?;
+        let (_, is_readable) = self.file.read_block_margins(offset, buffer.len())?;
         if is_readable {
-            monitor_access(|| self.file.write_all_at(&buffer, offset)).add_context("write", &self.path)?;
+            self.file.write_all_at(&buffer, offset)?;
             return Ok(true);
         }
-        tracing::warn!(?heights, path = %self.path.display(), "a block of the history is unreadable");
+        tracing::warn!(?heights, path = %self.file.get_path().display(), "a block of the history is unreadable");
         self.copies.lock().deferred.insert(heights.clone());
         self.write_blocks(heights)
     }
@@ -135,8 +122,7 @@ impl RecordFile {
     ) -> Result<(), HistoryError> {
         let offset = self.compute_offset(*heights.start())?;
         let mut buffer = vec![0; (heights.end() - heights.start() + 1) as usize * self.get_record_size()];
-        let is_readable =
-            read_readable_blocks(&self.file, &mut buffer, offset).add_context("read", &self.path)?;
+        let is_readable = self.file.read_readable_blocks(&mut buffer, offset)?;
         for (record, height) in buffer.chunks_exact(self.get_record_size()).zip(heights) {
             let (certificate, checksum) = record.split_at(self.certificate_size);
             let is_valid = certificate[0] == VERSION
@@ -230,12 +216,12 @@ impl RecordFile {
     /// Makes the next read of `heights` reach the disk, unless they are unsynced.
     pub(crate) fn evict_cached_records(&self, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
         let (first, last) = self.extend_to_blocks(heights).into_inner();
-        evict_cached_blocks(&self.file, self.compute_offset(first)?..self.compute_offset(last + 1)?);
+        self.file.evict_cached_blocks(self.compute_offset(first)?..self.compute_offset(last + 1)?);
         Ok(())
     }
 
     pub(crate) fn check_link(&self) -> Result<(), HistoryError> {
-        Ok(check_link(&self.file, &self.path)?)
+        Ok(self.file.check_link()?)
     }
 
     pub(crate) fn get_certificate_size(&self) -> usize {
@@ -270,23 +256,20 @@ impl RecordFile {
         &self,
         heights: RangeInclusive<u64>,
     ) -> Result<Option<u64>, HistoryError> {
-        let height =
-            match rustix::fs::seek(&self.file, SeekFrom::Data(self.compute_offset(*heights.start())?)) {
-                Err(Errno::NXIO) => return Ok(None),
-                result => self.compute_height(result.add_context("seek in", &self.path)?),
-            };
-        Ok(heights.contains(&height).then_some(height))
+        let offset = self.file.find_data(self.compute_offset(*heights.start())?)?;
+        Ok(offset.map(|offset| self.compute_height(offset)).filter(|height| heights.contains(height)))
     }
 
     /// Returns the heights whose records lie wholly inside the file, if there are any.
     pub(crate) fn get_extent(&self) -> Result<Option<RangeInclusive<u64>>, HistoryError> {
-        let file_size = self.file.metadata().add_context("stat", &self.path)?.len();
+        let file_size = self.file.read_size()?;
         let last_offset = file_size.checked_sub(self.get_record_size() as u64);
         Ok(last_offset.map(|offset| self.first_height..=self.compute_height(offset)))
     }
 
-    pub(crate) fn sync_data(&self, caller: Caller) -> Result<(), HistoryError> {
-        monitor_access(|| self.sync_handles[caller as usize].sync_data()).add_context("fsync", &self.path)
+    /// Returns the handle by which `caller` syncs the records.
+    pub(crate) fn get_sync_handle(&self, caller: Caller) -> &DiskFile {
+        &self.sync_handles[caller as usize]
     }
 
     fn encode_record(&self, height: u64, certificate: &[u8]) -> Result<Vec<u8>, HistoryError> {
@@ -320,14 +303,9 @@ impl RecordFile {
     }
 }
 
-/// Returns the path of each record file of any version, with the part of its name after `certificates-`.
-pub(crate) fn list_record_files(directory: &Path) -> Result<Vec<(PathBuf, String)>, HistoryError> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(directory).add_context("list", directory)? {
-        let entry = entry.add_context("list", directory)?;
-        let name = entry.file_name();
-        let suffix = name.to_str().and_then(|name| name.strip_prefix("certificates-"));
-        files.extend(suffix.map(|suffix| (entry.path(), suffix.to_owned())));
-    }
-    Ok(files)
+/// Returns the name of each record file of any version.
+pub(crate) fn list_record_files(disk: &Disk, directory: &Path) -> Result<Vec<String>, HistoryError> {
+    let mut names = disk.list_directory(directory)?;
+    names.retain(|name| name.starts_with("certificates-"));
+    Ok(names)
 }

@@ -1,15 +1,13 @@
 //! Finds the stored heights when a history is opened, and completes what a crash interrupted.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 
-use pelagic_certificate::TrustAnchor;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::digests::DigestFile;
-use crate::directory::{Access, bind_anchor};
+use crate::directory::{Access, Directory};
 use crate::records::{Caller, Certificates, RecordFile};
 use crate::snapshot::Snapshot;
 use crate::window::CopyWindow;
@@ -19,8 +17,7 @@ const BATCH_SIZE: usize = 16_384;
 
 /// The files of a locked history directory.
 pub(crate) struct Recovery<'a> {
-    directory: &'a Path,
-    anchor: &'a TrustAnchor,
+    directory: &'a Directory,
     pub(crate) records: Option<RecordFile>,
     /// Absent with [`Access::ReadOnly`].
     pub(crate) digests: Option<DigestFile>,
@@ -31,20 +28,15 @@ pub(crate) struct Recovery<'a> {
 }
 
 impl<'a> Recovery<'a> {
-    pub(crate) fn recover_files(
-        directory: &'a Path,
-        anchor: &'a TrustAnchor,
-        access: Access,
-    ) -> Result<Self, HistoryError> {
+    pub(crate) fn recover_files(directory: &'a Directory, access: Access) -> Result<Self, HistoryError> {
         let is_writable = access == Access::ReadWrite;
-        let records = RecordFile::find(directory, anchor, access)?;
-        let snapshot = Snapshot::read_from(directory, anchor)?;
-        bind_anchor(directory, anchor, records.as_ref(), access)?;
+        let records = RecordFile::find(directory, access)?;
+        let snapshot = Snapshot::read_from(directory)?;
+        directory.bind_anchor(records.as_ref(), access)?;
         let mut recovery = Self {
             directory,
-            anchor,
             records,
-            digests: is_writable.then(|| DigestFile::open(directory, anchor)).transpose()?,
+            digests: is_writable.then(|| DigestFile::open(directory)).transpose()?,
             snapshot,
             scanned: RangeInclusiveSet::new(),
         };
@@ -54,7 +46,7 @@ impl<'a> Recovery<'a> {
         if checkpoint.last().map(RangeInclusive::end)
             > recovery.get_extent()?.as_ref().map(RangeInclusive::end)
         {
-            tracing::warn!(directory = %directory.display(), "history has lost checkpointed heights");
+            tracing::warn!(directory = %directory.path.display(), "history has lost checkpointed heights");
             checkpoint.clear();
             if is_writable {
                 write_checkpoint(directory, &checkpoint)?;
@@ -82,8 +74,7 @@ impl<'a> Recovery<'a> {
     /// Writes the second copy of each invalid record back.
     fn restore_copies(&mut self) -> Result<(), HistoryError> {
         if let (None, Some(certificate)) = (&self.records, self.snapshot.copies.values().next()) {
-            self.records =
-                Some(RecordFile::open(self.directory, self.anchor, certificate.len(), Access::ReadWrite)?);
+            self.records = Some(RecordFile::open(self.directory, certificate.len(), Access::ReadWrite)?);
         }
         let Some(records) = &self.records else { return Ok(()) };
         let intact = records.read_certificates(list_ranges(&self.snapshot.copies))?;
@@ -143,7 +134,7 @@ impl<'a> Recovery<'a> {
                 records.prune_copies(&stored, &window);
             }
             // A killed process may have restored records without a sync. Their copies are dropped next.
-            records.sync_data(Caller::Writer)?;
+            records.get_sync_handle(Caller::Writer).sync_data()?;
             self.snapshot.copies = records.get_deferred_records();
             self.snapshot.copies.extend(records.read_boundaries(&stored, &window)?);
             records.prune_copies(&stored, &window);
@@ -151,7 +142,7 @@ impl<'a> Recovery<'a> {
         self.snapshot.sequence += 1;
         self.snapshot.acknowledged.extend(stored.iter().cloned());
         self.snapshot.durable = stored;
-        self.snapshot.write_atomically(self.directory, self.anchor)
+        self.snapshot.write_atomically(self.directory)
     }
 
     /// Durably writes `certificates`, after a copy of every record in their blocks (H5).
@@ -161,14 +152,14 @@ impl<'a> Recovery<'a> {
         snapshot.copies.extend(
             records.read_certificates(ranges.iter().map(|range| records.extend_to_blocks(range.clone())))?,
         );
-        snapshot.write_atomically(self.directory, self.anchor)?;
+        snapshot.write_atomically(self.directory)?;
         for range in ranges {
             records.write_records(
                 *range.start(),
                 certificates.range(range).map(|(_, certificate)| certificate),
             )?;
         }
-        records.sync_data(Caller::Writer)
+        Ok(records.get_sync_handle(Caller::Writer).sync_data()?)
     }
 }
 

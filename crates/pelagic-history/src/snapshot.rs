@@ -6,20 +6,15 @@
 //! Such a snapshot cannot list the heights of its own sync as durable. The last file does, once both are complete. It is
 //! never synced, so after a power loss those heights count as unsynced, and opening finds them by its scan.
 
-use std::fs::{self, File};
-use std::io::ErrorKind;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{BLOCK_SIZE, check_link, is_unreadable, monitor_access, replace_file, sync_directory};
+use pelagic_files::{BLOCK_SIZE, DiskFile, FileError, is_unreadable};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::directory::{Access, open_file};
-use crate::error::IoContext;
+use crate::directory::{Access, Directory};
 use crate::records::{Caller, Certificates};
 
 const FILE_COUNT: usize = 5;
@@ -45,18 +40,18 @@ impl Snapshot {
     ///
     /// They may be the only copies of deferred records, and opening replaces them. A bad sector affects one file, so it
     /// fails if several are unreadable.
-    pub(crate) fn read_from(directory: &Path, anchor: &TrustAnchor) -> Result<Self, HistoryError> {
+    pub(crate) fn read_from(directory: &Directory) -> Result<Self, HistoryError> {
         let (mut snapshots, mut has_unreadable_file) = (Vec::new(), false);
         for index in 0..FILE_COUNT {
-            let path = get_path(directory, index);
-            match fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                Err(error) if is_unreadable(&error) => {
+            match directory.read_file(&get_name(index)) {
+                Err(FileError::Io { path, cause, .. }) if is_unreadable(&cause) => {
                     if std::mem::replace(&mut has_unreadable_file, true) {
-                        return Err(HistoryError::UnreadableSnapshots { path, cause: error });
+                        return Err(HistoryError::UnreadableSnapshots { path, cause });
                     }
                 }
-                result => snapshots.extend(Self::decode(&result.add_context("read", &path)?, anchor)),
+                result => {
+                    snapshots.extend(result?.and_then(|contents| Self::decode(&contents, &directory.anchor)))
+                }
             }
         }
         // The sort is stable, so a completion follows the snapshot of its sync.
@@ -66,15 +61,11 @@ impl Snapshot {
     }
 
     /// Stores the snapshot durably, without relying on any other file, which a killed process may not have synced.
-    pub(crate) fn write_atomically(
-        &self,
-        directory: &Path,
-        anchor: &TrustAnchor,
-    ) -> Result<(), HistoryError> {
+    pub(crate) fn write_atomically(&self, directory: &Directory) -> Result<(), HistoryError> {
         // The replacement syncs these entries too.
         (1..FILE_COUNT)
-            .try_for_each(|index| open_file(&get_path(directory, index), Access::ReadWrite).map(drop))?;
-        Ok(replace_file(&get_path(directory, 0), &self.encode(anchor))?)
+            .try_for_each(|index| directory.open_file(&get_name(index), Access::ReadWrite).map(drop))?;
+        Ok(directory.replace_file(&get_name(0), &self.encode(&directory.anchor))?)
     }
 
     fn encode(&self, anchor: &TrustAnchor) -> Vec<u8> {
@@ -111,24 +102,24 @@ fn encode_ranges(ranges: &RangeInclusiveSet<u64>) -> Bounds {
 
 /// A file that stays open, so that a sync needs no free descriptor.
 struct SnapshotFile {
-    file: File,
+    file: DiskFile,
     /// What this process has last written to it.
     contents: Vec<u8>,
 }
 
 impl SnapshotFile {
-    fn open(path: &Path) -> Result<Self, HistoryError> {
-        Ok(Self { file: open_file(path, Access::ReadWrite)?, contents: Vec::new() })
+    fn open(directory: &Directory, index: usize) -> Result<Self, HistoryError> {
+        Ok(Self { file: directory.open_file(&get_name(index), Access::ReadWrite)?, contents: Vec::new() })
     }
 
     /// Writes only the blocks that change: each gap has about 4 KiB of copies, and a repair syncs once per gap.
-    fn overwrite_contents(&mut self, mut contents: Vec<u8>, path: &Path) -> Result<(), HistoryError> {
+    fn overwrite_contents(&mut self, mut contents: Vec<u8>) -> Result<(), HistoryError> {
         // Whole blocks replace unreadable ones.
         contents.resize(contents.len().next_multiple_of(BLOCK_SIZE), 0);
         let previous = std::mem::take(&mut self.contents);
         for (offset, block) in (0..).step_by(BLOCK_SIZE).zip(contents.chunks(BLOCK_SIZE)) {
             if previous.get(offset..offset + BLOCK_SIZE) != Some(block) {
-                monitor_access(|| self.file.write_all_at(block, offset as u64)).add_context("write", path)?;
+                self.file.write_all_at(block, offset as u64)?;
             }
         }
         self.contents = contents;
@@ -151,22 +142,21 @@ impl SnapshotWriter {
     /// Makes `snapshot` and the entries of `directory` durable.
     pub(crate) fn write_snapshot(
         &mut self,
-        directory: &Path,
-        anchor: &TrustAnchor,
+        directory: &Directory,
         snapshot: &Snapshot,
     ) -> Result<(), HistoryError> {
-        let path = get_path(directory, self.next_index);
         let file = match &mut self.files[self.next_index % 2] {
-            Some(file) if check_link(&file.file, &path).is_ok() => file,
+            Some(file) if file.file.check_link().is_ok() => file,
             file => {
-                self.is_directory_synced &= path.exists();
-                file.insert(SnapshotFile::open(&path)?)
+                self.is_directory_synced &=
+                    directory.disk.path_exists(&directory.path.join(get_name(self.next_index)))?;
+                file.insert(SnapshotFile::open(directory, self.next_index)?)
             }
         };
-        file.overwrite_contents(snapshot.encode(anchor), &path)?;
-        monitor_access(|| file.file.sync_data()).add_context("fsync", &path)?;
+        file.overwrite_contents(snapshot.encode(&directory.anchor))?;
+        file.file.sync_data()?;
         if !self.is_directory_synced {
-            sync_directory(directory)?;
+            directory.sync_entries()?;
         }
         (self.next_index, self.is_directory_synced) = (self.next_index ^ 1, true);
         Ok(())
@@ -184,25 +174,23 @@ impl CompletionWriter {
     /// Writes `snapshot` without a sync, unless a newer one has preceded it.
     pub(crate) fn write_completion(
         &mut self,
-        directory: &Path,
-        anchor: &TrustAnchor,
+        directory: &Directory,
         snapshot: &Snapshot,
     ) -> Result<(), HistoryError> {
         if snapshot.sequence < self.sequence {
             return Ok(());
         }
         self.sequence = snapshot.sequence;
-        let path = get_path(directory, COMPLETION_INDEX);
         let file = match &mut self.file {
-            Some(file) if check_link(&file.file, &path).is_ok() => file,
-            file => file.insert(SnapshotFile::open(&path)?),
+            Some(file) if file.file.check_link().is_ok() => file,
+            file => file.insert(SnapshotFile::open(directory, COMPLETION_INDEX)?),
         };
-        file.overwrite_contents(snapshot.encode(anchor), &path)
+        file.overwrite_contents(snapshot.encode(&directory.anchor))
     }
 }
 
-fn get_path(directory: &Path, index: usize) -> PathBuf {
-    directory.join(format!("synced-{index}.bin"))
+fn get_name(index: usize) -> String {
+    format!("synced-{index}.bin")
 }
 
 fn compute_checksum(anchor: &TrustAnchor, payload: &[u8]) -> [u8; 4] {

@@ -1,40 +1,38 @@
 //! A write or sync of the history that hangs is visible to the process's disk monitor.
+//!
+//! This is the only test of its process, because the monitor covers every thread.
 
-mod support;
-
-use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pelagic_files::get_access_duration;
 use pelagic_history::History;
+use pelagic_simulated_disk::{OperationKind, SimulatedDisk};
 use pelagic_test_support::{TestChain, wait_until};
 
-fn assert_monitored(trigger: &str) {
-    let Some((directory, trigger_path)) = support::run_in_child("hung_writes.c") else { return };
+#[test]
+fn hung_write_or_sync_is_monitored() {
     let chain = TestChain::new(1, 4);
-    let history = History::open(&directory, &chain.anchor).unwrap();
-    fs::write(&trigger_path, trigger).unwrap();
-    let writer = std::thread::spawn(move || {
+    for (kind, name) in [
+        (OperationKind::Write, "certificates-v1"),
+        (OperationKind::Write, "digests-v1"),
+        (OperationKind::Sync, "digests-v1"),
+    ] {
+        let (disk, was_reported) = (SimulatedDisk::new(0), Arc::new(AtomicBool::new(false)));
+        let history = History::open_on(&disk.get_disk(), Path::new("/history"), &chain.anchor).unwrap();
+        let shared_flag = was_reported.clone();
+        disk.set_interceptor(move |operation| {
+            if operation.kind == kind && operation.path.to_string_lossy().contains(name) {
+                wait_until(|| get_access_duration() >= Duration::from_millis(100));
+                shared_flag.store(true, Ordering::Relaxed);
+            }
+            Ok(())
+        });
         history.insert(&chain.sign_range(1..=2)).unwrap();
         history.sync().unwrap();
         history.record_damaged_heights(&[1..=1]).unwrap();
-    });
-    wait_until(|| get_access_duration() >= Duration::from_secs(1));
-    fs::remove_file(trigger_path).unwrap();
-    writer.join().unwrap();
-}
-
-#[test]
-fn hung_record_write_is_monitored() {
-    assert_monitored("write certificates-v1");
-}
-
-#[test]
-fn hung_digest_write_is_monitored() {
-    assert_monitored("write digests-v1");
-}
-
-#[test]
-fn hung_digest_sync_is_monitored() {
-    assert_monitored("sync digests-v1");
+        assert!(was_reported.load(Ordering::Relaxed), "{kind:?} {name}");
+    }
 }

@@ -1,32 +1,43 @@
 //! A read error destroys no record, whether it is transient or permanent (H6).
 
-mod support;
-
-use std::fs;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::Path;
 
+use pelagic_files::BLOCK_SIZE;
 use pelagic_history::{History, HistoryError};
+use pelagic_simulated_disk::{Damage, OperationKind, SimulatedDisk};
 use pelagic_test_support::TestChain;
-use tempfile::TempDir;
+use rustix::io::Errno;
 
 const RECORD_SIZE: usize = 309;
+const RECORDS_PATH: &str = "/history/certificates-v1-305.bin";
 
 struct Fixture {
     chain: TestChain,
-    directory: TempDir,
-    trigger_path: PathBuf,
+    disk: SimulatedDisk,
 }
 
 impl Fixture {
-    /// Runs the calling test in a child process with `read_faults.c`, and returns a fixture only there.
-    fn create_in_child() -> Option<Self> {
-        let (directory, trigger_path) = support::run_in_child("read_faults.c")?;
-        Some(Self { chain: TestChain::new(1, 400), directory, trigger_path })
+    fn new() -> Self {
+        Self { chain: TestChain::new(1, 400), disk: SimulatedDisk::new(0) }
+    }
+
+    fn try_open_history(&self) -> Result<History, HistoryError> {
+        History::open_on(&self.disk.get_disk(), Path::new("/history"), &self.chain.anchor)
     }
 
     fn open_history(&self) -> History {
-        History::open(&self.directory, &self.chain.anchor).unwrap()
+        self.try_open_history().unwrap()
+    }
+
+    /// Fails each read of the files whose path contains one of `names`. The kernel must read a block to change a part of it.
+    fn fail_reads(&self, names: &'static [&str]) {
+        self.disk.set_interceptor(|operation| {
+            let is_partial = !(operation.range.start | operation.range.end).is_multiple_of(BLOCK_SIZE as u64);
+            let needs_read = operation.kind == OperationKind::Read || is_partial;
+            let is_faulty = names.iter().any(|name| operation.path.to_string_lossy().contains(name));
+            if needs_read && is_faulty { Err(Errno::IO.into()) } else { Ok(()) }
+        });
     }
 
     fn store_heights(&self, history: &History, heights: RangeInclusive<u64>) {
@@ -37,9 +48,9 @@ impl Fixture {
     }
 
     fn run_with_read_errors<T>(&self, run: impl FnOnce() -> T) -> T {
-        fs::write(&self.trigger_path, "").unwrap();
+        self.fail_reads(&[RECORDS_PATH]);
         let result = run();
-        fs::remove_file(&self.trigger_path).unwrap();
+        self.disk.clear_interceptor();
         result
     }
 
@@ -54,7 +65,7 @@ impl Fixture {
     /// Asserts that the record file itself, without any copy, holds the heights up to `last_height`.
     #[track_caller]
     fn assert_written(&self, last_height: u64) {
-        let content = fs::read(self.directory.path().join("certificates-v1-305.bin")).unwrap();
+        let content = self.disk.get_disk().read_file(Path::new(RECORDS_PATH), u64::MAX).unwrap();
         for (index, certificate) in self.chain.build_unsigned_range(1..=last_height).iter().enumerate() {
             assert!(
                 content[index * RECORD_SIZE..].starts_with(&certificate.encode()),
@@ -67,7 +78,7 @@ impl Fixture {
 
 #[test]
 fn append_during_a_read_error_loses_no_synced_height() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     fixture.store_heights(&fixture.open_history(), 1..=20);
     let history = fixture.open_history();
     fixture.run_with_read_errors(|| fixture.store_heights(&history, 21..=45));
@@ -78,7 +89,7 @@ fn append_during_a_read_error_loses_no_synced_height() {
 
 #[test]
 fn partial_repair_during_a_read_error_destroys_no_other_record() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     let mut history = fixture.open_history();
     fixture.store_heights(&history, 1..=60);
     history = fixture.run_with_read_errors(|| {
@@ -96,7 +107,7 @@ fn partial_repair_during_a_read_error_destroys_no_other_record() {
 
 #[test]
 fn rereads_the_heights_that_a_read_error_has_hidden() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     let history = fixture.open_history();
     history.insert(&fixture.chain.build_unsigned_range(1..=5000)).unwrap();
     fixture.run_with_read_errors(|| {
@@ -110,7 +121,7 @@ fn rereads_the_heights_that_a_read_error_has_hidden() {
 
 #[test]
 fn writes_a_deferred_record_once_its_block_is_readable_or_known() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     let history = fixture.open_history();
     for heights in [1..=19, 23..=45, 49..=70] {
         fixture.store_heights(&history, heights);
@@ -118,7 +129,7 @@ fn writes_a_deferred_record_once_its_block_is_readable_or_known() {
     drop(history);
     // Without the copies, the neighbors of both gaps are unknown.
     for index in 0..4 {
-        fs::remove_file(fixture.directory.path().join(format!("synced-{index}.bin"))).unwrap();
+        fixture.disk.get_disk().delete_file(Path::new(&format!("/history/synced-{index}.bin"))).unwrap();
     }
     let history = fixture.run_with_read_errors(|| {
         let history = fixture.open_history();
@@ -134,14 +145,14 @@ fn writes_a_deferred_record_once_its_block_is_readable_or_known() {
 
 #[test]
 fn start_with_unreadable_copies_fails_and_keeps_the_deferred_records() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     let history = fixture.open_history();
     fixture.store_heights(&history, 1..=20);
     fixture.run_with_read_errors(|| {
         fixture.store_heights(&history, 21..=24);
         drop(history);
-        fs::write(&fixture.trigger_path, "synced-").unwrap();
-        let result = History::open(&fixture.directory, &fixture.chain.anchor);
+        fixture.fail_reads(&[RECORDS_PATH, "synced-"]);
+        let result = fixture.try_open_history();
         assert!(matches!(result, Err(HistoryError::UnreadableSnapshots { .. })));
     });
     fixture.assert_stored(&fixture.open_history(), 1..=24);
@@ -149,11 +160,11 @@ fn start_with_unreadable_copies_fails_and_keeps_the_deferred_records() {
 
 #[test]
 fn unreadable_anchor_and_records_are_no_other_chain() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     fixture.store_heights(&fixture.open_history(), 1..=20);
     let message = fixture.run_with_read_errors(|| {
-        fs::write(&fixture.trigger_path, "anchor.json").unwrap();
-        History::open(&fixture.directory, &fixture.chain.anchor).err().unwrap().to_string()
+        fixture.fail_reads(&[RECORDS_PATH, "anchor.json"]);
+        fixture.try_open_history().err().unwrap().to_string()
     });
     assert!(
         message.starts_with("cannot read") && message.contains("anchor.json: Input/output error"),
@@ -164,7 +175,7 @@ fn unreadable_anchor_and_records_are_no_other_chain() {
 
 #[test]
 fn torn_write_of_a_deferred_record_loses_no_other_height() {
-    let Some(fixture) = Fixture::create_in_child() else { return };
+    let fixture = Fixture::new();
     let history = fixture.open_history();
     fixture.store_heights(&history, 1..=60);
     fixture.run_with_read_errors(|| {
@@ -174,9 +185,7 @@ fn torn_write_of_a_deferred_record_loses_no_other_height() {
     history.reread_missing_records().unwrap();
     drop(history);
     // A power loss destroys the block of height 20, which no sync has followed.
-    let path = fixture.directory.path().join("certificates-v1-305.bin");
-    let mut content = fs::read(&path).unwrap();
-    content[4096..8192].fill(0x5a);
-    fs::write(path, content).unwrap();
+    fixture.disk.sync_everything();
+    fixture.disk.damage_block(RECORDS_PATH, 1, Damage::Garbage);
     fixture.assert_stored(&fixture.open_history(), 1..=60);
 }

@@ -1,7 +1,7 @@
 //! Keeps secrets from other users, from storage that a restart discards, and from backups.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::FsWord;
 
 use crate::files::{
-    FileError, IoContext, allow_missing, compare_origin, get_parent_directory, replace_file, sync_file,
-    update_origin,
+    Disk, FileError, IoContext, OpenOptions, allow_missing, compare_origin, get_parent_directory,
+    replace_file, update_origin,
 };
 use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
@@ -78,8 +78,8 @@ pub(crate) fn sync_linked_files<'a>(files: impl IntoIterator<Item = &'a PathBuf>
         paths.insert(target);
     }
     for path in &paths {
-        let file = File::open(path).add_context("open", path);
-        let Err(error) = file.and_then(|file| sync_file(&file, path, File::sync_all)) else { continue };
+        let file = Disk::REAL.open_file(path, OpenOptions::READ);
+        let Err(error) = file.and_then(|file| file.sync_all()) else { continue };
         // A read-only image has no `fsync`, and this user may only traverse a directory.
         if let FileError::Io { operation: "fsync", cause, .. } = &error
             && !matches!(cause.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported)

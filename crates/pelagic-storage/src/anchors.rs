@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
+use zeroize::Zeroizing;
 
 use crate::HISTORY_DIRECTORY;
 use crate::StorageError;
-use crate::files::{FileError, allow_missing, path_exists, read_anchor_file, write_anchor_file};
+use crate::files::{Disk, FileError, allow_missing, encode_anchor, read_stored_text};
 
 const ANCHOR_FILE: &str = "anchor.json";
 
@@ -17,30 +18,45 @@ pub fn select_anchor(
     directories: &[impl AsRef<Path>],
     fallback_anchor: Option<&TrustAnchor>,
 ) -> Result<Option<TrustAnchor>, FileError> {
+    select_anchor_on(&Disk::REAL, directories, fallback_anchor)
+}
+
+/// Like [`select_anchor`], on `disk`.
+pub(crate) fn select_anchor_on(
+    disk: &Disk,
+    directories: &[impl AsRef<Path>],
+    fallback_anchor: Option<&TrustAnchor>,
+) -> Result<Option<TrustAnchor>, FileError> {
     let mut anchors = Vec::new();
     for directory in directories {
         // A history without records opens only with its own copy.
-        anchors.extend(read_copies(directory.as_ref())?.into_iter().rev().flatten());
+        anchors.extend(read_copies(disk, directory.as_ref())?.into_iter().rev().flatten());
     }
     anchors.extend(fallback_anchor.cloned());
     let is_confirmed = |anchor: &&TrustAnchor| {
         directories.iter().any(|directory| {
             // Opening the history reports an error.
-            History::confirms_anchor(&directory.as_ref().join(HISTORY_DIRECTORY), anchor).unwrap_or(false)
+            History::confirms_anchor(disk, &directory.as_ref().join(HISTORY_DIRECTORY), anchor)
+                .unwrap_or(false)
         })
     };
     Ok(anchors.iter().find(is_confirmed).or(anchors.first()).cloned())
 }
 
 /// Returns whether the history of `directory` has its copy or a record file.
-pub(crate) fn has_history(directory: &Path) -> Result<bool, StorageError> {
+pub(crate) fn has_history(disk: &Disk, directory: &Path) -> Result<bool, StorageError> {
     let path = directory.join(HISTORY_DIRECTORY);
-    Ok(path_exists(&path)? && (path_exists(&path.join(ANCHOR_FILE))? || History::has_records(&path)?))
+    Ok(disk.path_exists(&path)?
+        && (disk.path_exists(&path.join(ANCHOR_FILE))? || History::has_records(disk, &path)?))
 }
 
 /// Opens the history of `directory` with `anchor`, and replaces each copy that is missing or corrupt.
-pub(crate) fn open_history(directory: &Path, anchor: &TrustAnchor) -> Result<History, StorageError> {
-    let ([own, other], [file, _]) = (read_copies(directory)?, locate_copies(directory));
+pub(crate) fn open_history(
+    disk: &Disk,
+    directory: &Path,
+    anchor: &TrustAnchor,
+) -> Result<History, StorageError> {
+    let ([own, other], [file, _]) = (read_copies(disk, directory)?, locate_copies(directory));
     if own.as_ref().is_some_and(|own| own != anchor) {
         let (path, source_name) = (directory.to_owned(), "anchor_file");
         if own == other {
@@ -50,9 +66,9 @@ pub(crate) fn open_history(directory: &Path, anchor: &TrustAnchor) -> Result<His
         }
         tracing::warn!(path = %file.display(), "replacing a corrupt copy of the trust anchor");
     }
-    let history = History::open(directory.join(HISTORY_DIRECTORY), anchor)?;
+    let history = History::open_on(disk, &directory.join(HISTORY_DIRECTORY), anchor)?;
     if own.as_ref() != Some(anchor) {
-        write_anchor_file(&file, anchor)?;
+        disk.replace_file(&file, &encode_anchor(anchor))?;
     }
     Ok(history)
 }
@@ -62,9 +78,12 @@ fn locate_copies(directory: &Path) -> [PathBuf; 2] {
 }
 
 /// Returns `None` for a copy that is missing or malformed.
-fn read_copies(directory: &Path) -> Result<[Option<TrustAnchor>; 2], FileError> {
+fn read_copies(disk: &Disk, directory: &Path) -> Result<[Option<TrustAnchor>; 2], FileError> {
     let [own, other] = locate_copies(directory).map(|path| {
-        match allow_missing(read_anchor_file(&path).map_err(FileError::classify_read_error)) {
+        let parse_text = |text: Zeroizing<String>| {
+            TrustAnchor::parse(text.as_bytes()).map_err(|error| FileError::invalid(&path, error))
+        };
+        match allow_missing(read_stored_text(disk, &path).and_then(parse_text)) {
             Err(error @ FileError::Invalid { .. }) => {
                 tracing::warn!(%error, "ignoring a corrupt copy of the trust anchor");
                 Ok(None)

@@ -3,31 +3,31 @@
 mod growing;
 
 use std::borrow::Cow;
-use std::fs::{self, File};
-use std::io::{Read, SeekFrom};
-use std::os::unix::fs::FileExt;
+use std::io::SeekFrom;
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
 use pelagic_protocol::types::store::locate_range;
 use zeroize::Zeroize;
 
-use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, delete_file, evict_cached_blocks, monitor_access,
-    replace_files, sync_directory,
-};
+use crate::files::{Disk, DiskFile, FileError, TEMPORARY_SUFFIX, allow_missing};
 
 /// Bounds the memory for reading a file. The largest blob, a control log of 1,000 members, is a few MiB.
 const MAX_BLOB_SIZE: u64 = 64 << 20;
 
 /// A directory of named files with checksums.
 pub struct BlobDirectory {
+    disk: Disk,
     directory: PathBuf,
 }
 
 impl BlobDirectory {
-    pub(crate) fn new(directory: PathBuf) -> Self {
-        Self { directory }
+    pub(crate) fn new(disk: &Disk, directory: PathBuf) -> Self {
+        Self { disk: disk.clone(), directory }
+    }
+
+    pub(crate) fn get_disk(&self) -> &Disk {
+        &self.disk
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -41,11 +41,11 @@ impl BlobDirectory {
 
     /// Like [`Self::read_blob`], but an unreadable file gives [`FileError::Io`].
     pub fn read_blob_unclassified(&self, name: &str) -> Result<Option<Vec<u8>>, FileError> {
-        Self::read_blob_file(&self.get_path(name), name)
+        self.read_blob_file(&self.get_path(name), name)
     }
 
-    fn read_blob_file(path: &Path, name: &str) -> Result<Option<Vec<u8>>, FileError> {
-        let Some(mut content) = allow_missing(read_file(path))? else {
+    fn read_blob_file(&self, path: &Path, name: &str) -> Result<Option<Vec<u8>>, FileError> {
+        let Some(mut content) = allow_missing(read_file(&self.disk, path))? else {
             return Ok(None);
         };
         match content.split_last_chunk() {
@@ -69,17 +69,16 @@ impl BlobDirectory {
         size: usize,
     ) -> Result<Option<Vec<u8>>, FileError> {
         let path = self.get_path(name);
-        let Some(file) = allow_missing(open_uncached(&path)).map_err(FileError::classify_read_error)? else {
+        let Some(file) =
+            allow_missing(open_uncached(&self.disk, &path)).map_err(FileError::classify_read_error)?
+        else {
             return Ok(None);
         };
-        let content_size =
-            file.metadata().add_context("read", &path)?.len().saturating_sub(size_of::<u32>() as u64);
+        let content_size = file.read_size()?.saturating_sub(size_of::<u32>() as u64);
         let offset = locate_range(content_size, start, size)
             .ok_or_else(|| FileError::invalid(&path, format!("it lacks {size} bytes at {start:?}")))?;
         let mut content = vec![0; size];
-        monitor_access(|| file.read_exact_at(&mut content, offset))
-            .add_context("read", &path)
-            .map_err(FileError::classify_read_error)?;
+        file.read_exact_at(&mut content, offset).map_err(FileError::classify_read_error)?;
         Ok(Some(content))
     }
 
@@ -94,12 +93,16 @@ impl BlobDirectory {
         name: &str,
         parts: impl Iterator<Item = Cow<'a, [u8]>>,
     ) -> Result<(), FileError> {
-        replace_files([(self.get_path(name), append_checksum(create_hasher(name), parts))], 0o600)
+        self.disk.replace_shared_file(
+            &self.get_path(name),
+            append_checksum(create_hasher(name), parts),
+            0o600,
+        )
     }
 
     /// Deletes `name` if it exists. It may reappear after a power loss.
     pub fn delete_blob(&self, name: &str) -> Result<(), FileError> {
-        delete_file(&self.get_path(name))
+        self.disk.delete_file(&self.get_path(name))
     }
 
     /// Returns the names that start with `prefix`, in any order.
@@ -110,20 +113,17 @@ impl BlobDirectory {
     /// Calls `remove_file` for the temporary files of interrupted writes, and syncs the renames of a killed process.
     pub(crate) fn recover_directory(
         &self,
-        remove_file: fn(&Path) -> Result<(), FileError>,
+        remove_file: fn(&Disk, &Path) -> Result<(), FileError>,
     ) -> Result<(), FileError> {
         for name in self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))? {
-            remove_file(&self.directory.join(name))?;
+            remove_file(&self.disk, &self.directory.join(name))?;
         }
-        sync_directory(&self.directory)
+        self.disk.sync_directory(&self.directory)
     }
 
     fn list_files(&self, condition: impl Fn(&str) -> bool) -> Result<Vec<String>, FileError> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.directory).add_context("list", &self.directory)? {
-            let name = entry.add_context("list", &self.directory)?.file_name().into_string();
-            names.extend(name.ok().filter(|name| condition(name)));
-        }
+        let mut names = self.disk.list_directory(&self.directory)?;
+        names.retain(|name| condition(name));
         Ok(names)
     }
 
@@ -169,27 +169,19 @@ fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
 }
 
 /// Reads `path` without reallocation, which would leave copies of a secret in freed memory.
-pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, FileError> {
-    let mut file = open_uncached(path)?;
-    let size = file.metadata().add_context("read", path)?.len();
-    if size > MAX_BLOB_SIZE {
-        return Err(FileError::invalid(path, format!("it is larger than {MAX_BLOB_SIZE} bytes")));
-    }
-    let mut content = vec![0; size as usize];
-    monitor_access(|| file.read_exact(&mut content)).add_context("read", path)?;
-    Ok(content)
+pub(crate) fn read_file(disk: &Disk, path: &Path) -> Result<Vec<u8>, FileError> {
+    open_uncached(disk, path)?.read_content(MAX_BLOB_SIZE)
 }
 
 /// Opens `path` so that the next read reaches the disk. The page cache would hide a bad sector from the scrub.
-fn open_uncached(path: &Path) -> Result<File, FileError> {
-    // An empty range extends to the end of the file.
-    monitor_access(|| File::open(path))
-        .inspect(|file| evict_cached_blocks(file, 0..0))
-        .add_context("read", path)
+fn open_uncached(disk: &Disk, path: &Path) -> Result<DiskFile, FileError> {
+    disk.open_for_reading(path).inspect(|file| file.evict_cached_blocks(0..0))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     /// Returns how many bytes this thread fetches from a disk during `operation`.
@@ -206,10 +198,10 @@ mod tests {
     #[test]
     fn reads_reach_the_disk() {
         let directory = tempfile::tempdir().unwrap();
-        let blobs = BlobDirectory::new(directory.path().into());
+        let blobs = BlobDirectory::new(&Disk::REAL, directory.path().into());
         ["control", "whole", "range"].iter().for_each(|name| blobs.write_blob(name, &[1; 9000]).unwrap());
         let control_path = blobs.get_path("control");
-        evict_cached_blocks(&File::open(&control_path).unwrap(), 0..0);
+        Disk::REAL.open_for_reading(&control_path).unwrap().evict_cached_blocks(0..0);
         // A temporary directory in memory has no disk to reach.
         let has_disk = count_fetched_bytes(|| drop(fs::read(&control_path))) > 0;
         let counts = [

@@ -11,11 +11,9 @@ use pelagic_protocol::{Hash, SecretStore, Store};
 use zeroize::Zeroizing;
 
 use crate::StorageError;
-use crate::anchors::{self, select_anchor};
+use crate::anchors::{self, select_anchor_on};
 use crate::blobs::BlobDirectory;
-use crate::files::{
-    DirectoryLock, FileError, IoContext, check_link, delete_file, monitor_access, path_exists, sync_directory,
-};
+use crate::files::{DirectoryLock, Disk, FileError, monitor_access};
 use crate::format::{self, Format, Owner, get_format_path};
 use crate::initial_key;
 use crate::journal::Journal;
@@ -23,6 +21,7 @@ use crate::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_f
 
 /// A locked data directory.
 pub struct DataDirectory {
+    disk: Disk,
     path: PathBuf,
     blobs: BlobDirectory,
     secrets: SecretDirectory,
@@ -36,12 +35,21 @@ pub struct DataDirectory {
 impl DataDirectory {
     /// Opens or initializes the data directory of `owner`, and completes interrupted operations.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, StorageError> {
-        let directory = Self::lock(path)?;
-        let format = Format::read_from(path)?;
+        Self::open_on(&Disk::REAL, path, owner)
+    }
+
+    /// Like [`Self::open`], on `disk`.
+    pub fn open_on(disk: &Disk, path: &Path, owner: Owner) -> Result<Self, StorageError> {
+        let directory = Self::lock(disk, path)?;
+        let format = Format::read_from(disk, path)?;
         format.iter().try_for_each(|format| format.check_owner(path, owner))?;
         // An operator removes this file to permit an empty journal.
-        if !path_exists(&get_format_path(path))? {
-            Journal::create_files(path, getrandom::u64().expect("the operating system supplies entropy"))?;
+        if !disk.path_exists(&get_format_path(path))? {
+            Journal::create_files(
+                disk,
+                path,
+                getrandom::u64().expect("the operating system supplies entropy"),
+            )?;
         }
         if !format.is_some_and(|format| format.is_outdated()) {
             directory.write_format(owner)?;
@@ -52,7 +60,7 @@ impl DataDirectory {
 
     /// Returns whether a preceding release can still open the directory, which [`Self::convert_format`] ends.
     pub fn has_outdated_format(&self) -> Result<bool, FileError> {
-        Ok(Format::read_from(&self.path)?.is_some_and(|format| format.is_outdated()))
+        Ok(Format::read_from(&self.disk, &self.path)?.is_some_and(|format| format.is_outdated()))
     }
 
     /// Converts a directory with an outdated format. [`Self::open_journal`] then converts the journal.
@@ -61,13 +69,13 @@ impl DataDirectory {
         let paths = secrets.list_blobs("")?.into_iter().map(|name| secrets.get_path(&name));
         paths
             .chain(initial_key::list_key_files(identity_path)?)
-            .try_for_each(|path| complete_legacy_erasure(&path))?;
+            .try_for_each(|path| complete_legacy_erasure(&self.disk, &path))?;
         self.write_format(owner)
     }
 
     /// Returns the hash of the genesis with which the directory at `path` was created. [`Self::open`] reports errors.
     pub fn find_genesis_hash(path: &Path) -> Option<Hash> {
-        Some(Format::read_from(path).ok()??.owner.genesis_hash)
+        Some(Format::read_from(&Disk::REAL, path).ok()??.owner.genesis_hash)
     }
 
     /// Returns the path with which the directory was opened.
@@ -82,7 +90,7 @@ impl DataDirectory {
 
     /// Opens the journal for writing, and returns its records.
     pub fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
-        Journal::open(&self.path)
+        Journal::open(&self.disk, &self.path)
     }
 
     /// Returns the history, once [`Self::bind_anchor`] has opened it.
@@ -92,55 +100,64 @@ impl DataDirectory {
 
     /// Returns the directory's copy of the trust anchor.
     pub fn read_anchor(&self) -> Result<Option<TrustAnchor>, FileError> {
-        select_anchor(&[&self.path], None)
+        select_anchor_on(&self.disk, &[&self.path], None)
     }
 
     /// Stores a copy of `anchor`, or checks the existing one, and opens the history.
     pub fn bind_anchor(&self, anchor: &TrustAnchor) -> Result<&Arc<History>, StorageError> {
-        let history = anchors::open_history(&self.path, anchor)?;
+        let history = anchors::open_history(&self.disk, &self.path, anchor)?;
         Ok(self.history.get_or_init(|| Arc::new(history)))
     }
 
     /// Restores the subdirectories, the secrets and the format files of a running node, if they are missing or corrupt.
     pub fn repair_files(&self, owner: Owner) -> Result<(), FileError> {
-        check_link(self.lock.get_file(), &self.path)?;
+        self.lock.get_file().check_link()?;
         if self.create_subdirectories()? {
-            sync_directory(&self.path)?;
+            self.disk.sync_directory(&self.path)?;
         }
         self.secrets.repair_secrets()?;
         self.write_format(owner)
     }
 
-    pub(crate) fn lock(path: &Path) -> Result<Self, StorageError> {
-        let lock = DirectoryLock::try_acquire(path)?
+    pub(crate) fn lock(disk: &Disk, path: &Path) -> Result<Self, StorageError> {
+        let lock = DirectoryLock::try_acquire(disk, path)?
             .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
-        let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(path.join(name)));
-        let secrets = SecretDirectory::new(path.join("secrets"));
-        Ok(Self { path: path.to_owned(), lock, blobs, secrets, rosters, history: OnceLock::new() })
+        let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(disk, path.join(name)));
+        let secrets = SecretDirectory::new(disk, path.join("secrets"));
+        Ok(Self {
+            disk: disk.clone(),
+            path: path.to_owned(),
+            lock,
+            blobs,
+            secrets,
+            rosters,
+            history: OnceLock::new(),
+        })
     }
 
     /// Marks the directory with this release's version. It must precede every write that a preceding one cannot read.
     fn write_format(&self, owner: Owner) -> Result<(), FileError> {
-        format::write_format(&self.path, owner)
+        format::write_format(&self.disk, &self.path, owner)
     }
 
     /// Returns whether one was missing.
     fn create_subdirectories(&self) -> Result<bool, FileError> {
-        let mut paths =
-            [&self.blobs, &self.secrets.files, &self.rosters].map(BlobDirectory::get_directory).to_vec();
-        paths.retain(|path| !path.is_dir());
-        paths
-            .iter()
-            .try_for_each(|path| std::fs::create_dir(path).add_context("create the directory", path))?;
-        Ok(!paths.is_empty())
+        let mut was_missing = false;
+        for path in [&self.blobs, &self.secrets.files, &self.rosters].map(BlobDirectory::get_directory) {
+            if !self.disk.find_metadata(path)?.is_some_and(|metadata| metadata.is_directory) {
+                self.disk.create_unsynced_directory(path)?;
+                was_missing = true;
+            }
+        }
+        Ok(was_missing)
     }
 
     fn recover_files(&self) -> Result<(), FileError> {
         self.create_subdirectories()?;
         // This also covers the entries that a killed process created or renamed.
-        sync_directory(&self.path)?;
-        self.blobs.recover_directory(delete_file)?;
-        self.rosters.recover_directory(delete_file)?;
+        self.disk.sync_directory(&self.path)?;
+        self.blobs.recover_directory(Disk::delete_file)?;
+        self.rosters.recover_directory(Disk::delete_file)?;
         self.secrets.files.recover_directory(erase_temporary_file)
     }
 }
@@ -215,7 +232,7 @@ mod tests {
     fn next_holder_of_the_lock_finds_the_history_unlocked() {
         let (chain, root) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
         for _ in 0..100 {
-            let directory = DataDirectory::lock(root.path()).unwrap();
+            let directory = DataDirectory::lock(&Disk::REAL, root.path()).unwrap();
             directory.bind_anchor(&chain.anchor).unwrap();
             let [lock, history_lock] =
                 [".", HISTORY_DIRECTORY].map(|name| File::open(root.path().join(name)).unwrap());

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use pelagic_crypto::sha256::Sha256;
 
 use crate::blobs::read_file;
-use crate::files::{FileError, allow_missing, path_exists, replace_file};
+use crate::files::{Disk, FileError, allow_missing};
 
 const EXTENSIONS: [&str; 2] = ["erased-v1.bin", "erased-v1-copy.bin"];
 const DOMAIN: &[u8] = b"pelagic-erased-secret-v1";
@@ -18,15 +18,16 @@ const DOMAIN: &[u8] = b"pelagic-erased-secret-v1";
 type Digest = [u8; 32];
 
 pub(crate) struct ErasureRecord {
+    disk: Disk,
     paths: [PathBuf; 2],
     digests: BTreeSet<Digest>,
 }
 
 impl ErasureRecord {
     /// Reads the record beside `identity_path`. Fails if it exists and neither file is readable.
-    pub(crate) fn read_from(identity_path: &Path) -> Result<Self, FileError> {
+    pub(crate) fn read_from(disk: &Disk, identity_path: &Path) -> Result<Self, FileError> {
         let paths = EXTENSIONS.map(|extension| identity_path.with_extension(extension));
-        let mut record = Self { paths, digests: BTreeSet::new() };
+        let mut record = Self { disk: disk.clone(), paths, digests: BTreeSet::new() };
         let results = record.merge_files();
         let has_readable_file = results.iter().any(|result| matches!(result, Ok(Some(_))));
         for error in results.into_iter().filter_map(Result::err) {
@@ -65,8 +66,8 @@ impl ErasureRecord {
             return Ok(());
         }
         for path in &self.paths {
-            if path_exists(path)? {
-                replace_file(path, &self.encode_digests())?;
+            if self.disk.path_exists(path)? {
+                self.disk.replace_file(path, &self.encode_digests())?;
             }
         }
         Ok(())
@@ -78,7 +79,7 @@ impl ErasureRecord {
         let mut write_result = Ok(());
         for (path, result) in self.paths.iter().zip(results) {
             if !result.is_ok_and(|stored| stored.unwrap_or_default() == expected) {
-                write_result = write_result.and(replace_file(path, &expected));
+                write_result = write_result.and(self.disk.replace_file(path, &expected));
             }
         }
         write_result
@@ -86,7 +87,7 @@ impl ErasureRecord {
 
     /// Adds the digests of each readable file, and returns the results of the reads.
     fn merge_files(&mut self) -> [Result<Option<Vec<u8>>, FileError>; 2] {
-        let results = self.paths.each_ref().map(|path| allow_missing(read_file(path)));
+        let results = self.paths.each_ref().map(|path| allow_missing(read_file(&self.disk, path)));
         self.digests.extend(results.iter().flatten().flatten().flat_map(|content| content.as_chunks().0));
         results
     }
@@ -108,7 +109,8 @@ mod tests {
     #[test]
     fn erasure_keeps_the_digests_that_the_start_did_not_read() {
         let directory = tempfile::tempdir().unwrap();
-        let read_record = || ErasureRecord::read_from(&directory.path().join("identity.json")).unwrap();
+        let read_record =
+            || ErasureRecord::read_from(&Disk::REAL, &directory.path().join("identity.json")).unwrap();
         let mut incomplete = read_record();
         read_record().add_secret("earlier", &[1]);
         incomplete.add_secret("later", &[2]);
@@ -120,7 +122,8 @@ mod tests {
     #[test]
     fn removal_changes_both_files_and_repair_restores_either() {
         let directory = tempfile::tempdir().unwrap();
-        let read_record = || ErasureRecord::read_from(&directory.path().join("identity.json")).unwrap();
+        let read_record =
+            || ErasureRecord::read_from(&Disk::REAL, &directory.path().join("identity.json")).unwrap();
         let mut record = read_record();
         ["erased", "imported"].iter().for_each(|name| record.add_secret(name, &[1]));
         record.remove_secret("imported", &[1]).unwrap();

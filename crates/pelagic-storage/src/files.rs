@@ -49,6 +49,17 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> 
     serde_json::from_str(&read_json_text(path)?).map_err(|error| FileError::invalid(path, error))
 }
 
+/// Like [`read_json_file`], for a regular file of a data directory. An unreadable one is invalid.
+pub(crate) fn read_stored_json<T: DeserializeOwned>(disk: &Disk, path: &Path) -> Result<T, FileError> {
+    serde_json::from_str(&read_stored_text(disk, path)?).map_err(|error| FileError::invalid(path, error))
+}
+
+/// Returns the text that [`read_stored_json`] parses.
+pub(crate) fn read_stored_text(disk: &Disk, path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let content = disk.read_file(path, MAX_TEXT_FILE_SIZE).map_err(FileError::classify_read_error)?;
+    check_json_text(read_text(&content[..], content.len() as u64, path)?, path)
+}
+
 /// Like [`read_json_file`], but an error quotes nothing of the file. `description` names the expected content.
 pub(crate) fn read_secret_json_file<T: DeserializeOwned>(
     path: &Path,
@@ -65,9 +76,12 @@ pub(crate) fn read_secret_json_file<T: DeserializeOwned>(
     })
 }
 
-/// Refuses a file that is one string or number. A parser's error would quote all of it, and it may be a secret.
 fn read_json_text(path: &Path) -> Result<Zeroizing<String>, FileError> {
-    let text = read_text_file(path)?;
+    check_json_text(read_text_file(path)?, path)
+}
+
+/// Refuses a file that is one string or number. A parser's error would quote all of it, and it may be a secret.
+fn check_json_text(text: Zeroizing<String>, path: &Path) -> Result<Zeroizing<String>, FileError> {
     if text.trim_start().starts_with(|character: char| character == '"' || character.is_ascii_digit()) {
         return Err(FileError::invalid(path, "it starts with a string or number; expected a JSON object"));
     }
@@ -91,7 +105,11 @@ pub fn read_anchor_file(path: &Path) -> Result<TrustAnchor, FileError> {
 
 /// Durably writes a trust anchor file.
 pub fn write_anchor_file(path: &Path, anchor: &TrustAnchor) -> Result<(), FileError> {
-    replace_file(path, format!("{}\n", anchor.to_json()).as_bytes())
+    replace_file(path, &encode_anchor(anchor))
+}
+
+pub(crate) fn encode_anchor(anchor: &TrustAnchor) -> Vec<u8> {
+    format!("{}\n", anchor.to_json()).into_bytes()
 }
 
 /// Replaces `path` atomically and durably with the indented JSON of `value`.

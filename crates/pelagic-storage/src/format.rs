@@ -6,7 +6,7 @@ use pelagic_protocol::{Hash, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::StorageError;
-use crate::files::{FileError, allow_missing, read_json_file, replace_file};
+use crate::files::{Disk, FileError, allow_missing, read_stored_json};
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
 const FORMAT_VERSION: u32 = 4;
@@ -54,11 +54,11 @@ pub(crate) struct Format {
 
 impl Format {
     /// Returns the format of `directory`, from the copy if [`FORMAT_FILE`] is missing or corrupt.
-    pub(crate) fn read_from(directory: &Path) -> Result<Option<Self>, FileError> {
+    pub(crate) fn read_from(disk: &Disk, directory: &Path) -> Result<Option<Self>, FileError> {
         let path = get_format_path(directory);
-        let file = read_intact_file(&path).or_else(|error| match error {
+        let file = read_intact_file(disk, &path).or_else(|error| match error {
             FileError::Io { .. } if !error.is_not_found() => Err(error),
-            _ => read_intact_file(&directory.join(COPY_FILE)).map_err(|_| error),
+            _ => read_intact_file(disk, &directory.join(COPY_FILE)).map_err(|_| error),
         });
         let Some(FormatFile { version, software_version, owner, .. }) = allow_missing(file)? else {
             return Ok(None);
@@ -104,7 +104,7 @@ pub(crate) fn get_format_path(directory: &Path) -> PathBuf {
 }
 
 /// Marks `directory` with [`FORMAT_VERSION`], in each of the two files that differs.
-pub(crate) fn write_format(directory: &Path, owner: Owner) -> Result<(), FileError> {
+pub(crate) fn write_format(disk: &Disk, directory: &Path, owner: Owner) -> Result<(), FileError> {
     let mut file = FormatFile {
         version: FORMAT_VERSION,
         software_version: Some(SOFTWARE_VERSION.into()),
@@ -114,18 +114,18 @@ pub(crate) fn write_format(directory: &Path, owner: Owner) -> Result<(), FileErr
     file.checksum = Some(file.compute_checksum());
     let content = serde_json::to_vec(&file).expect("strings serialize");
     for path in [FORMAT_FILE, COPY_FILE].map(|name| directory.join(name)) {
-        match read_intact_file(&path) {
+        match read_intact_file(disk, &path) {
             Ok(stored) if stored.checksum == file.checksum => continue,
             Err(error @ FileError::Invalid { .. }) => tracing::warn!(%error, "replacing a corrupt file"),
             _ => {}
         }
-        replace_file(&path, &content)?;
+        disk.replace_file(&path, &content)?;
     }
     Ok(())
 }
 
-fn read_intact_file(path: &Path) -> Result<FormatFile, FileError> {
-    let file: FormatFile = read_json_file(path).map_err(FileError::classify_read_error)?;
+fn read_intact_file(disk: &Disk, path: &Path) -> Result<FormatFile, FileError> {
+    let file: FormatFile = read_stored_json(disk, path)?;
     let has_checksum = file.checksum.is_some() || (CHECKSUM_VERSION..=FORMAT_VERSION).contains(&file.version);
     if has_checksum && file.checksum != Some(file.compute_checksum()) {
         return Err(FileError::invalid(path, "its checksum is wrong"));

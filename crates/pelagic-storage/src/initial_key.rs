@@ -19,7 +19,7 @@ use zeroize::{Zeroize, Zeroizing};
 use crate::StorageError;
 use crate::blobs::BlobDirectory;
 use crate::files::{
-    FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_secret_file, get_parent_directory,
+    Disk, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_secret_file, get_parent_directory,
     read_secret_json_file, read_text_file,
 };
 use crate::format::Format;
@@ -76,19 +76,23 @@ fn write_key(identity_path: &Path, key: &DecryptionKey, validity: Validity) -> R
 
 /// Returns the newest sealed epoch in `data_directory`, if that belongs to the chain `genesis_hash`. Its node may be running.
 pub fn find_sealed_epoch(data_directory: &Path, genesis_hash: Hash) -> Result<Option<u64>, FileError> {
-    if Format::read_from(data_directory)?.is_none_or(|format| format.owner.genesis_hash != genesis_hash) {
+    if Format::read_from(&Disk::REAL, data_directory)?
+        .is_none_or(|format| format.owner.genesis_hash != genesis_hash)
+    {
         return Ok(None);
     }
-    Ok(list_logs(&BlobDirectory::new(data_directory.join("blobs")))?.into_keys().next_back())
+    Ok(list_logs(&BlobDirectory::new(&Disk::REAL, data_directory.join("blobs")))?.into_keys().next_back())
 }
 
 /// Returns the newest epoch in `data_directory` whose committee lists `keys`, if that directory still holds a share.
 pub fn find_member_epoch(data_directory: &Path, keys: &IdentityKeys) -> Result<Option<u64>, FileError> {
-    let shares = allow_missing(BlobDirectory::new(data_directory.join("secrets")).list_blobs("share-"))?;
+    let shares =
+        allow_missing(BlobDirectory::new(&Disk::REAL, data_directory.join("secrets")).list_blobs("share-"))?;
     if shares.is_none_or(|names| names.is_empty()) {
         return Ok(None);
     }
-    let (blobs, public_keys) = (BlobDirectory::new(data_directory.join("blobs")), keys.derive_public_keys());
+    let (blobs, public_keys) =
+        (BlobDirectory::new(&Disk::REAL, data_directory.join("blobs")), keys.derive_public_keys());
     let find_member = |log_name: &str| {
         let log: LogFile = borsh::from_slice(&blobs.read_blob(log_name).ok()??).ok()?;
         let committee = blobs.read_blob(&ObjectId::Committee(log.committee).get_blob_name()).ok()??;
@@ -107,14 +111,14 @@ fn list_logs(blobs: &BlobDirectory) -> Result<BTreeMap<u64, String>, FileError> 
 /// Moves the initial keys beside `identity_path` into `store`.
 pub fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), StorageError> {
     for path in list_files(identity_path, &format!(".json{TEMPORARY_SUFFIX}"))? {
-        erase_temporary_file(&path)?;
+        erase_temporary_file(&Disk::REAL, &path)?;
     }
     for path in list_key_files(identity_path)? {
         if let Some((key, validity)) = read_key(&path)? {
             let name = SecretName::from_initial_key(&key, validity).to_string();
             store.write_secret(&name, &*key.to_bytes()).map_err(StorageError::Store)?;
         }
-        erase_file(&path)?;
+        erase_file(&Disk::REAL, &path)?;
     }
     Ok(())
 }

@@ -25,8 +25,6 @@ mod repair;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{File, OpenOptions};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
@@ -37,20 +35,16 @@ use self::frames::{
     CommitCopy, HEADER_SIZE, TERMINATOR_GENERATION, contains_frame, decode_frame, decode_records,
     encode_commit, encode_terminator,
 };
-use crate::files::{
-    BLOCK_SIZE, FileError, IoContext, allow_missing, check_link, delete_file, path_exists,
-    read_readable_blocks, replace_file_with_mode, sync_file, sync_parent_directory,
-};
+use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions, allow_missing};
 
 /// The initial size of each file, and the step by which it grows. It never shrinks.
 const INITIAL_FILE_SIZE: usize = 128 << 10;
 /// Bounds the memory for reading a file.
 const MAX_FILE_SIZE: usize = 256 << 20;
-const DIRECT_FLAG: i32 = rustix::fs::OFlags::DIRECT.bits().cast_signed();
 
 /// The write-ahead journal of the signing state, open for writing.
 pub struct Journal {
-    files: [(PathBuf, File); 2],
+    files: [DiskFile; 2],
     generation: u64,
     end_offset: usize,
     end_files: EndFiles,
@@ -76,25 +70,25 @@ struct StoredJournal {
 
 impl Journal {
     /// Creates an empty journal in `directory`, unless both files exist. One alone may hold an outdated generation.
-    pub(crate) fn create_files(directory: &Path, random_number: u64) -> Result<(), FileError> {
+    pub(crate) fn create_files(disk: &Disk, directory: &Path, random_number: u64) -> Result<(), FileError> {
         let paths = [0, 1].map(|index| get_path(directory, index));
-        if path_exists(&paths[0])? && path_exists(&paths[1])? {
+        if disk.path_exists(&paths[0])? && disk.path_exists(&paths[1])? {
             return Ok(());
         }
         let end_paths = END_FILES.into_iter().chain([POSITION_FILE]).map(|name| directory.join(name));
-        paths.iter().cloned().chain(end_paths).try_for_each(|path| delete_file(&path))?;
-        sync_parent_directory(&paths[0])?;
+        paths.iter().cloned().chain(end_paths).try_for_each(|path| disk.delete_file(&path))?;
+        disk.sync_parent_directory(&paths[0])?;
         let first_frame = encode_commit(((random_number >> 2) | 1) << 1, 0, &[]);
         for (path, prefix) in paths.iter().zip([&first_frame[..], &[]]) {
             let mut content = [prefix, &encode_terminator(prefix.len())].concat();
             content.resize(INITIAL_FILE_SIZE, 0);
-            replace_file_with_mode(path, &[&content], 0o600)?;
+            disk.replace_file_with_mode(path, &[&content], 0o600)?;
         }
         Ok(())
     }
 
     /// Opens the journal for writing and returns its records. It converts the journal of a preceding release.
-    pub fn open(directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
+    pub fn open(disk: &Disk, directory: &Path) -> Result<(Self, Vec<Vec<u8>>), FileError> {
         let StoredJournal {
             records,
             generation,
@@ -103,20 +97,23 @@ impl Journal {
             is_padded,
             unterminated_positions,
             restored_commits,
-        } = Self::load(directory)?;
-        let files = [open_for_writing(get_path(directory, 0))?, open_for_writing(get_path(directory, 1))?];
+        } = Self::load(disk, directory)?;
+        let files = [
+            open_for_writing(disk, &get_path(directory, 0))?,
+            open_for_writing(disk, &get_path(directory, 1))?,
+        ];
         for CommitCopy { generation, offset, frame } in restored_commits {
-            let (path, file) = &files[(generation % 2) as usize];
-            tracing::warn!(path = %path.display(), offset, "restoring a journal commit from its copy");
-            write_blocks(file, &frame, offset).add_context("write", path)?;
+            let file = &files[(generation % 2) as usize];
+            tracing::warn!(path = %file.get_path().display(), offset, "restoring a journal commit from its copy");
+            write_blocks(file, &frame, offset)?;
         }
         for (index, offset) in unterminated_positions {
-            let (path, file) = &files[index];
-            write_blocks(file, &encode_terminator(offset), offset).add_context("write", path)?;
+            let file = &files[index];
+            write_blocks(file, &encode_terminator(offset), offset)?;
         }
         // A killed process may have left its last commit, or a terminator, in a cache only.
-        files.iter().try_for_each(|(path, file)| sync_file(file, path, File::sync_data))?;
-        let end_files = EndFiles::open(directory, generation, end_offset)?;
+        files.iter().try_for_each(DiskFile::sync_data)?;
+        let end_files = EndFiles::open(disk, directory, generation, end_offset)?;
         let mut journal =
             Self { files, generation, end_offset, end_files, records: records.clone(), content_hasher };
         if !is_padded {
@@ -126,8 +123,8 @@ impl Journal {
     }
 
     /// Returns the records without changing any file.
-    pub(crate) fn read_records(directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
-        Ok(Self::load(directory)?.records)
+    pub(crate) fn read_records(disk: &Disk, directory: &Path) -> Result<Vec<Vec<u8>>, FileError> {
+        Ok(Self::load(disk, directory)?.records)
     }
 
     /// Durably appends `records`, or with `replace` makes them the whole journal (J1).
@@ -153,22 +150,25 @@ impl Journal {
     }
 
     fn check_links(&self) -> Result<(), FileError> {
-        self.files.iter().try_for_each(|(path, file)| check_link(file, path))
+        self.files.iter().try_for_each(DiskFile::check_link)
     }
 
     fn append_frame(&mut self, records: &[Vec<u8>]) -> Result<(), FileError> {
         let (generation, offset) = (self.generation, self.end_offset);
         let copy = CommitCopy { generation, offset, frame: encode_commit(generation, offset, records) };
-        let journal_file @ (path, file) = &self.files[(generation % 2) as usize];
+        let file = &self.files[(generation % 2) as usize];
         let end_offset = offset + copy.frame.len();
         if end_offset >= MAX_FILE_SIZE {
-            return Err(FileError::invalid(path, format!("it would exceed {MAX_FILE_SIZE} bytes")));
+            return Err(FileError::invalid(
+                file.get_path(),
+                format!("it would exceed {MAX_FILE_SIZE} bytes"),
+            ));
         }
         let mut content = [&copy.frame[..], &encode_terminator(end_offset)].concat();
-        if end_offset as u64 >= file.metadata().add_context("stat", path)?.len() {
+        if end_offset as u64 >= file.read_size()? {
             content.resize((end_offset + BLOCK_SIZE).next_multiple_of(INITIAL_FILE_SIZE) - offset, 0);
         }
-        self.end_files.record_commit(&copy, || write_durably(journal_file, &content, offset))?;
+        self.end_files.record_commit(&copy, || write_durably(file, &content, offset))?;
         self.content_hasher.update(&copy.frame);
         self.records.extend_from_slice(records);
         self.end_offset = end_offset;
@@ -183,20 +183,24 @@ impl Journal {
         write_durably(&self.files[preceding_index], &encode_terminator(0), 0)
     }
 
-    fn get_file(&self) -> &(PathBuf, File) {
+    fn get_file(&self) -> &DiskFile {
         &self.files[(self.generation % 2) as usize]
     }
 
-    fn load(directory: &Path) -> Result<StoredJournal, FileError> {
+    fn load(disk: &Disk, directory: &Path) -> Result<StoredJournal, FileError> {
         let read_journal_file = |index| {
             let path = get_path(directory, index);
-            allow_missing(read_file(&path))?.ok_or_else(|| create_damage_error(&path, "it is missing"))
+            allow_missing(read_file(disk, &path))?.ok_or_else(|| create_damage_error(&path, "it is missing"))
         };
-        Self::decode_files(directory, [read_journal_file(0)?, read_journal_file(1)?])
+        Self::decode_files(disk, directory, [read_journal_file(0)?, read_journal_file(1)?])
     }
 
     /// `files` are the results of [`read_file`] for `journal-0` and `journal-1`.
-    fn decode_files(directory: &Path, files: [(Vec<u8>, bool); 2]) -> Result<StoredJournal, FileError> {
+    fn decode_files(
+        disk: &Disk,
+        directory: &Path,
+        files: [(Vec<u8>, bool); 2],
+    ) -> Result<StoredJournal, FileError> {
         let create_error = |index, offset: usize| {
             create_damage_error(&get_path(directory, index), &format!("it is corrupt at offset {offset}"))
         };
@@ -206,7 +210,7 @@ impl Journal {
             return Err(create_error(index, contents[index].len()));
         }
         let StoredEnds { position: durable_end, has_invalid_position, copies: mut restored_commits } =
-            StoredEnds::read_from(directory, &contents)?;
+            StoredEnds::read_from(disk, directory, &contents)?;
         restored_commits.retain(|copy| restore_commit(&mut contents, copy));
 
         let generations = contents.each_ref().map(|content| decode_frame(content, 0).map(|frame| frame.0));
@@ -294,31 +298,32 @@ fn get_path(directory: &Path, index: usize) -> PathBuf {
 }
 
 /// Returns the content of `path`, with zeros for unreadable blocks, and whether every block was readable.
-fn read_file(path: &Path) -> Result<(Vec<u8>, bool), FileError> {
-    let file = File::open(path).add_context("open", path)?;
-    let mut content = vec![0; MAX_FILE_SIZE.min(file.metadata().add_context("stat", path)?.len() as usize)];
-    let is_readable = read_readable_blocks(&file, &mut content, 0).add_context("read", path)?;
+fn read_file(disk: &Disk, path: &Path) -> Result<(Vec<u8>, bool), FileError> {
+    let file = disk.open_file(path, OpenOptions::READ)?;
+    let mut content = vec![0; MAX_FILE_SIZE.min(file.read_size()? as usize)];
+    let is_readable = file.read_readable_blocks(&mut content, 0)?;
     Ok((content, is_readable))
 }
 
 /// Opens `path` for direct writes. If it is missing, it is created durably.
-fn open_for_writing(path: PathBuf) -> Result<(PathBuf, File), FileError> {
-    let (is_new, mut options) = (!path_exists(&path)?, OpenOptions::new());
-    options.write(true).create(true).mode(0o600).custom_flags(DIRECT_FLAG);
-    let file = options.open(&path).add_context("open", &path)?;
+fn open_for_writing(disk: &Disk, path: &Path) -> Result<DiskFile, FileError> {
+    let is_new = !disk.path_exists(path)?;
+    let options =
+        OpenOptions { creation: Creation::IfMissing, mode: 0o600, is_direct: true, ..OpenOptions::WRITE };
+    let file = disk.open_file(path, options)?;
     if is_new {
-        sync_parent_directory(&path)?;
+        disk.sync_parent_directory(path)?;
     }
-    Ok((path, file))
+    Ok(file)
 }
 
-fn write_durably((path, file): &(PathBuf, File), content: &[u8], offset: usize) -> Result<(), FileError> {
-    write_blocks(file, content, offset).add_context("write", path)?;
-    sync_file(file, path, File::sync_data)
+fn write_durably(file: &DiskFile, content: &[u8], offset: usize) -> Result<(), FileError> {
+    write_blocks(file, content, offset)?;
+    file.sync_data()
 }
 
 /// Writes `content` at the aligned `offset`, from an aligned buffer, padded with zeros to whole blocks.
-fn write_blocks(file: &File, content: &[u8], offset: usize) -> std::io::Result<()> {
+fn write_blocks(file: &DiskFile, content: &[u8], offset: usize) -> Result<(), FileError> {
     let size = content.len().next_multiple_of(BLOCK_SIZE);
     let mut buffer = vec![0; size + BLOCK_SIZE];
     let blocks = align_buffer(&mut buffer, size);

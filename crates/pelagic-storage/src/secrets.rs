@@ -4,8 +4,6 @@
 //! interrupted erasure.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -15,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::blobs::{BlobDirectory, read_file};
 use crate::erasure_record::ErasureRecord;
 use crate::files::{
-    BLOCK_SIZE, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, sync_file, sync_parent_directory,
+    BLOCK_SIZE, Disk, DiskFile, FileError, OpenOptions, TEMPORARY_SUFFIX, allow_missing, append_suffix,
 };
 
 type Secret = Zeroizing<Vec<u8>>;
@@ -30,13 +28,17 @@ pub(crate) struct SecretDirectory {
 }
 
 impl SecretDirectory {
-    pub(crate) fn new(directory: PathBuf) -> Self {
-        Self { files: BlobDirectory::new(directory), copies: Mutex::default(), erasures: Mutex::default() }
+    pub(crate) fn new(disk: &Disk, directory: PathBuf) -> Self {
+        Self {
+            files: BlobDirectory::new(disk, directory),
+            copies: Mutex::default(),
+            erasures: Mutex::default(),
+        }
     }
 
     /// Erases each secret that the record beside `identity_path` lists, and adds every later erasure to that record.
     pub(crate) fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
-        let erasures = ErasureRecord::read_from(identity_path)?;
+        let erasures = ErasureRecord::read_from(self.files.get_disk(), identity_path)?;
         for (name, content) in self.read_secrets()? {
             if erasures.contains_secret(&name, &content) {
                 tracing::warn!(
@@ -82,7 +84,7 @@ impl SecretDirectory {
         if let (Some(content), Some(erasures)) = (copies.remove(name), &mut *self.erasures.lock()) {
             erasures.add_secret(name, &content);
         }
-        erase_file(&self.files.get_path(name))
+        erase_file(self.files.get_disk(), &self.files.get_path(name))
     }
 
     /// Writes each secret again whose file on the disk is missing or corrupt, and likewise the erasure record.
@@ -106,48 +108,42 @@ impl SecretDirectory {
     /// Like [`BlobDirectory::write_blob`], and overwrites the content that it replaces.
     fn replace_file(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         let path = self.files.get_path(name);
-        let replaced_file = allow_missing(open_for_overwriting(&path))?;
+        let replaced_file = allow_missing(self.files.get_disk().open_file(&path, OpenOptions::WRITE))?;
         self.files.write_blob(name, content)?;
-        replaced_file.map_or(Ok(()), |file| overwrite_file(file, &path))
+        replaced_file.map_or(Ok(()), overwrite_file)
     }
 }
 
 /// Durably overwrites and deletes `path`, if it exists.
-pub(crate) fn erase_file(path: &Path) -> Result<(), FileError> {
-    let mut temporary_path = path.to_owned();
-    temporary_path.as_mut_os_string().push(TEMPORARY_SUFFIX);
-    if allow_missing(fs::rename(path, &temporary_path).add_context("rename", path))?.is_some() {
-        sync_parent_directory(path)?;
+pub(crate) fn erase_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
+    let temporary_path = append_suffix(path, TEMPORARY_SUFFIX);
+    if allow_missing(disk.rename_file(path, &temporary_path))?.is_some() {
+        disk.sync_parent_directory(path)?;
     }
-    erase_temporary_file(&temporary_path)
+    erase_temporary_file(disk, &temporary_path)
 }
 
 /// Like [`erase_file`], for a file that every start erases.
-pub(crate) fn erase_temporary_file(path: &Path) -> Result<(), FileError> {
-    let Some(file) = allow_missing(open_for_overwriting(path))? else { return Ok(()) };
-    overwrite_file(file, path)?;
-    fs::remove_file(path).add_context("delete", path)?;
-    sync_parent_directory(path)
+pub(crate) fn erase_temporary_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
+    let Some(file) = allow_missing(disk.open_file(path, OpenOptions::WRITE))? else { return Ok(()) };
+    overwrite_file(file)?;
+    disk.delete_file(path)?;
+    disk.sync_parent_directory(path)
 }
 
 /// Erases `path` if it holds only zeros, which an interrupted erasure left before data directory version 4.
-pub(crate) fn complete_legacy_erasure(path: &Path) -> Result<(), FileError> {
-    let content = Zeroizing::new(read_file(path)?);
+pub(crate) fn complete_legacy_erasure(disk: &Disk, path: &Path) -> Result<(), FileError> {
+    let content = Zeroizing::new(read_file(disk, path)?);
     let is_overwritten = !content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0;
-    if is_overwritten { erase_temporary_file(path) } else { Ok(()) }
-}
-
-fn open_for_overwriting(path: &Path) -> Result<File, FileError> {
-    OpenOptions::new().write(true).open(path).add_context("open", path)
+    if is_overwritten { erase_temporary_file(disk, path) } else { Ok(()) }
 }
 
 /// Writes whole blocks, because a partial write fails on an unreadable one.
-fn overwrite_file(mut file: File, path: &Path) -> Result<(), FileError> {
-    let size = file.metadata().add_context("read", path)?.len();
-    io::copy(&mut io::repeat(0).take(size.next_multiple_of(BLOCK_SIZE as u64)), &mut file)
-        .and_then(|_| file.set_len(size))
-        .add_context("overwrite", path)?;
-    sync_file(&file, path, File::sync_data)
+fn overwrite_file(file: DiskFile) -> Result<(), FileError> {
+    let size = file.read_size()?;
+    (0..size).step_by(BLOCK_SIZE).try_for_each(|offset| file.write_all_at(&[0; BLOCK_SIZE], offset))?;
+    file.set_size(size)?;
+    file.sync_data()
 }
 
 #[cfg(test)]
@@ -158,9 +154,9 @@ mod tests {
     fn start_erases_only_a_restored_secret_that_the_record_lists() {
         let directory = tempfile::tempdir().unwrap();
         let [path, identity_path] = ["secrets", "identity.json"].map(|name| directory.path().join(name));
-        fs::create_dir(&path).unwrap();
+        std::fs::create_dir(&path).unwrap();
         let start = |identity_path: &Path| {
-            let secrets = SecretDirectory::new(path.clone());
+            let secrets = SecretDirectory::new(&Disk::REAL, path.clone());
             secrets.erase_restored_secrets(identity_path).unwrap();
             secrets
         };

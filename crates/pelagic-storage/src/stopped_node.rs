@@ -9,7 +9,7 @@ use pelagic_protocol::{Hash, SecretStore};
 
 use crate::StorageError;
 use crate::anchors::{has_history, select_anchor};
-use crate::files::FileError;
+use crate::files::{Disk, FileError};
 use crate::format::Format;
 use crate::{DataDirectory, HISTORY_DIRECTORY, Journal};
 
@@ -32,24 +32,30 @@ impl StoppedNode {
         data_directory: &Path,
         fallback_anchor: Option<&TrustAnchor>,
     ) -> Result<Self, StorageError> {
-        let directory = DataDirectory::lock(data_directory)?;
-        let Some(genesis_hash) = Format::read_from(data_directory)?.map(|format| format.owner.genesis_hash)
+        let directory = DataDirectory::lock(&Disk::REAL, data_directory)?;
+        let Some(genesis_hash) =
+            Format::read_from(&Disk::REAL, data_directory)?.map(|format| format.owner.genesis_hash)
         else {
             return Err(StorageError::NotDataDirectory { path: data_directory.to_owned() });
         };
-        let has_history = has_history(data_directory)?;
+        let has_history = has_history(&Disk::REAL, data_directory)?;
         let history_directory = data_directory.join(HISTORY_DIRECTORY);
         let anchor = select_anchor(&[data_directory], fallback_anchor.filter(|_| has_history))?;
         if has_history {
             if let Some(anchor) = &anchor {
                 let history = History::open_read_only(history_directory, anchor)?;
                 directory.history.get_or_init(|| Arc::new(history));
-            } else if History::has_records(&history_directory)? {
+            } else if History::has_records(&Disk::REAL, &history_directory)? {
                 let reason = "it has certificates, but no intact copy of the trust anchor";
                 return Err(FileError::invalid(&history_directory, reason).into());
             }
         }
-        Ok(Self { journal_records: Journal::read_records(data_directory)?, genesis_hash, anchor, directory })
+        Ok(Self {
+            journal_records: Journal::read_records(&Disk::REAL, data_directory)?,
+            genesis_hash,
+            anchor,
+            directory,
+        })
     }
 
     /// Returns the trust anchor, unless the node stopped before the group key existed.

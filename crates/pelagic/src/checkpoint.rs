@@ -12,7 +12,8 @@ use pelagic_certificate::{CertificateBody, TrustAnchor, decode_hex_array, encode
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_history::History;
 use pelagic_node::files::{
-    create_directory, encode_json, path_exists, read_json_file, read_text_file, replace_file, write_json,
+    Disk, create_directory, encode_json, path_exists, read_json_file, read_text_file, replace_file,
+    write_json,
 };
 use pelagic_node::select_anchor;
 use pelagic_protocol::{Bytes, Hash};
@@ -111,7 +112,10 @@ fn open_histories(data_directories: &[PathBuf]) -> Result<Vec<History>> {
 /// Adds a possible cause to `error`: with a corrupt `anchor`, every record has a wrong checksum.
 fn explain_error(error: anyhow::Error, data_directories: &[PathBuf], anchor: &TrustAnchor) -> anyhow::Error {
     let is_unconfirmed = |path: &Path| {
-        matches!((History::has_records(path), History::confirms_anchor(path, anchor)), (Ok(true), Ok(false)))
+        matches!(
+            (History::has_records(&Disk::REAL, path), History::confirms_anchor(&Disk::REAL, path, anchor)),
+            (Ok(true), Ok(false))
+        )
     };
     match data_directories.iter().find(|path| is_unconfirmed(&path.join("history"))) {
         Some(path) => {

@@ -89,7 +89,7 @@ impl History {
         if damaged.is_empty() {
             return Ok(());
         }
-        let digests = DigestFile::open_for_owner(&self.directory, &self.anchor)?;
+        let digests = DigestFile::open_for_owner(&self.directory)?;
         damaged.iter().cloned().flatten().try_for_each(|height| digests.write_rejection(height))?;
         digests.sync_data()?;
         let mut checkpoint = read_checkpoint(&self.directory)?;

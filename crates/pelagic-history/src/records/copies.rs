@@ -5,14 +5,12 @@
 //! and each sync stores those.
 
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
 
-use pelagic_files::{BLOCK_SIZE, monitor_access, read_readable_blocks};
+use pelagic_files::BLOCK_SIZE;
 use rangemap::RangeInclusiveSet;
 
 use super::{Certificates, RecordFile};
 use crate::HistoryError;
-use crate::error::IoContext;
 use crate::window::CopyWindow;
 
 #[derive(Default)]
@@ -56,14 +54,13 @@ impl RecordFile {
         let block_size = BLOCK_SIZE as u64;
         let first_index = self.compute_offset(*heights.start())? / block_size;
         let end_index = self.compute_offset(heights.end() + 1)?.div_ceil(block_size);
-        let file_size = self.file.metadata().add_context("stat", &self.path)?.len();
+        let file_size = self.file.read_size()?;
         let mut written = RangeInclusiveSet::from_iter([heights]);
         let mut has_skipped_block = false;
         for offset in (first_index..end_index).map(|index| index * block_size) {
             let block_heights = self.compute_height(offset)..=self.compute_height(offset + block_size - 1);
             let mut block = [0; BLOCK_SIZE];
-            let is_readable =
-                read_readable_blocks(&self.file, &mut block, offset).add_context("read", &self.path)?;
+            let is_readable = self.file.read_readable_blocks(&mut block, offset)?;
             let mut is_complete = true;
             for height in block_heights.clone() {
                 let record_offset = self.compute_offset(height)?;
@@ -78,7 +75,7 @@ impl RecordFile {
                 target[..size].copy_from_slice(&source[..size]);
             }
             if is_readable || is_complete {
-                monitor_access(|| self.file.write_all_at(&block, offset)).add_context("write", &self.path)?;
+                self.file.write_all_at(&block, offset)?;
             } else {
                 has_skipped_block = true;
                 written.remove(block_heights);

@@ -7,11 +7,9 @@
 //! `journal-end` repeats the newest position through the page cache, and is never synced. It is the only one that the
 //! first builds of data directory version 4 write and read.
 
-use std::fs::File;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -19,7 +17,7 @@ use super::frames::{
     CommitCopy, TERMINATOR_GENERATION, decode_end_position, decode_frame, encode_end_position,
 };
 use super::{open_for_writing, read_file, write_blocks, write_durably};
-use crate::files::{BLOCK_SIZE, FileError, IoContext, allow_missing, check_link, sync_file};
+use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions, Worker, allow_missing};
 
 pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
 pub(super) const POSITION_FILE: &str = "journal-end";
@@ -28,19 +26,13 @@ pub(super) const POSITION_FILE: &str = "journal-end";
 /// Finality keeps its 2 s with commits of twice this duration (`journal/design/journal-copies.md`).
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
 
-type EndFile = Arc<(PathBuf, File)>;
-
 /// The sync of an end position. It precedes each signature or reply that depends on a commit up to that position (J3).
 #[derive(Clone, Debug)]
-pub struct PositionSync {
-    handle: Arc<PositionHandle>,
-    sync: fn(&File) -> std::io::Result<()>,
-}
+pub struct PositionSync(Arc<PositionHandle>);
 
 #[derive(Debug)]
 struct PositionHandle {
-    path: PathBuf,
-    file: File,
+    file: DiskFile,
     /// Whether a sync has failed. It serializes the syncs, since only one of them gets the kernel's error.
     has_failed: Mutex<bool>,
 }
@@ -48,31 +40,26 @@ struct PositionHandle {
 impl PositionSync {
     /// Makes the end position durable.
     pub fn sync_position(&self) -> Result<(), FileError> {
-        let PositionHandle { path, file, has_failed } = &*self.handle;
+        let PositionHandle { file, has_failed } = &*self.0;
         let mut has_failed = has_failed.lock();
         if *has_failed {
-            return Err(FileError::invalid(path, "an earlier fsync has failed"));
+            return Err(FileError::invalid(file.get_path(), "an earlier fsync has failed"));
         }
-        sync_file(file, path, self.sync).inspect_err(|_| *has_failed = true)
+        file.sync_data().inspect_err(|_| *has_failed = true)
     }
 }
 
 pub(super) struct EndFiles {
-    files: [EndFile; 2],
+    files: [DiskFile; 2],
     /// Other handles of `files`, since the kernel reports a failed write-back only once to each handle.
-    position_handles: [Arc<PositionHandle>; 2],
+    position_syncs: [PositionSync; 2],
     /// The sync that the last commit has left to its caller.
     pub(super) pending_sync: Option<PositionSync>,
-    position_file: EndFile,
+    position_file: DiskFile,
     /// The file that receives the next copy.
     copy_index: usize,
-    /// Returns the duration of a commit's first syncs. Tests replace it to emulate a disk's speed.
-    pub(super) measure_duration: fn(&Instant) -> Duration,
-    /// Syncs a commit's end position. Tests replace it to learn what a power loss keeps.
-    pub(super) sync_position: fn(&File) -> std::io::Result<()>,
-    /// Passes each copy to the thread that syncs it.
-    copies: mpsc::Sender<(usize, Vec<u8>)>,
-    results: mpsc::Receiver<Result<(), FileError>>,
+    /// Syncs each copy.
+    worker: Box<dyn Worker>,
 }
 
 /// What the three files hold.
@@ -87,7 +74,11 @@ pub(super) struct StoredEnds {
 
 impl StoredEnds {
     /// Ignores what has become obsolete while a build without [`END_FILES`] wrote `journals`, the content of both files.
-    pub(super) fn read_from(directory: &Path, journals: &[Vec<u8>; 2]) -> Result<Self, FileError> {
+    pub(super) fn read_from(
+        disk: &Disk,
+        directory: &Path,
+        journals: &[Vec<u8>; 2],
+    ) -> Result<Self, FileError> {
         let find_generation = |journal, offset| decode_frame(journal, offset).map(|frame| frame.0);
         let newest = journals.iter().filter_map(|journal| find_generation(journal, 0)).max();
         // A recreated journal starts at a random generation.
@@ -95,10 +86,10 @@ impl StoredEnds {
             newest
                 .is_none_or(|newest| newest == TERMINATOR_GENERATION || newest.abs_diff(generation) < 1 << 32)
         };
-        let content = allow_missing(read_file(&directory.join(POSITION_FILE)))?.unwrap_or_default().0;
+        let content = allow_missing(read_file(disk, &directory.join(POSITION_FILE)))?.unwrap_or_default().0;
         let mut ends = Self { position: decode_end_position(&content), ..Self::default() };
         for name in END_FILES {
-            let Some((content, _)) = allow_missing(read_file(&directory.join(name)))? else { continue };
+            let Some((content, _)) = allow_missing(read_file(disk, &directory.join(name)))? else { continue };
             let position = decode_end_position(&content);
             ends.has_invalid_position |= position.is_none();
             ends.position = ends.position.max(position.filter(|position| is_same_journal(position.0)));
@@ -121,47 +112,29 @@ impl StoredEnds {
 impl EndFiles {
     /// Stores the end position of the durable journal in each file. Only the copy that the next commit replaces stays,
     /// so none of a dropped commit can pass for a later one.
-    pub(super) fn open(directory: &Path, generation: u64, end_offset: usize) -> Result<Self, FileError> {
+    pub(super) fn open(
+        disk: &Disk,
+        directory: &Path,
+        generation: u64,
+        end_offset: usize,
+    ) -> Result<Self, FileError> {
         let position = encode_end_position(generation, end_offset);
         let open_file = |name, size| {
-            let (file, mut content) = (open_for_writing(directory.join(name))?, position.clone());
+            let (file, mut content) = (open_for_writing(disk, &directory.join(name))?, position.clone());
             content.resize(size, 0);
-            write_durably(&file, &content, 0).map(|()| Arc::new(file))
+            write_durably(&file, &content, 0).map(|()| file)
         };
         let files = [open_file(END_FILES[0], BLOCK_SIZE)?, open_file(END_FILES[1], 2 * BLOCK_SIZE)?];
         let open_handle = |name| {
-            open_for_writing(directory.join(name))
-                .map(|(path, file)| Arc::new(PositionHandle { path, file, has_failed: false.into() }))
+            open_for_writing(disk, &directory.join(name))
+                .map(|file| PositionSync(Arc::new(PositionHandle { file, has_failed: false.into() })))
         };
-        let position_handles = [open_handle(END_FILES[0])?, open_handle(END_FILES[1])?];
-        let path = directory.join(POSITION_FILE);
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&path)
-            .add_context("open", &path)?;
-        write_blocks(&file, &position, 0).add_context("write", &path)?;
-        let position_file = Arc::new((path, file));
-        let ((copies, pending_copies), (result_sender, results)) = (mpsc::channel(), mpsc::channel());
-        let thread_files = files.clone();
-        let sync_copies = move || serve_requests(&thread_files, &pending_copies, &result_sender);
-        std::thread::Builder::new()
-            .name("journal-copy".into())
-            .spawn(sync_copies)
-            .add_context("start the thread that writes", &files[0].0)?;
-        Ok(Self {
-            files,
-            position_handles,
-            pending_sync: None,
-            position_file,
-            copy_index: 0,
-            measure_duration: Instant::elapsed,
-            sync_position: File::sync_data,
-            copies,
-            results,
-        })
+        let position_syncs = [open_handle(END_FILES[0])?, open_handle(END_FILES[1])?];
+        let options = OpenOptions { creation: Creation::Truncate, mode: 0o600, ..OpenOptions::WRITE };
+        let position_file = disk.open_file(&directory.join(POSITION_FILE), options)?;
+        write_blocks(&position_file, &position, 0)?;
+        let worker = disk.start_worker("journal-copy", files[0].get_path())?;
+        Ok(Self { files, position_syncs, pending_sync: None, position_file, copy_index: 0, worker })
     }
 
     /// Syncs `copy` while `sync_original` runs, and then stores the end position of that commit.
@@ -170,35 +143,23 @@ impl EndFiles {
         copy: &CommitCopy,
         sync_original: impl FnOnce() -> Result<(), FileError>,
     ) -> Result<(), FileError> {
-        let (request, start) = ((self.copy_index, copy.encode()), Instant::now());
-        self.copies.send(request).expect("the thread runs while its sender exists");
-        let result = sync_original();
-        result.and(self.results.recv().expect("the thread answers each request"))?;
-        let is_slow = (self.measure_duration)(&start) >= SLOW_SYNC_THRESHOLD;
+        let (file, content) = (self.files[self.copy_index].clone(), copy.encode());
+        let disk = self.position_file.get_disk();
+        let start_time = disk.read_clock();
+        self.worker.run_concurrently(move || write_durably(&file, &content, BLOCK_SIZE), sync_original)?;
+        let is_slow = disk.read_clock() - start_time >= SLOW_SYNC_THRESHOLD;
         self.copy_index ^= 1;
         let position = encode_end_position(copy.generation, copy.offset + copy.frame.len());
-        [&*self.files[self.copy_index], &*self.position_file]
+        [&self.files[self.copy_index], &self.position_file]
             .into_iter()
-            .try_for_each(|(path, file)| write_blocks(file, &position, 0).add_context("write", path))?;
-        let sync =
-            PositionSync { handle: self.position_handles[self.copy_index].clone(), sync: self.sync_position };
-        self.pending_sync = if is_slow { Some(sync) } else { sync.sync_position().map(|()| None)? };
+            .try_for_each(|file| write_blocks(file, &position, 0))?;
+        let sync = &self.position_syncs[self.copy_index];
+        self.pending_sync = if is_slow { Some(sync.clone()) } else { sync.sync_position().map(|()| None)? };
         Ok(())
     }
 
     /// Returns whether each file still has its name.
     pub(super) fn are_linked(&self) -> bool {
-        self.files.iter().chain([&self.position_file]).all(|file| check_link(&file.1, &file.0).is_ok())
-    }
-}
-
-/// Syncs each requested copy into its file.
-fn serve_requests(
-    files: &[EndFile; 2],
-    copies: &mpsc::Receiver<(usize, Vec<u8>)>,
-    results: &mpsc::Sender<Result<(), FileError>>,
-) {
-    for (index, copy) in copies {
-        let _ = results.send(write_durably(&files[index], &copy, BLOCK_SIZE));
+        self.files.iter().chain([&self.position_file]).all(|file| file.check_link().is_ok())
     }
 }

@@ -1,9 +1,9 @@
-use std::cell::RefCell;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::time::{Duration, Instant};
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_simulated_disk::{Crash, Damage, OperationKind, SimulatedDisk};
 use tempfile::TempDir;
 
 use super::*;
@@ -11,8 +11,8 @@ use super::*;
 /// Commits each `(record, replace)` to a new journal.
 fn create_journal(commits: &[(&[u8], bool)]) -> (TempDir, Journal) {
     let directory = tempfile::tempdir().unwrap();
-    Journal::create_files(directory.path(), 0x0123_4567_89ab_cdef).unwrap();
-    let (mut journal, _) = Journal::open(directory.path()).unwrap();
+    Journal::create_files(&Disk::REAL, directory.path(), 0x0123_4567_89ab_cdef).unwrap();
+    let (mut journal, _) = Journal::open(&Disk::REAL, directory.path()).unwrap();
     for &(record, replace) in commits {
         journal.commit_records(&[record.to_vec()], replace).unwrap();
     }
@@ -20,7 +20,7 @@ fn create_journal(commits: &[(&[u8], bool)]) -> (TempDir, Journal) {
 }
 
 fn patch_file(path: &Path, bytes: &[u8], offset: u64) {
-    OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+    fs::File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
 }
 
 fn read_end_files(directory: &TempDir) -> [(PathBuf, Vec<u8>); 2] {
@@ -44,15 +44,21 @@ fn delete_end_files(directory: &TempDir) {
         .for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
 }
 
-fn count_syncs() -> u64 {
-    crate::files::FSYNC_COUNT.load(std::sync::atomic::Ordering::Relaxed)
-}
-
-type MeasureDuration = fn(&Instant) -> Duration;
-
 /// The two sides of the documented limit of 100 ms.
-const FAST_DISK: MeasureDuration = |_| Duration::from_millis(99);
-const SLOW_DISK: MeasureDuration = |_| Duration::from_millis(100);
+const FAST_DISK: Duration = Duration::from_millis(99);
+const SLOW_DISK: Duration = Duration::from_millis(100);
+
+/// Like [`create_journal`], in the root of a simulated disk whose syncs then take `sync_duration`.
+fn create_simulated_journal(commits: &[(&[u8], bool)], sync_duration: Duration) -> (SimulatedDisk, Journal) {
+    let disk = SimulatedDisk::new(0);
+    Journal::create_files(&disk.get_disk(), Path::new("/"), 0x0123_4567_89ab_cdef).unwrap();
+    let (mut journal, _) = Journal::open(&disk.get_disk(), Path::new("/")).unwrap();
+    for &(record, replace) in commits {
+        journal.commit_records(&[record.to_vec()], replace).unwrap();
+    }
+    disk.set_sync_duration(sync_duration);
+    (disk, journal)
+}
 
 const COMMITS: [(&[u8], bool); 5] = [
     (b"stale record", false),
@@ -66,7 +72,7 @@ const COMMITS: [(&[u8], bool); 5] = [
 fn drops_a_torn_commit_and_accepts_the_next() {
     for replace in [false, true] {
         let (directory, mut journal) = create_journal(&COMMITS);
-        let path = journal.files[usize::from(!replace)].0.clone();
+        let path = journal.files[usize::from(!replace)].get_path().to_owned();
         let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end_offset });
         let end_files = read_end_files(&directory);
         journal.commit_records(&[vec![9; 30], vec![8; 5]], replace).unwrap();
@@ -78,12 +84,12 @@ fn drops_a_torn_commit_and_accepts_the_next() {
             {
                 fs::write(&path, torn).unwrap();
                 restore_files(&end_files);
-                let (mut reopened, records) = Journal::open(directory.path()).unwrap();
+                let (mut reopened, records) = Journal::open(&Disk::REAL, directory.path()).unwrap();
                 assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
                 reopened.commit_records(&[b"next".to_vec()], false).unwrap();
-                assert_eq!(Journal::read_records(directory.path()).unwrap()[3..], [b"next"]);
+                assert_eq!(Journal::read_records(&Disk::REAL, directory.path()).unwrap()[3..], [b"next"]);
                 let offset = reopened.end_offset - BLOCK_SIZE;
-                patch_file(&reopened.get_file().0, &[0; BLOCK_SIZE], offset as u64);
+                patch_file(reopened.get_file().get_path(), &[0; BLOCK_SIZE], offset as u64);
             }
         }
     }
@@ -96,7 +102,7 @@ fn two_torn_replacements_do_not_form_an_outdated_snapshot() {
     let path = get_path(directory.path(), 0);
     // The snapshots differ only in their first sector, and only `sector_index` is written before the power loss.
     let tear_replacement = |state: u8, sector_index: usize| {
-        let (mut journal, _) = Journal::open(directory.path()).unwrap();
+        let (mut journal, _) = Journal::open(&Disk::REAL, directory.path()).unwrap();
         let (mut content, end_files) = (fs::read(&path).unwrap(), read_end_files(&directory));
         journal.commit_records(&[vec![state; 100], vec![7; 600]], true).unwrap();
         let sector = sector_index * SECTOR_SIZE..(sector_index + 1) * SECTOR_SIZE;
@@ -105,9 +111,13 @@ fn two_torn_replacements_do_not_form_an_outdated_snapshot() {
         restore_files(&end_files);
     };
     tear_replacement(1, 0);
-    Journal::open(directory.path()).unwrap().0.commit_records(&[b"later lock".to_vec()], false).unwrap();
+    Journal::open(&Disk::REAL, directory.path())
+        .unwrap()
+        .0
+        .commit_records(&[b"later lock".to_vec()], false)
+        .unwrap();
     tear_replacement(2, 1);
-    let records = Journal::read_records(directory.path()).unwrap();
+    let records = Journal::read_records(&Disk::REAL, directory.path()).unwrap();
     assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock", b"later lock"]);
 }
 
@@ -117,27 +127,32 @@ fn reports_corruption_of_any_byte() {
     for commits in [&COMMITS[..], &COMMITS[..3]] {
         let (directory, journal) = create_journal(commits);
         damage_copies(&directory);
-        let (path, _) = journal.get_file();
+        let path = journal.get_file().get_path();
         let content = fs::read(path).unwrap();
         // Of the padding, a sample suffices.
         let is_tested = |offset: u64| offset % (BLOCK_SIZE as u64) < 40 || offset % 512 == 511;
         for (offset, byte) in (0..).zip(&content[..journal.end_offset]).filter(|pair| is_tested(pair.0)) {
             patch_file(path, &[byte ^ 0x10], offset);
-            let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+            let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
             assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
             patch_file(path, &[*byte], offset);
         }
         patch_file(path, &[0; BLOCK_SIZE], 0);
-        assert!(Journal::read_records(directory.path()).unwrap_err().to_string().contains("at offset 0"));
+        assert!(
+            Journal::read_records(&Disk::REAL, directory.path())
+                .unwrap_err()
+                .to_string()
+                .contains("at offset 0")
+        );
     }
 }
 
 #[test]
 fn never_resumes_the_preceding_generation_after_the_loss_of_one_file() {
     let (directory, journal) = create_journal(&COMMITS);
-    fs::remove_file(&journal.get_file().0).unwrap();
-    Journal::create_files(directory.path(), 8).unwrap();
-    assert!(Journal::read_records(directory.path()).unwrap().is_empty());
+    fs::remove_file(journal.get_file().get_path()).unwrap();
+    Journal::create_files(&Disk::REAL, directory.path(), 8).unwrap();
+    assert!(Journal::read_records(&Disk::REAL, directory.path()).unwrap().is_empty());
 }
 
 #[test]
@@ -147,9 +162,17 @@ fn takes_no_failed_stat_for_a_missing_file() {
     fs::rename(&path, &moved_path).unwrap();
     // A link to itself makes `stat` fail with ELOOP.
     std::os::unix::fs::symlink(&path, &path).unwrap();
-    assert!(Journal::create_files(directory.path(), 8).unwrap_err().to_string().starts_with("cannot stat"));
+    assert!(
+        Journal::create_files(&Disk::REAL, directory.path(), 8)
+            .unwrap_err()
+            .to_string()
+            .starts_with("cannot stat")
+    );
     fs::rename(&moved_path, &path).unwrap();
-    assert_eq!(Journal::read_records(directory.path()).unwrap(), [&b"snapshot"[..], b"vote", b"lock"]);
+    assert_eq!(
+        Journal::read_records(&Disk::REAL, directory.path()).unwrap(),
+        [&b"snapshot"[..], b"vote", b"lock"]
+    );
 }
 
 #[test]
@@ -160,9 +183,9 @@ fn appends_across_block_boundaries_and_restarts() {
     for (index, size) in (0..).zip([4072, 4076, 1, 9000, INITIAL_FILE_SIZE, 300, 300, 300]) {
         expected.push(vec![index; size]);
         journal.commit_records(&[vec![index; size]], false).unwrap();
-        assert_eq!(Journal::read_records(directory.path()).unwrap(), expected);
+        assert_eq!(Journal::read_records(&Disk::REAL, directory.path()).unwrap(), expected);
         if index % 3 == 0 {
-            journal = Journal::open(directory.path()).unwrap().0;
+            journal = Journal::open(&Disk::REAL, directory.path()).unwrap().0;
         }
     }
 }
@@ -170,30 +193,38 @@ fn appends_across_block_boundaries_and_restarts() {
 #[test]
 fn reports_a_truncated_missing_or_blank_file() {
     let (directory, journal) = create_journal(&COMMITS);
-    journal.files[1].1.set_len(40).unwrap();
+    journal.files[1].set_size(40).unwrap();
     assert!(
-        Journal::read_records(directory.path()).unwrap_err().to_string().contains("corrupt at offset 40")
+        Journal::read_records(&Disk::REAL, directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("corrupt at offset 40")
     );
-    fs::remove_file(&journal.files[1].0).unwrap();
-    let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+    fs::remove_file(journal.files[1].get_path()).unwrap();
+    let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
     assert!(message.contains("journal-1 is invalid: it is missing; keep secrets/, move only"), "{message}");
-    for (path, _) in &journal.files {
-        fs::write(path, vec![0; INITIAL_FILE_SIZE]).unwrap();
+    for file in &journal.files {
+        fs::write(file.get_path(), vec![0; INITIAL_FILE_SIZE]).unwrap();
     }
-    assert!(Journal::read_records(directory.path()).unwrap_err().to_string().contains("corrupt at offset 0"));
+    assert!(
+        Journal::read_records(&Disk::REAL, directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("corrupt at offset 0")
+    );
 }
 
 #[test]
 fn returns_every_committed_record_or_an_error_from_fuzzed_files() {
     let mut rng = RandomGenerator::from_seed([3; 32]);
     let (directory, journal) = create_journal(&COMMITS);
-    let originals = journal.files.each_ref().map(|(path, _)| fs::read(path).unwrap());
+    let originals = journal.files.each_ref().map(|file| fs::read(file.get_path()).unwrap());
     for iteration in 0..500 {
         let (index, [offset, size]) = (iteration % 2, rng.generate_array());
         let offset = iteration % 3 * BLOCK_SIZE + usize::from(offset % 32);
-        let path = &journal.files[index].0;
+        let path = journal.files[index].get_path();
         patch_file(path, &rng.generate_array::<32>()[..usize::from(size % 32)], offset as u64);
-        if let Ok(records) = Journal::read_records(directory.path()) {
+        if let Ok(records) = Journal::read_records(&Disk::REAL, directory.path()) {
             assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "iteration {iteration}");
         }
         patch_file(path, &originals[index][..3 * BLOCK_SIZE], 0);
@@ -202,7 +233,7 @@ fn returns_every_committed_record_or_an_error_from_fuzzed_files() {
 
 /// Commits one record, and returns its file with the offsets of the blocks that changed.
 fn commit_and_list_blocks(journal: &mut Journal, size: usize, replace: bool) -> (PathBuf, Vec<u64>) {
-    let path = journal.files[usize::from(!replace)].0.clone();
+    let path = journal.files[usize::from(!replace)].get_path().to_owned();
     let before = fs::read(&path).unwrap();
     journal.commit_records(&[vec![9; size]], replace).unwrap();
     let after = fs::read(&path).unwrap();
@@ -222,26 +253,33 @@ fn keeps_acknowledged_commits_if_a_power_loss_destroys_any_blocks_of_the_next() 
                 patch_file(&path, &[filler; BLOCK_SIZE], *offset);
             }
             restore_files(&end_files);
-            let (_, records) = Journal::open(directory.path()).unwrap();
+            let (_, records) = Journal::open(&Disk::REAL, directory.path()).unwrap();
             let (acknowledged, torn) = (COMMITS[2..].iter().map(|commit| commit.0), &[9; 5000][..]);
             let completed = acknowledged.clone().filter(|_| !replace).chain([torn]);
             assert!(records.iter().eq(acknowledged) || records.iter().eq(completed), "mask {mask}");
             delete_end_files(&directory);
-            assert_eq!(Journal::read_records(directory.path()).unwrap(), records, "J4, mask {mask}");
+            assert_eq!(
+                Journal::read_records(&Disk::REAL, directory.path()).unwrap(),
+                records,
+                "J4, mask {mask}"
+            );
         }
     }
 }
 
 #[test]
 fn syncs_both_copies_and_the_end_position_with_each_commit() {
-    let (_directory, mut journal) = create_journal(&[]);
-    for (measure_duration, expected_count) in [(FAST_DISK, 3), (SLOW_DISK, 2)] {
-        journal.end_files.measure_duration = measure_duration;
-        // Concurrent tests can only raise the count.
-        for _ in 0..20 {
-            let initial_count = count_syncs();
+    for (sync_duration, expected_count) in [(FAST_DISK, 3), (SLOW_DISK, 2)] {
+        let (disk, mut journal) = create_simulated_journal(&[], sync_duration);
+        let (sender, kinds) = std::sync::mpsc::channel();
+        disk.set_interceptor(move |operation| sender.send(operation.kind).map_err(std::io::Error::other));
+        for _ in 0..4 {
             journal.commit_records(&[b"vote".to_vec()], false).unwrap();
-            assert!(count_syncs() >= initial_count + expected_count, "J3");
+            assert_eq!(
+                kinds.try_iter().filter(|kind| *kind == OperationKind::Sync).count(),
+                expected_count,
+                "J3"
+            );
         }
     }
 }
@@ -253,16 +291,16 @@ fn reports_a_damaged_last_commit_without_the_end_position() {
         let start = if replace { 0 } else { journal.end_offset };
         let (path, _) = commit_and_list_blocks(&mut journal, 30, replace);
         let (content, expected) =
-            (fs::read(&path).unwrap(), Journal::read_records(directory.path()).unwrap());
+            (fs::read(&path).unwrap(), Journal::read_records(&Disk::REAL, directory.path()).unwrap());
         damage_copies(&directory);
         END_FILES
             .iter()
             .chain([&POSITION_FILE])
             .for_each(|name| patch_file(&directory.path().join(name), b"torn", 4));
-        assert_eq!(Journal::read_records(directory.path()).unwrap(), expected);
+        assert_eq!(Journal::read_records(&Disk::REAL, directory.path()).unwrap(), expected);
         for (damage, offset) in [(&[8][..], HEADER_SIZE + 8), (&[0; 3 * BLOCK_SIZE], 0)] {
             patch_file(&path, damage, (start + offset) as u64);
-            let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+            let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
             let expected = format!("{} is invalid: it is corrupt at offset {start};", path.display());
             assert!(message.starts_with(&expected), "{message}");
             fs::write(&path, &content).unwrap();
@@ -283,7 +321,7 @@ fn commit_and_locate_parts(
     if first.1[..BLOCK_SIZE] != before[0].1[..BLOCK_SIZE] {
         std::mem::swap(&mut first, &mut second);
     }
-    [(journal.get_file().0.clone(), offset as u64), (first.0, BLOCK_SIZE as u64), (second.0, 0)]
+    [(journal.get_file().get_path().to_owned(), offset as u64), (first.0, BLOCK_SIZE as u64), (second.0, 0)]
 }
 
 #[test]
@@ -291,15 +329,19 @@ fn never_forgets_a_commit_whose_blocks_are_damaged_after_a_kill() {
     for (replace, mask, commit_count) in iterate_cases(8) {
         let (directory, mut journal) = create_journal(&COMMITS[..commit_count]);
         let parts = commit_and_locate_parts(&directory, &mut journal, b"last", replace);
-        let expected = Journal::read_records(directory.path()).unwrap();
+        let expected = Journal::read_records(&Disk::REAL, directory.path()).unwrap();
         patch_file(&directory.path().join(POSITION_FILE), b"damage", 0);
         for (_, (path, offset)) in parts.iter().enumerate().filter(|(index, _)| mask >> index & 1 == 1) {
             patch_file(path, &[0; BLOCK_SIZE], *offset);
         }
-        let records = Journal::open(directory.path()).map(|(_, records)| records).ok();
+        let records = Journal::open(&Disk::REAL, directory.path()).map(|(_, records)| records).ok();
         assert_eq!(records, (mask & 3 != 3).then_some(expected), "replace {replace}, mask {mask}");
         damage_copies(&directory);
-        assert_eq!(Journal::read_records(directory.path()).ok(), records, "opening writes the copy back");
+        assert_eq!(
+            Journal::read_records(&Disk::REAL, directory.path()).ok(),
+            records,
+            "opening writes the copy back"
+        );
     }
 }
 
@@ -310,10 +352,10 @@ fn restores_a_damaged_commit_after_a_power_loss_during_the_next() {
         let [original, _, position] =
             commit_and_locate_parts(&directory, &mut journal, b"last", mask & 8 != 0);
         let (acknowledged, end_files) =
-            (Journal::read_records(directory.path()).unwrap(), read_end_files(&directory));
+            (Journal::read_records(&Disk::REAL, directory.path()).unwrap(), read_end_files(&directory));
         let [next_original, next_copy, (next_path, _)] =
             commit_and_locate_parts(&directory, &mut journal, b"next", replace);
-        let completed = Journal::read_records(directory.path()).unwrap();
+        let completed = Journal::read_records(&Disk::REAL, directory.path()).unwrap();
         // The next position was never written, and each unsynced block may be destroyed.
         restore_files(&Vec::from_iter(end_files.into_iter().filter(|(path, _)| *path == next_path)));
         for (index, (path, offset)) in [next_original, next_copy, position].iter().enumerate() {
@@ -323,36 +365,36 @@ fn restores_a_damaged_commit_after_a_power_loss_during_the_next() {
         }
         patch_file(&original.0, b"damage", original.1);
         let expected = if mask & 3 == 3 { acknowledged } else { completed };
-        assert_eq!(Journal::open(directory.path()).unwrap().1, expected, "replace {replace}, mask {mask}");
+        assert_eq!(
+            Journal::open(&Disk::REAL, directory.path()).unwrap().1,
+            expected,
+            "replace {replace}, mask {mask}"
+        );
     }
 }
 
 /// Returns whether damage to both copies of a commit is reported after a power loss that directly follows it.
 /// With `awaits_position`, it follows the commit's [`PositionSync`] too.
 fn is_double_damage_reported(
-    measure_duration: MeasureDuration,
+    sync_duration: Duration,
     awaits_position: bool,
     replace: bool,
     commit_count: usize,
 ) -> bool {
-    thread_local!(static SYNCED_INODES: RefCell<Vec<u64>> = RefCell::default());
-    let (directory, mut journal) = create_journal(&COMMITS[..commit_count]);
-    journal.end_files.measure_duration = measure_duration;
-    journal.end_files.sync_position = |file| {
-        file.metadata().map(|metadata| SYNCED_INODES.with_borrow_mut(|inodes| inodes.push(metadata.ino())))
-    };
-    let end_files = read_end_files(&directory);
-    let [original, copy, (position_path, _)] =
-        commit_and_locate_parts(&directory, &mut journal, b"last", replace);
+    let (disk, mut journal) = create_simulated_journal(&COMMITS[..commit_count], sync_duration);
+    journal.commit_records(&[b"last".to_vec()], replace).unwrap();
     if awaits_position {
         // An empty commit must not overtake it.
         journal.commit_records(&[], false).unwrap().unwrap().sync_position().unwrap();
     }
-    let is_synced = SYNCED_INODES.take().contains(&fs::metadata(&position_path).unwrap().ino());
-    let durable_files = if is_synced { read_end_files(&directory) } else { end_files };
-    restore_files(&Vec::from_iter(durable_files.into_iter().filter(|(path, _)| *path == position_path)));
-    [original, copy].iter().for_each(|(path, offset)| patch_file(path, b"damage", *offset));
-    Journal::read_records(directory.path()).is_err()
+    let disk = disk.restart_disk(Crash::DropUnsynced);
+    disk.damage_block(
+        journal.get_file().get_path(),
+        (journal.end_offset / BLOCK_SIZE - 1) as u64,
+        Damage::FlipBit,
+    );
+    disk.damage_block(Path::new("/").join(END_FILES[commit_count % 2]), 1, Damage::FlipBit);
+    Journal::read_records(&disk.get_disk(), Path::new("/")).is_err()
 }
 
 #[test]
@@ -385,8 +427,8 @@ fn reports_a_lost_commit_from_the_position_file_alone() {
     let (directory, journal) = create_journal(&COMMITS);
     END_FILES.iter().for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
     let offset = journal.end_offset - BLOCK_SIZE;
-    patch_file(&journal.get_file().0, &encode_terminator(offset), offset as u64);
-    let message = Journal::read_records(directory.path()).unwrap_err().to_string();
+    patch_file(journal.get_file().get_path(), &encode_terminator(offset), offset as u64);
+    let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
     assert!(message.contains(&format!("corrupt at offset {offset};")), "{message}");
 }
 
@@ -397,10 +439,14 @@ fn ignores_the_copies_of_a_journal_that_an_earlier_build_has_recreated() {
         let (directory, _) = create_journal(commits);
         let end_files = read_end_files(&directory);
         fs::remove_file(get_path(directory.path(), 0)).unwrap();
-        Journal::create_files(directory.path(), 8).unwrap();
-        Journal::open(directory.path()).unwrap().0.commit_records(&[b"new vote".to_vec()], false).unwrap();
+        Journal::create_files(&Disk::REAL, directory.path(), 8).unwrap();
+        Journal::open(&Disk::REAL, directory.path())
+            .unwrap()
+            .0
+            .commit_records(&[b"new vote".to_vec()], false)
+            .unwrap();
         restore_files(&end_files);
-        assert_eq!(Journal::open(directory.path()).unwrap().1, [b"new vote"]);
+        assert_eq!(Journal::open(&Disk::REAL, directory.path()).unwrap().1, [b"new vote"]);
     }
 }
 
@@ -413,16 +459,23 @@ fn ignores_the_copy_of_a_torn_replacement_that_an_earlier_build_has_dropped() {
     let copy_file = (copy_path.clone(), fs::read(copy_path).unwrap());
     fs::write(&path, content).unwrap();
     restore_files(&before);
-    Journal::open(directory.path()).unwrap().0.commit_records(&[b"new vote".to_vec()], false).unwrap();
+    Journal::open(&Disk::REAL, directory.path())
+        .unwrap()
+        .0
+        .commit_records(&[b"new vote".to_vec()], false)
+        .unwrap();
     restore_files(&[&before[..], &[copy_file]].concat());
-    assert_eq!(Journal::open(directory.path()).unwrap().1, [&b"snapshot"[..], b"vote", b"lock", b"new vote"]);
+    assert_eq!(
+        Journal::open(&Disk::REAL, directory.path()).unwrap().1,
+        [&b"snapshot"[..], b"vote", b"lock", b"new vote"]
+    );
 }
 
 #[test]
 fn acknowledges_no_commit_to_a_deleted_or_replaced_file() {
     for is_replaced in [false, true] {
         let (_directory, mut journal) = create_journal(&COMMITS);
-        let path = journal.get_file().0.clone();
+        let path = journal.get_file().get_path().to_owned();
         fs::remove_file(&path).unwrap();
         if is_replaced {
             fs::write(&path, "backup").unwrap();
@@ -442,14 +495,17 @@ fn converts_an_unpadded_journal_and_never_resumes_it() {
     // A power loss has torn the first conversion.
     fs::write(get_path(directory.path(), 1), vec![0x5a; INITIAL_FILE_SIZE]).unwrap();
     for _ in 0..2 {
-        let (journal, records) = Journal::open(directory.path()).unwrap();
+        let (journal, records) = Journal::open(&Disk::REAL, directory.path()).unwrap();
         assert_eq!((journal.generation, journal.end_offset), (7, BLOCK_SIZE));
         assert_eq!(records, [b"vote", b"lock"]);
     }
     delete_end_files(&directory);
     fs::write(get_path(directory.path(), 1), vec![0; INITIAL_FILE_SIZE]).unwrap();
     assert!(
-        Journal::read_records(directory.path()).unwrap_err().to_string().contains("journal-1 is invalid")
+        Journal::read_records(&Disk::REAL, directory.path())
+            .unwrap_err()
+            .to_string()
+            .contains("journal-1 is invalid")
     );
 }
 
@@ -460,7 +516,7 @@ fn refuses_to_convert_an_unpadded_journal_with_an_unreadable_block() {
     content.resize(INITIAL_FILE_SIZE, 0);
     let verdicts = [[true, true], [false, true], [true, false]].map(|[first, second]| {
         let files = [(content.clone(), first), (vec![0; INITIAL_FILE_SIZE], second)];
-        Journal::decode_files(directory.path(), files).is_ok()
+        Journal::decode_files(&Disk::REAL, directory.path(), files).is_ok()
     });
     assert_eq!(verdicts, [true, false, false]);
 }
@@ -468,10 +524,10 @@ fn refuses_to_convert_an_unpadded_journal_with_an_unreadable_block() {
 #[test]
 fn repair_rewrites_only_a_damaged_journal() {
     let (directory, _) = create_journal(&COMMITS);
-    let journal = parking_lot::Mutex::new(Journal::open(directory.path()).unwrap().0);
+    let journal = parking_lot::Mutex::new(Journal::open(&Disk::REAL, directory.path()).unwrap().0);
     journal.lock().commit_records(&[vec![7; INITIAL_FILE_SIZE]], false).unwrap();
     let (generation, expected) =
-        (journal.lock().generation, Journal::read_records(directory.path()).unwrap());
+        (journal.lock().generation, Journal::read_records(&Disk::REAL, directory.path()).unwrap());
     delete_end_files(&directory);
     Journal::repair_files(&journal).unwrap();
     assert!(END_FILES.iter().all(|name| directory.path().join(name).exists()));
@@ -479,21 +535,18 @@ fn repair_rewrites_only_a_damaged_journal() {
     for damage_file in
         [|path: &Path| patch_file(path, b"corrupt", 5000), |path: &Path| fs::write(path, "").unwrap()]
     {
-        damage_file(&journal.lock().get_file().0);
+        damage_file(journal.lock().get_file().get_path());
         damage_copies(&directory);
-        assert!(Journal::read_records(directory.path()).is_err());
+        assert!(Journal::read_records(&Disk::REAL, directory.path()).is_err());
         Journal::repair_files(&journal).unwrap();
-        assert!(Journal::read_records(directory.path()).unwrap() == expected);
+        assert!(Journal::read_records(&Disk::REAL, directory.path()).unwrap() == expected);
     }
 }
 
 #[test]
 fn position_sync_fails_after_another_has_consumed_the_error_of_its_handle() {
-    thread_local!(static HAS_FAILED: RefCell<bool> = RefCell::default());
-    let (_directory, mut journal) = create_journal(&[]);
-    journal.end_files.measure_duration = SLOW_DISK;
-    journal.end_files.sync_position =
-        |_| if HAS_FAILED.replace(true) { Ok(()) } else { Err(rustix::io::Errno::IO.into()) };
+    let (disk, mut journal) = create_simulated_journal(&[], SLOW_DISK);
     let syncs = [&[b"vote".to_vec()][..], &[]].map(|records| journal.commit_records(records, false).unwrap());
+    let _ = disk.fail_change(0);
     assert_eq!(syncs.map(|sync| sync.unwrap().sync_position().is_ok()), [false; 2]);
 }

@@ -72,7 +72,7 @@ fn transient_read_error_on_every_validator_loses_no_height() {
     let mut network = Network::start(4);
     (1..=HEIGHT).for_each(|height| network.finalize_height(height));
     (0..4).for_each(|index| drop(network.fetch_chain(index, HEIGHT)));
-    let trigger_path = restart_with_library(&mut network, 0..4, "../pelagic-history/tests/read_faults.c");
+    let trigger_path = restart_with_library(&mut network, 0..4, "tests/processes/read_faults.c");
     fs::write(&trigger_path, "").unwrap();
     for node in network.iterate_running_nodes() {
         node.submit_block(&derive_main_block(HEIGHT + 1));

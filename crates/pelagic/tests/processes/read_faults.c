@@ -1,7 +1,6 @@
 // LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, reads of the certificate record file fail with EIO.
 #define _GNU_SOURCE
 #include <errno.h>
-#include <fcntl.h>
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -38,20 +37,4 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t size, off64_t offset
         return -1;
     }
     return syscall(SYS_pwrite64, descriptor, buffer, size, offset);
-}
-
-// If the trigger file is not empty, reads of the files whose path contains its content fail too.
-ssize_t read(int descriptor, void *buffer, size_t size) {
-    const char *trigger_path = getenv("FAULT_TRIGGER_PATH");
-    const int trigger = trigger_path == NULL ? -1 : open(trigger_path, O_RDONLY | O_CLOEXEC);
-    char name[NAME_MAX + 1] = {0};
-    if (trigger >= 0) {
-        const long name_size = syscall(SYS_read, trigger, name, sizeof name - 1);
-        close(trigger);
-        if (name_size > 0 && has_name(descriptor, name)) {
-            errno = EIO;
-            return -1;
-        }
-    }
-    return syscall(SYS_read, descriptor, buffer, size);
 }
