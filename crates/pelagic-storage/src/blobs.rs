@@ -7,7 +7,7 @@ use std::io::SeekFrom;
 use std::path::{Path, PathBuf};
 
 use crc32fast::Hasher;
-use pelagic_protocol::types::store::locate_range;
+use pelagic_types::store::locate_range;
 use zeroize::Zeroize;
 
 use crate::files::{Disk, DiskFile, FileError, TEMPORARY_SUFFIX, allow_missing};

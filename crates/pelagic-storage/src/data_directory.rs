@@ -6,8 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
-use pelagic_protocol::types::log_file::LogFile;
-use pelagic_protocol::{Hash, SecretStore, Store};
+use pelagic_types::bytes::Hash;
+use pelagic_types::log_file::LogFile;
+use pelagic_types::store::{SecretStore, Store};
 use zeroize::Zeroizing;
 
 use crate::StorageError;

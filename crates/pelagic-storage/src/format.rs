@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use pelagic_protocol::{Hash, PeerId};
+use pelagic_types::bytes::Hash;
+use pelagic_types::identifiers::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::StorageError;

@@ -5,7 +5,8 @@ use std::path::Path;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_crypto::x25519::X25519SecretKey;
-use pelagic_protocol::{Bytes, IdentityKeys};
+use pelagic_types::bytes::Bytes;
+use pelagic_types::identity::IdentityKeys;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 

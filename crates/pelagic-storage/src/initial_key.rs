@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::DecryptionKey;
-use pelagic_protocol::types::log_file::LogFile;
-use pelagic_protocol::types::object::ObjectId;
-use pelagic_protocol::{
-    Bytes, Hash, IdentityKeys, PublicIdentity, SecretName, SecretStore, Validity, sign_identity,
-};
+use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::identity::{IdentityKeys, PublicIdentity, Validity, sign_identity};
+use pelagic_types::log_file::LogFile;
+use pelagic_types::object::ObjectId;
+use pelagic_types::secret_name::SecretName;
+use pelagic_types::store::SecretStore;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 

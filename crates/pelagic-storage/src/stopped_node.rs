@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
-use pelagic_protocol::{Hash, SecretStore};
+use pelagic_types::bytes::Hash;
+use pelagic_types::store::SecretStore;
 
 use crate::StorageError;
 use crate::anchors::{has_history, select_anchor};
