@@ -12,7 +12,7 @@ use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::PeerId;
 
-pub use self::evidence::{MembershipProof, UpgradeEvidence};
+pub use self::evidence::UpgradeEvidence;
 
 /// A configured `upgrade_height`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

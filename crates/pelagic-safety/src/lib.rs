@@ -21,8 +21,7 @@
 //! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor
 //!   or a replaced initial key.
 //! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
-//!
-//! S15, which decides when a validator is correct again after a start, is in `pelagic-protocol`.
+//! - S15: after a start, it claims to be ready only once it holds all that the promises need from a correct member.
 
 #![allow(
     missing_docs,
@@ -34,6 +33,7 @@ mod endorsement;
 pub mod finality;
 mod keys;
 pub mod migration;
+pub mod readiness;
 mod receipts;
 mod recovery;
 pub mod rules;

@@ -22,6 +22,7 @@ use pelagic_types::message::{
 };
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::{Checkpoint, JournalWrite, Record};
+use pelagic_types::report::UnreadyReason;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::statement::{Claim, QuorumCertificate, Statement, Ticket, Value, Vote};
 use pelagic_types::store::SecretStore;
@@ -38,6 +39,7 @@ use crate::finality::{Epochs, Ledger};
 use crate::keys::key_store::{Erasure, KeyStore};
 use crate::keys::retention::Retention;
 use crate::keys::secrets::Acknowledgement;
+use crate::readiness::{ReadinessFacts, claims_readiness};
 
 /// How many heights above its final one version 0.1 tracks. Version 0.2 tracks fewer.
 const LEGACY_WINDOW_SIZE: u64 = 32;
@@ -114,7 +116,7 @@ pub struct Signer {
     /// The highest position for which this validator is known to have registered a key that it lacks.
     lost_registration: Option<LogPosition>,
     /// What the inventory claims (S15).
-    is_restored: bool,
+    is_ready: bool,
     /// What the inventory claims (S12).
     pub has_genesis_seal: bool,
     /// See [`Record::LegacyLocks`].
@@ -144,7 +146,7 @@ impl Signer {
             checkpoint: Checkpoint::default(),
             acknowledged: BTreeMap::new(),
             lost_registration: None,
-            is_restored: false,
+            is_ready: false,
             has_genesis_seal: false,
             legacy_lock_height: Height(0),
         };
@@ -201,13 +203,16 @@ impl Signer {
         Inventory {
             sharings: self.keys.list_sharings(),
             stored_epoch_count: self.certificates.get_stored_epoch_count(),
-            is_restored: self.is_restored,
+            is_ready: self.is_ready,
             has_genesis_seal: self.has_genesis_seal,
         }
     }
 
-    pub fn set_restored(&mut self, is_restored: bool) {
-        self.is_restored = is_restored;
+    /// Makes the inventory claim the readiness that follows from `facts` (S15), and returns all that this validator lacks.
+    pub fn update_readiness(&mut self, facts: &ReadinessFacts) -> Vec<UnreadyReason> {
+        let reasons = facts.list_unready_reasons();
+        self.is_ready = claims_readiness(&reasons);
+        reasons
     }
 
     /// Returns the highest height that the last recovery found locked or certified.

@@ -78,7 +78,7 @@ impl Backoff {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_protocol::Lane;
+    use pelagic_types::message::Lane;
 
     use super::super::limits::get_limits;
     use super::*;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 
 use super::session::announcement::{HANDSHAKE_VERSION, Version};
 

@@ -29,7 +29,9 @@ use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Lane, NetworkConditions, PeerId};
+use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;

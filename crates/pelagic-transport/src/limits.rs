@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::Lane;
 pub(super) use pelagic_rate_limit::Rate;
+use pelagic_types::message::Lane;
 
 pub(super) type RateLimiter = pelagic_rate_limit::RateLimiter<tokio::time::Instant>;
 

@@ -1,6 +1,6 @@
 //! The Prometheus metrics of the transport. `docs/configuration.md` lists them.
 
-use pelagic_protocol::Lane;
+use pelagic_types::message::Lane;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use prometheus_client::metrics::gauge::Gauge;
 
 /// It has its own lock, which a reader on another thread holds only to copy a pointer.

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 use super::backoff::Backoff;
@@ -355,7 +355,7 @@ impl<C> PeerTable<C> {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_protocol::Lane;
+    use pelagic_types::message::Lane;
 
     use super::Action::{Close, Flush, ReportLoss};
     use super::Closure::{Graceful, Immediate};

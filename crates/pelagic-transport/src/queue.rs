@@ -15,7 +15,7 @@ pub(super) struct MessageQueue {
     entries: VecDeque<(Instant, Arc<[u8]>)>,
     size: usize,
     /// How many of the first entries were put back.
-    restored_count: usize,
+    ready_count: usize,
     /// How many of the last popped messages were never put back.
     restorable_count: usize,
 }
@@ -41,7 +41,7 @@ impl MessageQueue {
         for message in messages.into_iter().skip(dropped_count).rev() {
             self.push_message(now, message);
             self.entries.rotate_right(1);
-            self.restored_count += 1;
+            self.ready_count += 1;
         }
         dropped_count as u64
     }
@@ -49,8 +49,8 @@ impl MessageQueue {
     pub(super) fn pop_message(&mut self) -> Option<Arc<[u8]>> {
         let (_, message) = self.entries.pop_front()?;
         self.restorable_count =
-            if self.restored_count > 0 { 0 } else { self.restorable_count.saturating_add(1) };
-        self.restored_count = self.restored_count.saturating_sub(1);
+            if self.ready_count > 0 { 0 } else { self.restorable_count.saturating_add(1) };
+        self.ready_count = self.ready_count.saturating_sub(1);
         self.size -= message.len() + QUEUE_ENTRY_COST;
         if self.entries.is_empty() {
             self.entries.shrink_to(4);

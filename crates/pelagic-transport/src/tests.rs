@@ -35,7 +35,7 @@ struct TestNode {
 
 impl TestNode {
     fn start_transport(key_byte: u8) -> Self {
-        Self::start_with_round_trip(key_byte, pelagic_protocol::Config::default().max_round_trip)
+        Self::start_with_round_trip(key_byte, pelagic_types::config::Config::default().max_round_trip)
     }
 
     fn start_with_round_trip(key_byte: u8, max_round_trip: Duration) -> Self {

@@ -25,6 +25,7 @@ pub mod identifiers;
 pub mod identity;
 pub mod identity_table;
 pub mod log_file;
+pub mod membership_proof;
 pub mod memory_store;
 pub mod message;
 pub mod misbehavior;

@@ -219,8 +219,8 @@ pub struct Inventory {
     pub sharings: Vec<Hash>,
     /// How many epochs, from the first, the synced history holds whole.
     pub stored_epoch_count: u64,
-    /// See [`crate::report::Symptoms::is_restored`].
-    pub is_restored: bool,
+    /// See [`crate::report::Diagnostics::is_ready`].
+    pub is_ready: bool,
     /// Whether it stores the genesis seal.
     pub has_genesis_seal: bool,
 }

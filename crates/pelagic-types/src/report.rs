@@ -51,7 +51,7 @@ pub struct StatusReport {
     /// The members to which this validator sends the signatures of the next height.
     #[serde(default)]
     pub collector_indices: Vec<u16>,
-    /// The number of recently heard members that are restored and hold a share, minus the quorum. It is the lowest one
+    /// The number of recently heard members that are ready and hold a share, minus the quorum. It is the lowest one
     /// of the present sharing, the sealed one, and the receivers of a handoff that runs or is about to open.
     pub share_holder_margin: i32,
     /// Whether the newest sealed epoch kept the preceding members and shares for lack of a finished handoff.
@@ -68,7 +68,7 @@ pub struct StatusReport {
     pub recent_ceremonies: Vec<CeremonyReport>,
     /// Not part of the JSON.
     #[serde(skip)]
-    pub symptoms: Symptoms,
+    pub diagnostics: Diagnostics,
 }
 
 /// Why a ceremony runs.
@@ -214,7 +214,7 @@ pub struct RosterMismatch {
 
 /// Something that a validator lacks, or may have lost with its disk. With any, it counts among the `f` faulty members.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Deficit {
+pub enum UnreadyReason {
     /// Its recovery, or the genesis ceremony, has not ended.
     UnfinishedRecovery,
     /// A write of its journal has not ended for several seconds.
@@ -251,7 +251,7 @@ pub enum Deficit {
     /// The genesis seal, or a live log, entry, committee, identity table or sharing is missing or corrupt, or
     /// unverified since the start.
     DamagedBlobs,
-    /// It is a joiner that no seal lists yet, and has no other deficit.
+    /// It is a joiner that no seal lists yet, and has no other reason.
     AwaitedHandoff,
     /// It has stored the next roster and not read it again, so it endorses no Open of that handoff.
     UnreadRoster,
@@ -272,17 +272,17 @@ pub struct FinalSubmission {
 
 /// What a driver needs besides the public status to diagnose a validator. The default is a healthy state.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Symptoms {
+pub struct Diagnostics {
     /// By how many heights the highest known final certificate exceeds `final_height`.
     pub lag_height_count: u64,
     /// Whether the chain node has submitted a child of the final block.
     pub has_next_block: bool,
     /// The highest final block whose hash the chain node has submitted, if this process has seen one.
     pub final_submission: Option<FinalSubmission>,
-    /// All that keeps this validator from being restored.
-    pub deficits: Vec<Deficit>,
+    /// All that keeps this validator from being ready.
+    pub unready_reasons: Vec<UnreadyReason>,
     /// By how much `share_holder_margin` would be higher if it counted all holders of the existing sharings.
-    pub unrestored_holder_count: usize,
+    pub unready_holder_count: usize,
     /// Each margin of which `share_holder_margin` is the lowest, with the peers that it counts.
     pub margins: Vec<(i32, Vec<PeerId>)>,
     /// Whether this validator has no anchor, and the genesis file does not list it with an initial key that it holds.
@@ -299,9 +299,9 @@ pub struct Symptoms {
     pub background_rate: u64,
 }
 
-impl Symptoms {
+impl Diagnostics {
     /// Returns whether the validator's disk durably holds all that the promises need from a correct member (S15).
-    pub fn is_restored(&self) -> bool {
-        self.deficits.is_empty()
+    pub fn is_ready(&self) -> bool {
+        self.unready_reasons.is_empty()
     }
 }

@@ -131,7 +131,7 @@ impl DamagedFile {
         let node = &cluster.nodes[self.index];
         let has_scrubbed =
             node.id.incarnation != self.incarnation || cluster.now >= self.damaged_at + DETECTION_TIMEOUT;
-        !(node.disk.lock_contents().is_intact(&self.file) || has_scrubbed && node.is_restored())
+        !(node.disk.lock_contents().is_intact(&self.file) || has_scrubbed && node.is_ready())
     }
 }
 

@@ -131,12 +131,13 @@ fn check_restoration(simulation: &mut Simulation) {
         simulation.now + PROGRESS_TIMEOUT + PROGRESS_WINDOW_COUNT * simulation.genesis.schedule.phase_window;
     loop {
         let members = simulation.list_members(simulation.checker.get_log().get_newest_committee());
-        indices.retain(|index| members.contains(index) && !simulation.nodes[*index].is_restored());
+        indices.retain(|index| members.contains(index) && !simulation.nodes[*index].is_ready());
         let Some(&index) = indices.first() else { return };
         if simulation.now >= deadline {
             trace_nodes(simulation);
-            let deficits = simulation.nodes[index].get_status().map(|status| status.symptoms.deficits);
-            panic!("liveness: node {index} is never restored, and has the deficits {deficits:?}");
+            let reasons =
+                simulation.nodes[index].get_status().map(|status| status.diagnostics.unready_reasons);
+            panic!("liveness: node {index} is never restored, and has the reasons {reasons:?}");
         }
         simulation.advance_time(Duration::from_millis(50));
     }

@@ -107,9 +107,9 @@ impl Node {
         Some(self.process.as_ref()?.get_status())
     }
 
-    /// Returns whether it is running, and reports no deficit (S15).
-    pub(crate) fn is_restored(&self) -> bool {
-        self.get_status().is_some_and(|status| status.symptoms.is_restored())
+    /// Returns whether it is running, and reports no unready reason (S15).
+    pub(crate) fn is_ready(&self) -> bool {
+        self.get_status().is_some_and(|status| status.diagnostics.is_ready())
     }
 
     /// Returns whether its disk has the initial key of `identity`.

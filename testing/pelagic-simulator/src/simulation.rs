@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::{
-    Block, BlockError, Committee, Deficit, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input,
-    JournalWrite, Lane, RosterError, State, StatusReport, Submission,
+    Block, BlockError, Committee, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input, JournalWrite,
+    Lane, RosterError, State, StatusReport, Submission, UnreadyReason,
 };
 
 use crate::adversary::Adversary;
@@ -565,7 +565,7 @@ impl Simulation {
             return;
         }
         let is_current = |status: StatusReport| status.sealed_epoch >= node.unknown_roster_epoch;
-        if node.is_restored() && node.get_status().is_some_and(is_current) {
+        if node.is_ready() && node.get_status().is_some_and(is_current) {
             trace!(self, "node {index} is restored");
             borrow_cluster!(self).increment_counter("restorations");
             self.nodes[index].has_lost_disk = false;
@@ -593,7 +593,7 @@ impl Simulation {
     /// Returns whether it does.
     fn poll_lost_identity(&mut self, index: usize, status: &StatusReport) -> bool {
         let node = &mut self.nodes[index];
-        let is_reported = status.symptoms.deficits.contains(&Deficit::MissingInitialKey);
+        let is_reported = status.diagnostics.unready_reasons.contains(&UnreadyReason::MissingInitialKey);
         assert!(
             is_reported || status.state != State::Retired || node.lost_identities.is_empty(),
             "S15: node {index} is retired, and does not report the lost initial key that a roster may name"

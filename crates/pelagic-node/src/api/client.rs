@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
-use crate::diagnostics::{Diagnosis, DiagnosisCollector, Diagnostics, MemberProber};
+use crate::diagnostics::{Diagnosis, DiagnosisCollector, HealthMonitor, MemberProber};
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::telemetry::metrics::Metrics;
 
@@ -27,7 +27,7 @@ pub(crate) struct ClientApiHost {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain_clock: Arc<ChainClock>,
-    pub(crate) diagnostics: Arc<Diagnostics>,
+    pub(crate) health_monitor: Arc<HealthMonitor>,
     pub(crate) prober: Arc<MemberProber>,
     /// Serializes the reads of stored documents, each of which may load a committee into memory.
     pub(crate) read_lock: Mutex<()>,
@@ -59,7 +59,7 @@ impl ClientApiHost {
     }
 
     async fn diagnose_with_timeout(&self) -> Result<Arc<Diagnosis>, ApiError> {
-        let diagnosis = timeout(HEALTH_TIMEOUT, self.diagnostics.diagnose_node()).await.map_err(|_| {
+        let diagnosis = timeout(HEALTH_TIMEOUT, self.health_monitor.diagnose_node()).await.map_err(|_| {
             ApiError::unavailable(
                 "unresponsive",
                 format!("the protocol thread did not answer within {HEALTH_TIMEOUT:?}"),
@@ -72,7 +72,7 @@ impl ClientApiHost {
 #[pelagic_http::async_trait]
 impl Host for ClientApiHost {
     async fn get_status(&self) -> Value {
-        let result = timeout(HEALTH_TIMEOUT, self.diagnostics.diagnose_node()).await;
+        let result = timeout(HEALTH_TIMEOUT, self.health_monitor.diagnose_node()).await;
         let mut status = match &result {
             Ok(Ok(diagnosis)) => json!(diagnosis.status),
             Ok(Err(Stopped)) => json!({"state": "stopping", "problems": []}),

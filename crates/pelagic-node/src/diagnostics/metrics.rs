@@ -49,7 +49,7 @@ impl Collector for DiagnosisCollector {
             (
                 "background_rate_bytes_per_second",
                 "The rate that background downloads may use.",
-                status.symptoms.background_rate,
+                status.diagnostics.background_rate,
             ),
             ("ceremony_phase", "0 idle, 1 deal, 2 respond, 3 derive.", phase),
             ("ceremony_dealers", "Dealers of the running or last ceremony.", dealer_count),
@@ -80,7 +80,7 @@ impl Collector for DiagnosisCollector {
             (
                 "queueing_delay_seconds",
                 "What the own link and host add to a round trip.",
-                status.symptoms.queueing_delay,
+                status.diagnostics.queueing_delay,
             ),
         ] {
             encode_metric(&mut encoder, name, help, ConstGauge::new(duration.as_secs_f64()))?;

@@ -16,7 +16,7 @@ use super::local_state::LocalState;
 use crate::api::chain_clock::ChainClock;
 use crate::api::client::ClientApiHost;
 use crate::api::rosters::Rosters;
-use crate::diagnostics::{ChainFeed, Diagnostics, MemberProber};
+use crate::diagnostics::{ChainFeed, HealthMonitor, MemberProber};
 use crate::runtime::commands::DriverHandle;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
@@ -124,7 +124,7 @@ impl<'a> Services<'a> {
         upgrade_problems: watch::Receiver<UpgradeProblems>,
     ) -> io::Result<Arc<Server>> {
         let Self { config, local, driver, .. } = self;
-        let diagnostics = Arc::new(Diagnostics::new(
+        let health_monitor = Arc::new(HealthMonitor::new(
             driver.clone(),
             monitor.clone(),
             self.feed.clone(),
@@ -133,14 +133,14 @@ impl<'a> Services<'a> {
             config,
         ));
         let prober = Arc::new(MemberProber::new(driver.clone(), monitor.clone(), self.credentials.clone()));
-        self.runtimes.listener.spawn(diagnostics.clone().watch_problems(prober.clone()));
+        self.runtimes.listener.spawn(health_monitor.clone().watch_problems(prober.clone()));
         let host = ClientApiHost {
             driver: driver.clone(),
             directory: local.directory.clone(),
             metrics: self.metrics.clone(),
             genesis: local.genesis.clone(),
             chain_clock: self.chain_clock.clone(),
-            diagnostics,
+            health_monitor,
             prober,
             read_lock: Default::default(),
         };

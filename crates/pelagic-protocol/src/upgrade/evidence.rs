@@ -2,38 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_certificate::{
-    Certificate, FinalCertificate, TrustAnchor, compute_member_path, compute_path_root,
-};
-use pelagic_types::bytes::{Bytes, Hash, encode_value};
+use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
+use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::identifiers::PeerId;
-use pelagic_types::identity::PublicIdentity;
-use pelagic_types::object::{EncodedObject, ObjectId};
-use pelagic_types::store::Store;
-
-/// A leaf of a `committee_root` with its Merkle path. Every wire version reads this encoding, so it cannot change.
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct MembershipProof {
-    index: u16,
-    member: PublicIdentity,
-    path: Vec<Option<[u8; 32]>>,
-}
-
-impl MembershipProof {
-    /// Returns the proof for `peer`, if it is one of `members`.
-    pub fn new(members: &[PublicIdentity], peer: PeerId) -> Option<Self> {
-        let (index, member) = (0..).zip(members).find(|(_, member)| member.transport_key == peer)?;
-        let path = compute_member_path(members.iter().map(encode_value), index);
-        Some(Self { index, member: member.clone(), path })
-    }
-
-    /// Returns the members of the committee `root`, if `store` has them intact.
-    pub fn read_members(store: &dyn Store, root: Hash) -> Option<Vec<PublicIdentity>> {
-        let encoded = EncodedObject::read_from(store, ObjectId::Committee(root)).ok()??;
-        borsh::from_slice(&encoded.into_bytes()).ok()
-    }
-}
+use pelagic_types::membership_proof::MembershipProof;
 
 /// The verified part of what upgraded peers have announced. Only certified committees and their members take memory.
 #[derive(Default)]
@@ -67,9 +39,8 @@ impl UpgradeEvidence {
     /// Records that the authenticated `peer` has upgraded, if `proof` places it in the committee of a recorded
     /// certificate. Returns whether that is new.
     pub fn add_member(&mut self, peer: PeerId, proof: &MembershipProof) -> bool {
-        let root = Bytes(compute_path_root(&encode_value(&proof.member), proof.index, &proof.path));
-        proof.member.transport_key == peer
-            && self.committees.get_mut(&root).is_some_and(|committee| committee.upgraded_members.insert(peer))
+        let committee = proof.compute_root(peer).and_then(|root| self.committees.get_mut(&root));
+        committee.is_some_and(|committee| committee.upgraded_members.insert(peer))
     }
 
     /// Returns the highest recorded certificate.

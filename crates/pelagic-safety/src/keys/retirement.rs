@@ -72,7 +72,7 @@ mod tests {
         let valid = Inventory {
             sharings: vec![SHARING],
             stored_epoch_count: 2,
-            is_restored: true,
+            is_ready: true,
             has_genesis_seal: true,
         };
         for (third_claim, expected) in [

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use pelagic_protocol::types::delivery::{Delivery, FALLBACK_DURATION};
-use pelagic_protocol::{Lane, NetworkConditions, PeerId};
+use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::delivery::{Delivery, FALLBACK_DURATION};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 

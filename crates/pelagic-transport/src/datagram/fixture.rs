@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use pelagic_crypto::x25519::X25519SecretKey;
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pelagic_protocol::Lane;
+use pelagic_types::message::Lane;
 use tokio::time::Instant;
 
 use super::loss::LossDetector;

@@ -21,8 +21,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::Delivery;
-use pelagic_protocol::{Lane, NetworkConditions, PeerId};
+use pelagic_types::delivery::Delivery;
+use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 

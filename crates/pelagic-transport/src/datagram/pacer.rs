@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::COPY_DELAY;
+use pelagic_types::delivery::COPY_DELAY;
 use tokio::time::Instant;
 
 /// A flush leaves in bursts of this many datagrams, since a link with a short queue would drop the end of a broadcast.

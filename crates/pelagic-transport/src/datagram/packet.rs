@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use pelagic_crypto::aead::TAG_SIZE;
-use pelagic_protocol::types::delivery::MAX_DATAGRAM_MESSAGE_SIZE;
+use pelagic_types::delivery::MAX_DATAGRAM_MESSAGE_SIZE;
 use snow::StatelessTransportState;
 
 /// With its headers, such a datagram fits the 1,280 bytes that every IPv6 path and common tunnel carries.

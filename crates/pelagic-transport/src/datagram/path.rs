@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::{FALLBACK_DURATION, REPLY_TIMEOUT};
+use pelagic_types::delivery::{FALLBACK_DURATION, REPLY_TIMEOUT};
 use tokio::time::Instant;
 
 /// How long a probe waits before it is repeated. A later answer still counts.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 /// By how much the answer to a probe on the stream may exceed twice the last round trip there.

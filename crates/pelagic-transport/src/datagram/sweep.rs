@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);

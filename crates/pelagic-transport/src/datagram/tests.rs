@@ -1,8 +1,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use pelagic_protocol::types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
-use pelagic_protocol::{NetworkConditions, PeerId};
+use pelagic_types::delivery::NetworkConditions;
+use pelagic_types::delivery::{COPY_DELAY, Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
+use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 use super::control::Control;

@@ -4,7 +4,8 @@ use std::fmt;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pelagic_protocol::{MembershipProof, PeerId};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::membership_proof::MembershipProof;
 
 /// The version of the handshake alone. It does not change with the wire version, so that nodes of different
 /// wire versions can still authenticate each other and exchange an [`Announcement`].

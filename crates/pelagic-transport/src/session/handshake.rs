@@ -8,7 +8,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Lane, MembershipProof, PeerId};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::membership_proof::MembershipProof;
+use pelagic_types::message::Lane;
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

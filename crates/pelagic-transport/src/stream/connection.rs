@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelagic_protocol::Lane;
+use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};

@@ -7,7 +7,8 @@ use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pelagic_protocol::{Lane, PeerId};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::Instant;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::address::Address;

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use pelagic_protocol::PeerId;
+use pelagic_types::identifiers::PeerId;
 use snow::StatelessTransportState;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};

@@ -105,7 +105,7 @@ pub(crate) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_protocol::Lane;
+    use pelagic_types::message::Lane;
     use socket2::SockFilter;
     use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;

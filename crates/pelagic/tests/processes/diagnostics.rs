@@ -220,8 +220,8 @@ fn finality_that_is_slower_than_the_chain_is_named() {
         chain.finalize_block(4);
         std::thread::sleep(Duration::from_millis(300));
         // An `unresponsive` status lacks `restoring` too.
-        let is_restored = list_codes(&chain.nodes[0]) == ["slow_finality"];
-        (is_restored && count_warnings(&chain.nodes[0], "slow_finality") > 0).then_some(())
+        let is_ready = list_codes(&chain.nodes[0]) == ["slow_finality"];
+        (is_ready && count_warnings(&chain.nodes[0], "slow_finality") > 0).then_some(())
     });
     assert_problem(&chain.nodes[0], "slow_finality");
     assert!(fetch_float_metric(&chain.nodes[0].client_url, "pelagic_finality_lag_seconds") > 5.0);

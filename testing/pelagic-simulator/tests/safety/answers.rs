@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_protocol::types::message::{Message, Request};
 use pelagic_protocol::types::object::ObjectId;
 use pelagic_protocol::{
-    Block, BlockError, Bytes, CeremonyKind, Deficit, RosterError, State, Verdict, read_epoch_report,
+    Block, BlockError, Bytes, CeremonyKind, RosterError, State, UnreadyReason, Verdict, read_epoch_report,
     read_sealed_identities,
 };
 use pelagic_simulator::Simulation;
@@ -291,7 +291,7 @@ fn member_is_active_without_the_source_of_a_refreshed_sharing() {
     let simulation = replace_disk_after_refresh(false);
     let status = simulation.nodes[3].get_status().unwrap();
     assert_eq!((status.state, status.carried_over), (State::Active, None));
-    assert!(!status.symptoms.deficits.contains(&Deficit::DamagedBlobs));
+    assert!(!status.diagnostics.unready_reasons.contains(&UnreadyReason::DamagedBlobs));
 }
 
 #[test]

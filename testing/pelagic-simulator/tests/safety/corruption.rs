@@ -195,7 +195,7 @@ fn sign_receipt_after_repair(reopens_height: bool) {
     });
     simulation.corrupt_history_record(RESTARTED, CORRUPT_HEIGHT);
     simulation.advance_time(Duration::from_secs(60));
-    let lag_height_count = simulation.nodes[RESTARTED].get_status().unwrap().symptoms.lag_height_count;
+    let lag_height_count = simulation.nodes[RESTARTED].get_status().unwrap().diagnostics.lag_height_count;
     assert_eq!(EPOCH_LENGTH / 2 - lag_height_count < CORRUPT_HEIGHT, reopens_height);
 
     simulation.set_message_filter(|_| true);

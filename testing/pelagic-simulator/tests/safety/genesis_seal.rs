@@ -168,5 +168,5 @@ fn member_without_its_initial_key_and_anchor_takes_no_part_in_the_genesis() {
     simulation.wipe_disk(0);
     simulation.nodes[0].anchor = None;
     simulation.start_node(0);
-    assert!(simulation.nodes[0].get_status().unwrap().symptoms.is_excluded_from_genesis);
+    assert!(simulation.nodes[0].get_status().unwrap().diagnostics.is_excluded_from_genesis);
 }

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
-use pelagic_protocol::{Committee, Deficit, PublicIdentity};
+use pelagic_protocol::{Committee, PublicIdentity, UnreadyReason};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
-    Inbox, TIMEOUT, create_parameters, filter_messages, get_first_position, is_restored, list_deficits,
-    list_secrets, mark_dishonest, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
-    wait_until_restored,
+    Inbox, TIMEOUT, create_parameters, filter_messages, get_first_position, is_ready, list_secrets,
+    list_unready_reasons, mark_dishonest, replace_member, send_dishonest_message, start_joiner,
+    stop_chain_at, wait_until_restored,
 };
 
 /// The handoff's receivers register from height 28 on, and it opens at height 48.
@@ -49,17 +49,18 @@ fn assert_lost_key_is_awaited(mut simulation: Simulation, start_registration: im
     simulation.set_message_filter(move |envelope| !is_cut(envelope) && is_delivered_before_open(envelope));
     simulation.start_node(1);
     stop_chain_at(&mut simulation, rollback_height + 17);
-    let was_restored = is_restored(&simulation, 1);
+    let was_ready = is_ready(&simulation, 1);
 
     simulation.set_message_filter(move |envelope| match is_candidate(envelope) {
         true => envelope.sender == 0 && !is_cut(envelope),
         false => !is_cut(envelope),
     });
     simulation.parameters.max_backlog = 1;
-    let lacks_key =
-        |simulation: &Simulation| list_deficits(simulation, 1).contains(&Deficit::MissingCeremonyKey);
+    let lacks_key = |simulation: &Simulation| {
+        list_unready_reasons(simulation, 1).contains(&UnreadyReason::MissingCeremonyKey)
+    };
     assert!(simulation.run_until(TIMEOUT, lacks_key), "no Open has named the lost key");
-    assert!(!was_restored, "S15: member 1 was restored although an Open could name its lost key");
+    assert!(!was_ready, "S15: member 1 was restored although an Open could name its lost key");
 }
 
 #[test]
@@ -118,7 +119,7 @@ fn member_awaits_an_upcoming_handoff_for_which_one_peer_has_a_roster() {
     simulation.crash_node(1);
     simulation.start_node(1);
     stop_chain_at(&mut simulation, 47);
-    assert_eq!(list_deficits(&simulation, 1), [Deficit::OpenRegistration]);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OpenRegistration]);
 }
 
 #[test]
@@ -128,7 +129,7 @@ fn member_that_starts_during_the_lead_awaits_the_open_although_nobody_has_a_key(
     simulation.crash_node(1);
     simulation.start_node(1);
     stop_chain_at(&mut simulation, 97);
-    assert_eq!(list_deficits(&simulation, 1), [Deficit::OpenRegistration]);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OpenRegistration]);
 }
 
 #[test]
@@ -137,7 +138,7 @@ fn joiner_that_starts_during_the_lead_awaits_the_open_although_nobody_has_a_key(
     stop_chain_at(&mut simulation, 80);
     let joiner = start_joiner(&mut simulation);
     stop_chain_at(&mut simulation, 97);
-    assert_eq!(list_deficits(&simulation, joiner), [Deficit::OpenRegistration]);
+    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::OpenRegistration]);
 }
 
 #[test]
@@ -178,7 +179,7 @@ fn invitation_without_an_open_causes_a_refresh_only_for_a_restarted_member() {
     simulation.crash_node(1);
     simulation.start_node(1);
     stop_chain_at(&mut simulation, 30);
-    assert_eq!((list_deficits(&simulation, 1), simulation.get_counter("refreshes")), (Vec::new(), 1));
+    assert_eq!((list_unready_reasons(&simulation, 1), simulation.get_counter("refreshes")), (Vec::new(), 1));
 }
 
 #[test]
@@ -199,7 +200,7 @@ fn member_awaits_no_handoff_before_its_deadline_while_nobody_has_a_roster() {
     simulation.crash_node(1);
     simulation.start_node(1);
     stop_chain_at(&mut simulation, 50);
-    assert_eq!(list_deficits(&simulation, 1), []);
+    assert_eq!(list_unready_reasons(&simulation, 1), []);
 }
 
 /// Delivers ceremony messages only from and to the members of each of `paths`, and no answer to a poll from `silent`.

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::Position;
 use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Subject};
-use pelagic_protocol::{Block, Bytes, Deficit};
+use pelagic_protocol::{Block, Bytes, UnreadyReason};
 use pelagic_simulator::{DiskLoss, Envelope, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_simulation, is_restored, list_deficits, stop_chain_at, wait_for_progress,
+    TIMEOUT, create_simulation, is_ready, list_unready_reasons, stop_chain_at, wait_for_progress,
 };
 
 const STEP_DURATION: Duration = Duration::from_secs(5);
@@ -36,10 +36,10 @@ fn restored_member_repeats_no_lost_vote_for_another_block() {
         simulation.advance_time(Duration::from_millis(100));
         simulation.restore_disk(index, backup);
         simulation.start_node(index);
-        if !simulation.run_until(STEP_DURATION, |simulation| is_restored(simulation, index)) {
-            assert_eq!(list_deficits(&simulation, index), [Deficit::UnseenVotes]);
+        if !simulation.run_until(STEP_DURATION, |simulation| is_ready(simulation, index)) {
+            assert_eq!(list_unready_reasons(&simulation, index), [UnreadyReason::UnseenVotes]);
             assert!(wait_for_progress(&mut simulation));
-            assert!(simulation.run_until(TIMEOUT, |simulation| is_restored(simulation, index)));
+            assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, index)));
             return assert_eq!(simulation.get_final_height(), Some(2 + PIPELINE_DEPTH));
         }
     }
@@ -81,9 +81,9 @@ fn assert_lost_entry_vote_is_awaited(
     simulation.restore_disk(1, backup);
     simulation.start_node(1);
     simulation.advance_time(STEP_DURATION);
-    assert!(list_deficits(&simulation, 1).contains(&Deficit::OpenInstances));
+    assert!(list_unready_reasons(&simulation, 1).contains(&UnreadyReason::OpenInstances));
     assert!(wait_for_progress(&mut simulation));
-    assert!(simulation.run_until(TIMEOUT, |simulation: &Simulation| is_restored(simulation, 1)));
+    assert!(simulation.run_until(TIMEOUT, |simulation: &Simulation| is_ready(simulation, 1)));
 }
 
 fn is_candidate(message: &Message) -> bool {

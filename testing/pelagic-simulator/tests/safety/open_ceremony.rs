@@ -1,13 +1,13 @@
-//! A member's deficit during a ceremony whose dealings an earlier process may have acknowledged (S15).
+//! A member's reason during a ceremony whose dealings an earlier process may have acknowledged (S15).
 
 use std::time::Duration;
 
-use pelagic_protocol::Deficit;
+use pelagic_protocol::UnreadyReason;
 use pelagic_protocol::types::message::{CeremonyMessage, Message};
 use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_parameters, is_restored, list_deficits, replace_member, start_joiner, stop_chain_at,
+    TIMEOUT, create_parameters, is_ready, list_unready_reasons, replace_member, start_joiner, stop_chain_at,
     wait_for_progress,
 };
 
@@ -36,8 +36,8 @@ fn open_ceremony_alone_keeps_a_rolled_back_member_unrestored() {
     simulation.start_node(1);
     simulation.advance_time(Duration::from_secs(10));
     stop_chain_at(&mut simulation, LEAD_HEIGHT + 22);
-    assert_eq!(list_deficits(&simulation, 1), [Deficit::OpenCeremony]);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OpenCeremony]);
 
     assert!(wait_for_progress(&mut simulation));
-    assert!(simulation.run_until(TIMEOUT, |simulation| is_restored(simulation, 1)));
+    assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, 1)));
 }

@@ -74,7 +74,7 @@ fn member_that_missed_the_seal_signs_while_the_next_committee_lacks_a_quorum() {
     [ABSENT, joiner].into_iter().for_each(|index| simulation.crash_node(index));
     simulation.start_node(RESTARTED);
     assert!(wait_for_progress(&mut simulation), "P6: q members of epoch 0 stalled for {TIMEOUT:?}");
-    assert!(simulation.nodes[RESTARTED].get_status().unwrap().symptoms.awaits_next_committee);
+    assert!(simulation.nodes[RESTARTED].get_status().unwrap().diagnostics.awaits_next_committee);
 }
 
 /// Starts node `index` once the handoff height is final, and the leaver and another member have stopped.
@@ -128,7 +128,7 @@ fn quorum_of_the_ended_epoch_yields_no_latest_at_the_handoff_height() {
             }
         }
         has_signed_in_epoch |=
-            simulation.nodes[RESTARTED].get_status().unwrap().symptoms.awaits_next_committee;
+            simulation.nodes[RESTARTED].get_status().unwrap().diagnostics.awaits_next_committee;
         if step == 200 {
             let certificate = simulation.nodes[DISHONEST].read_certificate(HANDOFF_HEIGHT).unwrap();
             send_dishonest_message(&mut simulation, RESTARTED, Outcome::from(&certificate));

@@ -5,12 +5,12 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Message, PeerStatus, Request};
 use pelagic_protocol::types::record::Record;
-use pelagic_protocol::{CeremonyKind, Deficit, Phase, State, Validity};
+use pelagic_protocol::{CeremonyKind, Phase, State, UnreadyReason, Validity};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, has_commit,
-    is_activate_candidate, is_restored, list_deficits, list_secrets, mark_dishonest, renew_identity,
+    is_activate_candidate, is_ready, list_secrets, list_unready_reasons, mark_dishonest, renew_identity,
     replace_member, send_dishonest_message, start_joiner, stop_chain_at, submit_replacement,
     wait_for_progress, wait_until_repaired, wait_until_restored,
 };
@@ -27,12 +27,15 @@ fn create_simulation() -> Simulation {
     simulation
 }
 
-/// Starts node `index`, and returns its deficits once it has had time to repair them without the chain. That omits
-/// [`Deficit::UnseenVotes`], which only the chain ends.
-fn start_and_list_deficits(simulation: &mut Simulation, index: usize) -> Vec<Deficit> {
+/// Starts node `index`, and returns its reasons once it has had time to repair them without the chain. That omits
+/// [`UnreadyReason::UnseenVotes`], which only the chain ends.
+fn start_and_list_unready_reasons(simulation: &mut Simulation, index: usize) -> Vec<UnreadyReason> {
     simulation.start_node(index);
     simulation.advance_time(Duration::from_secs(30));
-    list_deficits(simulation, index).into_iter().filter(|deficit| *deficit != Deficit::UnseenVotes).collect()
+    list_unready_reasons(simulation, index)
+        .into_iter()
+        .filter(|reason| *reason != UnreadyReason::UnseenVotes)
+        .collect()
 }
 
 /// Stops node `index` for the whole handoff, and then needs its share because member 0 has stopped for good.
@@ -76,18 +79,18 @@ fn rolled_back_joiner_remembers_and_replaces_its_lost_registration() {
     replace_member(&mut simulation, 1, 3, joiner);
     stop_chain_at(&mut simulation, LEAD_HEIGHT - 1);
     simulation.restore_disk(joiner, backup);
-    let expected = [Deficit::MissingRegisteredKey, Deficit::OpenInstances];
-    assert_eq!(start_and_list_deficits(&mut simulation, joiner), expected);
+    let expected = [UnreadyReason::MissingRegisteredKey, UnreadyReason::OpenInstances];
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), expected);
     // The members now hold its new registration, but a proposer may have kept the old one.
     simulation.crash_node(joiner);
-    assert_eq!(start_and_list_deficits(&mut simulation, joiner), expected);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), expected);
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 8);
     assert_eq!(simulation.nodes[joiner].get_status().unwrap().sealed_epoch, Some(1));
-    assert_eq!(list_deficits(&simulation, joiner), []);
+    assert_eq!(list_unready_reasons(&simulation, joiner), []);
 }
 
 /// Rolls member 1 back to its disk of `backup_height`, after the dealers have completed with its acknowledgements.
-fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[Deficit]) {
+fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[UnreadyReason]) {
     let mut simulation = create_simulation();
     let joiner = start_joiner(&mut simulation);
     replace_member(&mut simulation, 1, 3, joiner);
@@ -103,7 +106,7 @@ fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[Deficit]) {
     );
 
     simulation.restore_disk(1, backup);
-    assert_eq!(start_and_list_deficits(&mut simulation, 1), expected_deficits);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, 1), expected_deficits);
     assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, 0);
 
     assert!(wait_for_progress(&mut simulation));
@@ -117,31 +120,31 @@ fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[Deficit]) {
 fn member_without_the_key_of_the_running_open_is_not_restored() {
     roll_back_during_handoff(
         4,
-        &[Deficit::MissingCeremonyKey, Deficit::OpenInstances, Deficit::OpenCeremony],
+        &[UnreadyReason::MissingCeremonyKey, UnreadyReason::OpenInstances, UnreadyReason::OpenCeremony],
     );
 }
 
 #[test]
 fn member_that_may_have_lost_acknowledged_sub_shares_is_not_restored() {
-    roll_back_during_handoff(LEAD_HEIGHT - 1, &[Deficit::OpenInstances, Deficit::OpenCeremony]);
+    roll_back_during_handoff(LEAD_HEIGHT - 1, &[UnreadyReason::OpenInstances, UnreadyReason::OpenCeremony]);
 }
 
 #[test]
 fn wiped_joiner_lacks_its_initial_key_until_the_roster_has_a_new_identity() {
     let mut simulation = create_simulation();
     let joiner = start_joiner(&mut simulation);
-    assert_eq!(list_deficits(&simulation, joiner), [Deficit::AwaitedHandoff]);
+    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::AwaitedHandoff]);
     replace_member(&mut simulation, 1, 3, joiner);
     simulation.wipe_disk(joiner);
-    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
 
     // It has no roster, and the members' one still names the lost key.
     simulation.crash_node(joiner);
     renew_identity(&mut simulation, joiner, Validity::new(2, 0));
-    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
 
     replace_member(&mut simulation, 1, 3, joiner);
-    assert_eq!(list_deficits(&simulation, joiner), [Deficit::AwaitedHandoff]);
+    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::AwaitedHandoff]);
     assert_handoff_can_be_missed(&mut simulation, joiner);
 }
 
@@ -155,7 +158,7 @@ fn joiner_with_a_new_identity_is_restored_only_by_its_handoff() {
         let former_identity = simulation.nodes[joiner].identity.clone();
         simulation.wipe_disk(joiner);
         renew_identity(&mut simulation, joiner, Validity::new(2, 0));
-        start_and_list_deficits(&mut simulation, joiner);
+        start_and_list_unready_reasons(&mut simulation, joiner);
         if let Some(index) = listed_index {
             replace_member(&mut simulation, 1, 3, joiners[index]);
         }
@@ -163,13 +166,13 @@ fn joiner_with_a_new_identity_is_restored_only_by_its_handoff() {
             .set_message_filter(move |envelope| listed_index != Some(1) || !is_activate_candidate(envelope));
         for height in [LEAD_HEIGHT - 2, LEAD_HEIGHT + 2, EPOCH_LENGTH + 2] {
             stop_chain_at(&mut simulation, height);
-            assert!(!is_restored(&simulation, joiner), "S15: height {height}, listed_index {listed_index:?}");
+            assert!(!is_ready(&simulation, joiner), "S15: height {height}, listed_index {listed_index:?}");
         }
         simulation.set_message_filter(|_| true);
         submit_replacement(&mut simulation, 2, 2, &former_identity).unwrap();
-        assert!(list_deficits(&simulation, joiner).contains(&Deficit::MissingInitialKey));
+        assert!(list_unready_reasons(&simulation, joiner).contains(&UnreadyReason::MissingInitialKey));
         stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH - 8);
-        assert_eq!(list_deficits(&simulation, joiner), []);
+        assert_eq!(list_unready_reasons(&simulation, joiner), []);
     }
 }
 
@@ -188,7 +191,7 @@ fn joiner_that_is_rolled_back_to_its_first_identity_is_not_restored() {
     let joiner = roll_back_renewed_joiner(&mut simulation);
     simulation.start_node(joiner);
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
-    assert!(!is_restored(&simulation, joiner), "S15: a roster can name the joiner's lost key");
+    assert!(!is_ready(&simulation, joiner), "S15: a roster can name the joiner's lost key");
 }
 
 #[test]
@@ -219,7 +222,9 @@ fn margin_excludes_a_present_joiner_that_lacks_the_key_of_the_running_open() {
     replace_member(&mut simulation, 1, 3, joiner);
     simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
     stop_chain_at(&mut simulation, LEAD_HEIGHT + 2);
-    assert!(start_and_list_deficits(&mut simulation, joiner).contains(&Deficit::MissingCeremonyKey));
+    assert!(
+        start_and_list_unready_reasons(&mut simulation, joiner).contains(&UnreadyReason::MissingCeremonyKey)
+    );
     assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, 0);
 }
 
@@ -228,10 +233,10 @@ fn wiped_joiner_outside_every_roster_is_restored_by_its_handoff() {
     let mut simulation = create_simulation();
     let joiner = start_joiner(&mut simulation);
     simulation.wipe_disk(joiner);
-    assert_eq!(start_and_list_deficits(&mut simulation, joiner), [Deficit::MissingInitialKey]);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
     replace_member(&mut simulation, 1, 3, joiner);
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 8);
-    assert_eq!(list_deficits(&simulation, joiner), []);
+    assert_eq!(list_unready_reasons(&simulation, joiner), []);
 }
 
 #[test]
@@ -257,7 +262,7 @@ fn member_whose_log_lacks_the_final_epoch_is_not_restored() {
     let joiner = start_joiner(&mut simulation);
     simulation.crash_node(1);
     replace_member(&mut simulation, 1, 3, joiner);
-    assert_eq!(start_and_list_deficits(&mut simulation, 1), []);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, 1), []);
     simulation.set_message_filter(|envelope| {
         envelope.sender != 1
             || !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::Object(_))))
@@ -267,7 +272,7 @@ fn member_whose_log_lacks_the_final_epoch_is_not_restored() {
     let status = simulation.nodes[1].get_status().unwrap();
     assert_eq!((status.epoch, status.sealed_epoch, status.has_share), (1, Some(0), false));
     assert_eq!(status.member_index, None);
-    assert!(status.symptoms.deficits.contains(&Deficit::OutdatedLog));
+    assert!(status.diagnostics.unready_reasons.contains(&UnreadyReason::OutdatedLog));
 
     simulation.set_message_filter(|_| true);
     wait_until_restored(&mut simulation, 1);
@@ -293,7 +298,7 @@ fn false_bounds_of_one_member_do_not_prevent_a_restoration() {
     send_dishonest_message(&mut simulation, 1, Message::Status(Box::new(status)));
     simulation.advance_time(Duration::from_secs(5));
     assert_eq!(simulation.nodes[1].get_status().unwrap().state, State::Active);
-    assert_eq!(list_deficits(&simulation, 1), [Deficit::OpenInstances]);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OpenInstances]);
 
     simulation.set_message_filter(|envelope| envelope.sender != DISHONEST);
     wait_until_restored(&mut simulation, 1);
@@ -307,12 +312,10 @@ fn joiner_is_restored_only_with_the_genesis_seal_that_the_members_hold() {
         !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::GenesisSeal)))
     });
     let joiner = start_joiner(&mut simulation);
-    assert_eq!(list_deficits(&simulation, joiner), [Deficit::DamagedBlobs]);
+    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::DamagedBlobs]);
     simulation.set_message_filter(|_| true);
-    assert!(
-        simulation
-            .run_until(TIMEOUT, |simulation| list_deficits(simulation, joiner) == [Deficit::AwaitedHandoff])
-    );
+    assert!(simulation.run_until(TIMEOUT, |simulation| list_unready_reasons(simulation, joiner)
+        == [UnreadyReason::AwaitedHandoff]));
 }
 
 #[test]
@@ -331,7 +334,7 @@ fn member_whose_log_lacks_the_final_sharing_is_not_restored() {
     simulation.start_node(2);
     simulation.advance_time(Duration::from_secs(120));
     stop_chain_at(&mut simulation, 4);
-    assert_eq!(list_deficits(&simulation, 1), [Deficit::OutdatedLog]);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OutdatedLog]);
 
     simulation.set_message_filter(|_| true);
     wait_until_restored(&mut simulation, 1);
@@ -366,7 +369,7 @@ fn joiner_awaits_the_ceremony_of_an_open_that_it_may_have_applied() {
     simulation.advance_time(Duration::from_secs(10));
     simulation.set_message_filter(move |envelope| !is_cut(envelope) && !is_activate_candidate(envelope));
     simulation.advance_time(Duration::from_secs(20));
-    assert!(list_deficits(&simulation, joiner).contains(&Deficit::OpenCeremony));
+    assert!(list_unready_reasons(&simulation, joiner).contains(&UnreadyReason::OpenCeremony));
 }
 
 #[test]
@@ -385,15 +388,15 @@ fn endorser_of_an_abandoned_open_moves_the_head() {
     simulation.set_message_filter(|_| true);
     (0..3).for_each(|index| simulation.start_node(index));
     simulation.advance_time(Duration::from_secs(2));
-    assert!(list_deficits(&simulation, 0).contains(&Deficit::OpenInstances));
+    assert!(list_unready_reasons(&simulation, 0).contains(&UnreadyReason::OpenInstances));
     simulation.advance_time(Duration::from_secs(60));
-    assert!(!list_deficits(&simulation, 0).contains(&Deficit::OpenInstances));
+    assert!(!list_unready_reasons(&simulation, 0).contains(&UnreadyReason::OpenInstances));
 }
 
 #[test]
 fn margin_counts_a_reconnected_member_only_after_its_next_inventory() {
     let get_margin =
-        |simulation: &Simulation| simulation.nodes[2].get_status().unwrap().symptoms.margins[0].0;
+        |simulation: &Simulation| simulation.nodes[2].get_status().unwrap().diagnostics.margins[0].0;
     for (is_wiped, expected) in [(true, 0), (false, 1)] {
         let mut simulation = crate::support::create_simulation(2000);
         assert_eq!(get_margin(&simulation), 1);
@@ -423,7 +426,7 @@ fn margin_of_a_joiner_counts_every_healthy_member() {
     replace_member(&mut simulation, 1, 3, joiner);
     simulation.advance_time(Duration::from_secs(20));
     let get_margin =
-        |simulation: &Simulation| simulation.nodes[joiner].get_status().unwrap().symptoms.margins[0].0;
+        |simulation: &Simulation| simulation.nodes[joiner].get_status().unwrap().diagnostics.margins[0].0;
     assert_eq!(get_margin(&simulation), 1);
     simulation.crash_node(joiner);
     simulation.start_node(joiner);

@@ -5,13 +5,14 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::LogPosition;
 use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
 use pelagic_protocol::types::object::ObjectId;
-use pelagic_protocol::{CommitteeError, Deficit, IdentityError, RosterError, State, Validity};
+use pelagic_protocol::{CommitteeError, IdentityError, RosterError, State, UnreadyReason, Validity};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
-    TIMEOUT, create_parameters, create_simulation, get_first_position, is_activate_candidate, is_restored,
-    list_deficits, list_secrets, mark_dishonest, renew_identity, replace_member, send_dishonest_message,
-    start_joiner, stop_chain_at, submit_replacement, wait_for_progress, wait_until_repaired,
+    TIMEOUT, create_parameters, create_simulation, get_first_position, is_activate_candidate, is_ready,
+    list_secrets, list_unready_reasons, mark_dishonest, renew_identity, replace_member,
+    send_dishonest_message, start_joiner, stop_chain_at, submit_replacement, wait_for_progress,
+    wait_until_repaired,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -50,7 +51,7 @@ fn wiped_former_member_outside_every_roster_lacks_its_initial_key() {
     simulation.wipe_disk(LEAVER);
     simulation.start_node(LEAVER);
     wait_until_retired(&mut simulation);
-    assert!(list_deficits(&simulation, LEAVER).contains(&Deficit::MissingInitialKey));
+    assert!(list_unready_reasons(&simulation, LEAVER).contains(&UnreadyReason::MissingInitialKey));
 }
 
 /// Returns a simulation in which the leaver has lost the initial key of its return, and the roster omits it.
@@ -71,7 +72,7 @@ fn lose_key_before_leaving(first_epoch: u64) -> Simulation {
 fn return_with_lost_key(first_epoch: u64) -> Result<(), RosterError> {
     let mut simulation = lose_key_before_leaving(first_epoch);
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 1);
-    assert!(is_restored(&simulation, LEAVER));
+    assert!(is_ready(&simulation, LEAVER));
     simulation.crash_node(LEAVER);
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     let (identity, successor) = (simulation.nodes[LEAVER].identity.clone(), simulation.nodes.len() - 1);
@@ -130,7 +131,7 @@ fn member_that_has_lost_a_new_identity_lacks_its_initial_key_after_it_leaves() {
     let mut simulation = lose_key_before_leaving(0);
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     wait_until_retired(&mut simulation);
-    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::MissingInitialKey]);
+    assert_eq!(list_unready_reasons(&simulation, LEAVER), [UnreadyReason::MissingInitialKey]);
 }
 
 #[test]
@@ -144,13 +145,13 @@ fn returning_member_is_joining_and_not_restored_without_the_sealed_table() {
     simulation.start_node(LEAVER);
     assert!(simulation.run_until(TIMEOUT, |simulation| get_state(simulation) != State::Recovering));
     assert_eq!(get_state(&simulation), State::Joining);
-    assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_restored(simulation, LEAVER)));
+    assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, LEAVER)));
     assert_eq!(get_state(&simulation), State::Joining);
-    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::DamagedBlobs]);
+    assert_eq!(list_unready_reasons(&simulation, LEAVER), [UnreadyReason::DamagedBlobs]);
 
     simulation.set_message_filter(|_| true);
-    assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_restored(simulation, LEAVER)));
-    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::AwaitedHandoff]);
+    assert!(!simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, LEAVER)));
+    assert_eq!(list_unready_reasons(&simulation, LEAVER), [UnreadyReason::AwaitedHandoff]);
 }
 
 /// The leaver is in the roster of epoch 2 again, and loses its disk at `height`.
@@ -289,7 +290,10 @@ fn leaver_that_starts_during_its_handoff_awaits_the_end() {
     simulation.crash_node(LEAVER);
     simulation.start_node(LEAVER);
     simulation.advance_time(Duration::from_secs(10));
-    assert_eq!(list_deficits(&simulation, LEAVER), [Deficit::OpenCeremony, Deficit::UnseenVotes]);
+    assert_eq!(
+        list_unready_reasons(&simulation, LEAVER),
+        [UnreadyReason::OpenCeremony, UnreadyReason::UnseenVotes]
+    );
     simulation.set_message_filter(|_| true);
     wait_until_repaired(&mut simulation, LEAVER);
 }

@@ -31,7 +31,7 @@ fn members_report_rosters_that_differ_only_in_signed_fields() {
     (0..4).for_each(|index| simulation.submit_roster(index, 1, rosters[index / 2].clone()).unwrap());
     stop_chain_at(&mut simulation, LEAD_HEIGHT);
     for index in 0..4 {
-        let mismatch = simulation.nodes[index].get_status().unwrap().symptoms.roster_mismatch;
+        let mismatch = simulation.nodes[index].get_status().unwrap().diagnostics.roster_mismatch;
         assert_eq!(mismatch.map(|mismatch| mismatch.other_root), Some(rosters[0].get_root()));
     }
 }

@@ -14,7 +14,7 @@ use pelagic_protocol::types::message::{
 };
 use pelagic_protocol::types::statement::Statement;
 use pelagic_protocol::{
-    Bytes, Committee, Deficit, Lane, PublicIdentity, RosterError, SecretName, Validity, sign_identity,
+    Bytes, Committee, Lane, PublicIdentity, RosterError, SecretName, UnreadyReason, Validity, sign_identity,
 };
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
@@ -65,19 +65,21 @@ pub fn wait_for_progress(simulation: &mut Simulation) -> bool {
     simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() > previous_height)
 }
 
-pub fn is_restored(simulation: &Simulation, index: usize) -> bool {
-    simulation.nodes[index].get_status().is_some_and(|status| status.symptoms.is_restored())
+pub fn is_ready(simulation: &Simulation, index: usize) -> bool {
+    simulation.nodes[index].get_status().is_some_and(|status| status.diagnostics.is_ready())
 }
 
-pub fn list_deficits(simulation: &Simulation, index: usize) -> Vec<Deficit> {
-    simulation.nodes[index].get_status().unwrap().symptoms.deficits
+pub fn list_unready_reasons(simulation: &Simulation, index: usize) -> Vec<UnreadyReason> {
+    simulation.nodes[index].get_status().unwrap().diagnostics.unready_reasons
 }
 
 /// Returns whether node `index` lacks nothing but the finality of further heights. Waiting for those would hide the
-/// other deficits from a test.
+/// other reasons from a test.
 pub fn is_repaired(simulation: &Simulation, index: usize) -> bool {
     let status = simulation.nodes[index].get_status();
-    status.is_some_and(|status| matches!(status.symptoms.deficits[..], [] | [Deficit::UnseenVotes]))
+    status.is_some_and(|status| {
+        matches!(status.diagnostics.unready_reasons[..], [] | [UnreadyReason::UnseenVotes])
+    })
 }
 
 /// Runs until the first event after which node `index` [is repaired](is_repaired).
@@ -95,9 +97,13 @@ pub fn wait_until_restored(simulation: &mut Simulation, index: usize) {
     let max_height = simulation.get_final_height().unwrap() + simulation.parameters.config.pipeline_depth + 1;
     simulation.parameters.max_backlog = 1;
     simulation.run_until(TIMEOUT, |simulation| {
-        is_restored(simulation, index) || simulation.get_final_height() > Some(max_height)
+        is_ready(simulation, index) || simulation.get_final_height() > Some(max_height)
     });
-    assert_eq!(list_deficits(simulation, index), [], "node {index} is not restored at height {max_height}");
+    assert_eq!(
+        list_unready_reasons(simulation, index),
+        [],
+        "node {index} is not restored at height {max_height}"
+    );
 }
 
 /// Starts a node outside every committee, and returns its index.

@@ -7,7 +7,7 @@ use pelagic_protocol::types::object::ObjectId;
 use pelagic_simulator::{Parameters, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_simulation, is_activate_candidate, is_restored, list_deficits, replace_member,
+    TIMEOUT, create_simulation, is_activate_candidate, is_ready, list_unready_reasons, replace_member,
     start_joiner, stop_chain_at,
 };
 
@@ -83,8 +83,8 @@ fn lost_inherited_key_is_replaced_in_epochs_that_are_shorter_than_a_ceremony() {
     simulation.crash_node(MEMBER);
     simulation.nodes[MEMBER].get_store().erase_secret("fresh-000000000000-0000").unwrap();
     simulation.start_node(MEMBER);
-    simulation.run_until(Duration::from_secs(60), |simulation| is_restored(simulation, MEMBER));
-    assert_eq!(list_deficits(&simulation, MEMBER), []);
+    simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, MEMBER));
+    assert_eq!(list_unready_reasons(&simulation, MEMBER), []);
 }
 
 /// Runs up to the first height of `epoch`, and returns the longest time in which no height became final.
@@ -100,7 +100,7 @@ fn measure_longest_stall(simulation: &mut Simulation, epoch: u64) -> Duration {
 
 /// R7 gives the refresh of log 12 about 20 phase windows, which is 4 s.
 #[test]
-fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_unrestored_member() {
+fn refresh_that_cannot_end_defers_a_carry_over_only_for_a_limited_time_and_an_unready_member() {
     let stalls = [start_short_epochs(), lose_disk_in_short_epochs()].map(|mut simulation| {
         simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
         measure_longest_stall(&mut simulation, 14).as_millis()
@@ -147,7 +147,7 @@ fn member_that_restarts_whenever_it_is_restored_defers_no_carry_over() {
                 progress = (simulation.get_final_height(), simulation.now);
             }
             assert!(simulation.now < progress.1 + Duration::from_secs(3), "finality pauses at {progress:?}");
-            is_restored(simulation, MEMBER)
+            is_ready(simulation, MEMBER)
         }));
         // Its claim reaches the others.
         simulation.advance_time(Duration::from_millis(150));

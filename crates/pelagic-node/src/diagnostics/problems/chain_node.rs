@@ -16,7 +16,7 @@ impl Observations {
     }
 
     pub(super) fn check_version(&self) -> Option<String> {
-        let height = self.status.symptoms.final_submission.filter(|block| !block.is_same_version)?.height;
+        let height = self.status.diagnostics.final_submission.filter(|block| !block.is_same_version)?.height;
         Some(format!(
             "the chain node submitted the final block of height {height} with another round or parent_hash, so this \
              node's vote did not count"
@@ -26,7 +26,8 @@ impl Observations {
     /// A member's votes count only if its chain node submits the committee's blocks, which a start leaves unknown. In a
     /// stall or on another branch, that problem already makes the member unready.
     pub(super) fn check_first_block(&self) -> Option<String> {
-        let is_unknown = self.feed.last_height.is_none() || self.status.symptoms.final_submission.is_none();
+        let is_unknown =
+            self.feed.last_height.is_none() || self.status.diagnostics.final_submission.is_none();
         let has_other_cause = self.is_stalled() || self.check_quorum().or(self.check_branch()).is_some();
         (self.is_certifying() && self.status.final_height.is_some() && is_unknown && !has_other_cause)
             .then(|| "no block that the chain node has submitted since this node's start is final yet".into())
@@ -34,11 +35,11 @@ impl Observations {
 
     pub(super) fn check_blocks(&self) -> Option<String> {
         let FeedReport { last_height, idle_duration, .. } = self.feed;
-        if !self.is_certifying() || self.status.symptoms.has_next_block || self.check_branch().is_some() {
+        if !self.is_certifying() || self.status.diagnostics.has_next_block || self.check_branch().is_some() {
             return None;
         }
         // A submission is counted only once it is durable.
-        if self.check_deficits(DISK_STALLED).is_some() {
+        if self.check_unready_reasons(DISK_STALLED).is_some() {
             return None;
         }
         if idle_duration >= self.max_block_interval + self.timeout {
@@ -60,7 +61,7 @@ impl Observations {
     }
 
     pub(super) fn check_roster(&self) -> Option<String> {
-        let RosterMismatch { epoch, own_root, other_root } = self.status.symptoms.roster_mismatch?;
+        let RosterMismatch { epoch, own_root, other_root } = self.status.diagnostics.roster_mismatch?;
         let supplied = own_root.map_or_else(|| "none".into(), |root| root.to_string());
         Some(format!(
             "other members have a roster for epoch {epoch} with committee_root {other_root}, and this node's chain \

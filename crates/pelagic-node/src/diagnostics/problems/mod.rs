@@ -69,7 +69,7 @@ type Check = fn(&Observations) -> Option<String>;
 
 /// Each code with its check. Causes precede their effects, because `/readyz` reports the first code.
 pub(super) const CHECKS: &[(&str, Check)] = &[
-    (DISK_STALLED, |node| node.check_deficits(DISK_STALLED)),
+    (DISK_STALLED, |node| node.check_unready_reasons(DISK_STALLED)),
     ("wrong_anchor", |node| {
         let difference = "group_public_key; compare anchor_file with a copy that you trust";
         node.check_anchor().or_else(|| node.check_seeds(node.seeds.other_anchor_count, difference))
@@ -78,19 +78,19 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
         let difference = "wire version; the log names both versions";
         node.check_wire_version().or_else(|| node.check_seeds(node.seeds.other_version_count, difference))
     }),
-    (CATCHING_UP, |node| node.check_deficits(CATCHING_UP)),
+    (CATCHING_UP, |node| node.check_unready_reasons(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
-    (BEHIND, |node| node.check_lag().or_else(|| node.check_deficits(BEHIND))),
-    (NO_SHARE, |node| node.check_deficits(NO_SHARE)),
-    (NO_KEY, |node| node.check_deficits(NO_KEY)),
+    (BEHIND, |node| node.check_lag().or_else(|| node.check_unready_reasons(BEHIND))),
+    (NO_SHARE, |node| node.check_unready_reasons(NO_SHARE)),
+    (NO_KEY, |node| node.check_unready_reasons(NO_KEY)),
     ("chain_diverged", |node| node.check_version().or_else(|| node.check_branch())),
     ("no_blocks", |node| node.check_blocks().or_else(|| node.check_first_block())),
     ("roster_mismatch", Observations::check_roster),
     ("stalled", Observations::check_finality),
     ("slow_finality", Observations::check_finality_lag),
-    (BACKFILLING, |node| node.check_deficits(BACKFILLING)),
-    (RESTORING, |node| node.check_deficits(RESTORING)),
-    (JOINING, |node| node.check_deficits(JOINING)),
+    (BACKFILLING, |node| node.check_unready_reasons(BACKFILLING)),
+    (RESTORING, |node| node.check_unready_reasons(RESTORING)),
+    (JOINING, |node| node.check_unready_reasons(JOINING)),
     (UPGRADE_OVERDUE, Observations::check_upgrade),
     (CONFIG_REFUSED, Observations::check_config),
 ];

@@ -19,19 +19,19 @@ impl Observations {
 
     pub(super) fn check_quorum(&self) -> Option<String> {
         let quorum = self.quorum;
-        let margin = self.status.share_holder_margin + self.status.symptoms.unrestored_holder_count as i32;
+        let margin = self.status.share_holder_margin + self.status.diagnostics.unready_holder_count as i32;
         // A joiner or leaver that follows the chain needs no connections to a quorum yet.
         let needs_quorum = self.is_certifying()
             || (matches!(self.status.state, State::Joining | State::Active)
                 && self.final_age >= self.timeout);
         if needs_quorum && self.reachable_count < quorum {
-            let advice = match self.status.symptoms.has_silent_streams {
+            let advice = match self.status.diagnostics.has_silent_streams {
                 true => "; if the others run, check that the peer port is open for TCP",
                 false => "",
             };
             return Some(self.describe_reachability("reachable") + advice);
         }
-        if self.status.symptoms.has_silent_streams
+        if self.status.diagnostics.has_silent_streams
             && matches!(self.status.state, State::Joining | State::Active)
         {
             return Some(
@@ -49,7 +49,7 @@ impl Observations {
     }
 
     pub(super) fn check_lag(&self) -> Option<String> {
-        let height_count = self.status.symptoms.lag_height_count;
+        let height_count = self.status.diagnostics.lag_height_count;
         (height_count > MAX_LAG_HEIGHT_COUNT)
             .then(|| format!("this node is {height_count} heights behind the committee"))
     }

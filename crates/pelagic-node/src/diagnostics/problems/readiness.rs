@@ -1,6 +1,6 @@
 //! The problem of each reason for which the protocol is not ready (S15).
 
-use pelagic_protocol::{Deficit, State};
+use pelagic_protocol::{State, UnreadyReason};
 
 use super::{
     BACKFILLING, BEHIND, CATCHING_UP, DISK_STALLED, JOINING, NO_KEY, NO_SHARE, Observations, Problem,
@@ -8,82 +8,82 @@ use super::{
 };
 
 impl Observations {
-    /// Returns the message of the first deficit that has this `code`.
-    pub(super) fn check_deficits(&self, code: &str) -> Option<String> {
+    /// Returns the message of the first reason that has this `code`.
+    pub(super) fn check_unready_reasons(&self, code: &str) -> Option<String> {
         let mut problems =
-            self.status.symptoms.deficits.iter().map(|deficit| self.describe_deficit(*deficit));
+            self.status.diagnostics.unready_reasons.iter().map(|reason| self.describe_reason(*reason));
         Some(problems.find(|problem| problem.code == code)?.message)
     }
 
-    /// Every deficit is a problem that affects readiness, so a node is ready only while it is restored.
-    fn describe_deficit(&self, deficit: Deficit) -> Problem {
+    /// Every reason is a problem that affects readiness, so `/readyz` is 200 only while S15 holds.
+    fn describe_reason(&self, reason: UnreadyReason) -> Problem {
         let describe_key = |role: &str| {
             format!(
                 "this node lacks the decryption key that {role}; it awaits a refresh or handoff with a new key"
             )
         };
-        let (code, message) = match deficit {
-            Deficit::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
-            Deficit::StalledJournal => (DISK_STALLED, "a write of the journal has not ended for several seconds, so this node signs nothing; check the disk".into()),
-            Deficit::StalledStorage => (DISK_STALLED, "an access to the data directory has not ended for 15 s, so this node can store no new share; check the disk".into()),
-            Deficit::StalledJob => (BEHIND, "a job of the storage thread has not ended for 15 s, although no file access hangs, so this node cannot catch up or store a new share; check the load of the processor and the disk".into()),
-            Deficit::OutdatedLog => (BEHIND, format!("this node has not stored the committee or sharing of epoch {}; check its network and disk", self.status.epoch)),
-            Deficit::MissingShare { epoch } => (
+        let (code, message) = match reason {
+            UnreadyReason::UnfinishedRecovery => (CATCHING_UP, self.describe_recovery()),
+            UnreadyReason::StalledJournal => (DISK_STALLED, "a write of the journal has not ended for several seconds, so this node signs nothing; check the disk".into()),
+            UnreadyReason::StalledStorage => (DISK_STALLED, "an access to the data directory has not ended for 15 s, so this node can store no new share; check the disk".into()),
+            UnreadyReason::StalledJob => (BEHIND, "a job of the storage thread has not ended for 15 s, although no file access hangs, so this node cannot catch up or store a new share; check the load of the processor and the disk".into()),
+            UnreadyReason::OutdatedLog => (BEHIND, format!("this node has not stored the committee or sharing of epoch {}; check its network and disk", self.status.epoch)),
+            UnreadyReason::MissingShare { epoch } => (
                 NO_SHARE,
                 format!("this member has no share for epoch {epoch}; it derives one, or awaits a refresh or handoff"),
             ),
-            Deficit::MissingCeremonyKey => (NO_KEY, describe_key("the running ceremony uses")),
-            Deficit::MissingInheritedKey => (NO_KEY, describe_key("it needs if it misses the next ceremony")),
-            Deficit::MissingRegisteredKey => (NO_KEY, describe_key("it has registered for the next ceremony")),
-            Deficit::MissingInitialKey if self.status.state != State::Joining => (
+            UnreadyReason::MissingCeremonyKey => (NO_KEY, describe_key("the running ceremony uses")),
+            UnreadyReason::MissingInheritedKey => (NO_KEY, describe_key("it needs if it misses the next ceremony")),
+            UnreadyReason::MissingRegisteredKey => (NO_KEY, describe_key("it has registered for the next ceremony")),
+            UnreadyReason::MissingInitialKey if self.status.state != State::Joining => (
                 NO_KEY,
                 "this former member has no initial key, so it gets no share if a roster lists it again and it misses that \
                  handoff. If it has registered to return, run `pelagic keygen --reuse-keys`, register the new identity, \
                  and restart the node. Otherwise stop it once its state is retired"
                     .into(),
             ),
-            Deficit::MissingInitialKey => (
+            UnreadyReason::MissingInitialKey => (
                 NO_KEY,
                 "this joiner lacks the initial key of its public identity, or that identity has expired, so it gets no \
                  share if it misses its handoff. If an initial-key*.json exists, move it beside identity_file; \
                  otherwise run `pelagic keygen --reuse-keys`, and register the new identity. Then restart the node"
                     .into(),
             ),
-            Deficit::OpenInstances => (
+            UnreadyReason::OpenInstances => (
                 RESTORING,
                 "this node awaits the outcome of the heights and log entries that were open at its start".into(),
             ),
-            Deficit::AwaitedHandoff => (
+            UnreadyReason::AwaitedHandoff => (
                 JOINING,
                 "this joiner has no share yet; keep it running until a handoff has given it one".into(),
             ),
-            Deficit::UnreadRoster => (
+            UnreadyReason::UnreadRoster => (
                 RESTORING,
                 "this node has not read its stored roster, so it endorses no handoff; if the log shows read errors, \
                  submit that roster again without If-None-Match, and replace the disk"
                     .into(),
             ),
-            Deficit::OpenRegistration => (
+            UnreadyReason::OpenRegistration => (
                 RESTORING,
                 "this node may have registered a key for the handoff before its start, and awaits the handoff's opening".into(),
             ),
-            Deficit::UnseenVotes => (
+            UnreadyReason::UnseenVotes => (
                 RESTORING,
                 "this node may have voted up to 16 heights ahead before its start, and awaits their finality".into(),
             ),
-            Deficit::OpenCeremony => {
+            UnreadyReason::OpenCeremony => {
                 (RESTORING, "this node awaits the end of the ceremony that was running at its start".into())
             }
-            Deficit::MissingHeights => (
+            UnreadyReason::MissingHeights => (
                 BACKFILLING,
                 format!(
                     "the history lacks {} heights, which this node fetches from its peers",
                     self.status.missing_height_count
                 ),
             ),
-            Deficit::UnsyncedHistory => (RESTORING, "this node is syncing its history to the disk".into()),
-            Deficit::DamagedBlobs => (RESTORING, "this node is verifying or replacing files of the current epoch in blobs/".into()),
-            Deficit::MissingBundles => {
+            UnreadyReason::UnsyncedHistory => (RESTORING, "this node is syncing its history to the disk".into()),
+            UnreadyReason::DamagedBlobs => (RESTORING, "this node is verifying or replacing files of the current epoch in blobs/".into()),
+            UnreadyReason::MissingBundles => {
                 (RESTORING, "this node is restoring the encrypted shares of absent members".into())
             }
         };
@@ -91,7 +91,7 @@ impl Observations {
     }
 
     fn describe_recovery(&self) -> String {
-        if self.status.symptoms.awaits_next_committee {
+        if self.status.diagnostics.awaits_next_committee {
             let (epoch, quorum) = (self.status.epoch, self.quorum);
             return format!(
                 "this node signs in epoch {epoch}, and awaits the state of {quorum} share holders of the committee of \

@@ -1,4 +1,4 @@
-use pelagic_protocol::{Deficit, FinalSubmission};
+use pelagic_protocol::{FinalSubmission, UnreadyReason};
 use serde_json::json;
 
 use super::*;
@@ -33,7 +33,7 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
         seeds: AnnouncementCounts::default(),
         upgrade_problems: UpgradeProblems::default(),
     };
-    node.status.symptoms.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
+    node.status.diagnostics.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
     change(&mut node);
     node.list_problems()
 }
@@ -41,7 +41,8 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
 #[test]
 fn leaver_is_not_called_a_joiner_before_its_retirement() {
     let problems = list_problems(|node| {
-        (node.status.member_index, node.status.symptoms.deficits) = (None, vec![Deficit::MissingInitialKey])
+        (node.status.member_index, node.status.diagnostics.unready_reasons) =
+            (None, vec![UnreadyReason::MissingInitialKey])
     });
     assert!(problems[0].message.starts_with("this former member"), "{problems:?}");
 }
@@ -52,7 +53,7 @@ fn each_cause_has_one_code() {
     assert_eq!(
         list_codes(|node| {
             (node.status.state, node.reachable_count) = (State::Recovering, 1);
-            node.status.symptoms.deficits = vec![Deficit::UnfinishedRecovery];
+            node.status.diagnostics.unready_reasons = vec![UnreadyReason::UnfinishedRecovery];
         }),
         ["catching_up"]
     );
@@ -62,7 +63,7 @@ fn each_cause_has_one_code() {
         ["no_quorum"]
     );
     assert_eq!(list_codes(|node| node.wait_duration = TIMEOUT), ["stalled"]);
-    assert_eq!(list_codes(|node| node.status.symptoms.lag_height_count = 17), ["behind"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.lag_height_count = 17), ["behind"]);
     assert_eq!(
         list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
         ["chain_diverged"]
@@ -78,37 +79,40 @@ fn each_cause_has_one_code() {
 }
 
 #[test]
-fn each_deficit_has_one_code() {
-    for (deficit, expected_code) in [
-        (Deficit::MissingShare { epoch: 1 }, "no_share"),
-        (Deficit::StalledJournal, "disk_stalled"),
-        (Deficit::OutdatedLog, "behind"),
-        (Deficit::MissingCeremonyKey, "no_key"),
-        (Deficit::MissingInheritedKey, "no_key"),
-        (Deficit::MissingInitialKey, "no_key"),
-        (Deficit::MissingRegisteredKey, "no_key"),
-        (Deficit::OpenInstances, "restoring"),
-        (Deficit::OpenCeremony, "restoring"),
-        (Deficit::UnseenVotes, "restoring"),
-        (Deficit::AwaitedHandoff, "joining"),
-        (Deficit::OpenRegistration, "restoring"),
-        (Deficit::UnreadRoster, "restoring"),
-        (Deficit::StalledStorage, "disk_stalled"),
-        (Deficit::StalledJob, "behind"),
-        (Deficit::MissingHeights, "backfilling"),
-        (Deficit::UnsyncedHistory, "restoring"),
-        (Deficit::MissingBundles, "restoring"),
-        (Deficit::DamagedBlobs, "restoring"),
+fn each_unready_reason_has_one_code() {
+    for (reason, expected_code) in [
+        (UnreadyReason::MissingShare { epoch: 1 }, "no_share"),
+        (UnreadyReason::StalledJournal, "disk_stalled"),
+        (UnreadyReason::OutdatedLog, "behind"),
+        (UnreadyReason::MissingCeremonyKey, "no_key"),
+        (UnreadyReason::MissingInheritedKey, "no_key"),
+        (UnreadyReason::MissingInitialKey, "no_key"),
+        (UnreadyReason::MissingRegisteredKey, "no_key"),
+        (UnreadyReason::OpenInstances, "restoring"),
+        (UnreadyReason::OpenCeremony, "restoring"),
+        (UnreadyReason::UnseenVotes, "restoring"),
+        (UnreadyReason::AwaitedHandoff, "joining"),
+        (UnreadyReason::OpenRegistration, "restoring"),
+        (UnreadyReason::UnreadRoster, "restoring"),
+        (UnreadyReason::StalledStorage, "disk_stalled"),
+        (UnreadyReason::StalledJob, "behind"),
+        (UnreadyReason::MissingHeights, "backfilling"),
+        (UnreadyReason::UnsyncedHistory, "restoring"),
+        (UnreadyReason::MissingBundles, "restoring"),
+        (UnreadyReason::DamagedBlobs, "restoring"),
     ] {
-        assert_eq!(list_codes(|node| node.status.symptoms.deficits = vec![deficit]), [expected_code]);
+        assert_eq!(
+            list_codes(|node| node.status.diagnostics.unready_reasons = vec![reason]),
+            [expected_code]
+        );
     }
 }
 
 #[test]
-fn holders_that_are_not_restored_still_make_a_quorum() {
+fn holders_that_are_unready_still_make_a_quorum() {
     let codes = list_codes(|node| {
         (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT);
-        node.status.symptoms.unrestored_holder_count = 1;
+        node.status.diagnostics.unready_holder_count = 1;
     });
     assert_eq!(codes, ["stalled"]);
 }
@@ -116,9 +120,12 @@ fn holders_that_are_not_restored_still_make_a_quorum() {
 #[test]
 fn member_is_unready_until_a_submitted_block_is_final_in_the_same_version() {
     assert_eq!(list_codes(|node| node.feed.last_height = None), ["no_blocks"]);
-    assert_eq!(list_codes(|node| node.status.symptoms.final_submission = None), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.final_submission = None), ["no_blocks"]);
     let other_version = Some(FinalSubmission { height: 50, is_same_version: false });
-    assert_eq!(list_codes(|node| node.status.symptoms.final_submission = other_version), ["chain_diverged"]);
+    assert_eq!(
+        list_codes(|node| node.status.diagnostics.final_submission = other_version),
+        ["chain_diverged"]
+    );
 }
 
 #[test]

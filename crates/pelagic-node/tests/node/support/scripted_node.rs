@@ -128,7 +128,7 @@ impl StateMachine for ScriptedMachine {
             missing_height_count: 0,
             ceremony: None,
             recent_ceremonies: Vec::new(),
-            symptoms: Default::default(),
+            diagnostics: Default::default(),
         }
     }
 }

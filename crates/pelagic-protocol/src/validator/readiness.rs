@@ -1,0 +1,221 @@
+//! Gathers the facts from which [`pelagic_safety::readiness`] decides S15, and tells the peers the result.
+
+use std::collections::BTreeMap;
+
+use pelagic_safety::readiness::{
+    KeyFacts, LogFacts, ReadinessFacts, RunningCeremony, Settlement, SettlementFacts, StorageFacts,
+};
+use pelagic_types::bytes::Bytes;
+use pelagic_types::identifiers::{ControlLogId, PeerId, Position};
+use pelagic_types::identity_table::IdentityTable;
+use pelagic_types::message::{Inventory, PeerStatus};
+use pelagic_types::report::{State, UnreadyReason};
+use pelagic_types::sharing_with_open::SharingWithOpen;
+
+use crate::ceremony::dkg::Ceremonies;
+use crate::ceremony::reconfiguration::{
+    ControlLog, is_registration_open, is_registration_scheduled, list_entry_candidates,
+};
+use crate::context::Context;
+use crate::replica::{ControlState, Replica};
+use crate::sync::Peers;
+
+/// The components that readiness depends on.
+pub(super) struct ReadinessView<'a> {
+    pub context: &'a Context,
+    pub replica: &'a Replica,
+    pub ceremonies: &'a Ceremonies,
+    pub peers: &'a Peers,
+    pub state: State,
+    pub disk_stall: Option<UnreadyReason>,
+    pub has_intact_blobs: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Readiness {
+    settlement: Settlement,
+    /// This validator's initial key in each peer's roster for that log, from the newest answer.
+    listed_keys: BTreeMap<PeerId, Option<(ControlLogId, Bytes<48>)>>,
+    /// Whether the last [`Self::update_claim`] found [`UnreadyReason::UnsyncedHistory`].
+    awaits_sync: bool,
+    /// The inventory at the last [`Self::update_claim`].
+    claim: Inventory,
+}
+
+impl Readiness {
+    /// `claim` is the inventory at the start, which each peer gets when it connects.
+    pub fn new(claim: Inventory) -> Self {
+        Self { claim, ..Self::default() }
+    }
+
+    /// Records the `status` with which the admitted `peer` has answered a poll of this process.
+    pub fn record_answer(&mut self, peer: PeerId, status: &PeerStatus) {
+        self.settlement.record_answer(peer, status);
+        self.listed_keys.insert(peer, status.initial_key.map(|key| (status.log_position.log, key)));
+    }
+
+    /// Returns whether only answers from more members, or a decision, can settle the head of the log.
+    pub fn needs_answers(&self, replica: &Replica) -> bool {
+        !self.has_settled_head() && replica.get_signer().can_sign()
+    }
+
+    /// Returns whether every log position at which an earlier process may have voted is decided.
+    pub fn has_settled_head(&self) -> bool {
+        self.settlement.get_phase().get_head().is_some()
+    }
+
+    /// Returns whether the end of a journal write may change the claim.
+    pub fn awaits_sync(&self) -> bool {
+        self.awaits_sync
+    }
+
+    /// Notes which of the earlier processes' instances have ended, and then syncs their outcomes.
+    pub fn follow_progress(&mut self, context: &Context, replica: &mut Replica) {
+        if !replica.get_signer().can_sign() {
+            return;
+        }
+        if self.listed_keys.len() > context.admitted_peers.len() {
+            let is_admitted = |peer: &PeerId| context.admitted_peers.binary_search(peer).is_ok();
+            self.listed_keys.retain(|peer, _| is_admitted(peer));
+            self.settlement.retain_answers(is_admitted);
+        }
+        let (log, recovered_height) = (replica.get_log(), replica.get_signer().get_recovered_height());
+        let was_carry_over_due = !self.has_settled_head()
+            && !list_entry_candidates(log, replica.get_schedule(), recovered_height + 1, false).is_empty();
+        self.settlement.advance_phase(&SettlementFacts {
+            epochs: log.get_epochs(),
+            next_log: replica.get_ledger().compute_next_log(),
+            final_height: replica.get_ledger().get_final_height(),
+            recovered_height,
+            was_carry_over_due,
+            pipeline_depth: context.config.pipeline_depth,
+            window_size: context.config.limits.window_size,
+        });
+        let ControlState { signer, ledger, .. } = replica.borrow_control_state();
+        if self.settlement.get_phase().has_settled_locks() && ledger.get_highest_missing().is_none() {
+            signer.sync_complete_history(ledger);
+        }
+    }
+
+    pub fn collect_facts(&self, view: &ReadinessView) -> ReadinessFacts {
+        ReadinessFacts {
+            state: view.state,
+            phase: self.settlement.get_phase(),
+            is_member: view.replica.get_log().get_current_epoch().own_index.is_some(),
+            log: self.collect_log_facts(view),
+            keys: self.collect_key_facts(view),
+            storage: collect_storage_facts(view),
+        }
+    }
+
+    fn collect_log_facts(&self, ReadinessView { context, replica, .. }: &ReadinessView) -> LogFacts {
+        let log = replica.get_log();
+        LogFacts {
+            head: log.get_head(),
+            is_outdated: replica.is_ahead(Position::Height(replica.get_ledger().get_highest_final_height()))
+                || log.get_current_epoch().lacks_final_sharing(),
+            running: log.get_running().map(|running| RunningCeremony {
+                position: running.open.header.ceremony,
+                kind: running.open.header.kind,
+                is_receiver: running.receivers.find_member(&context.own_keys).is_some(),
+            }),
+            has_unread_roster: context.pending_roster_epochs.contains(&log.get_head().log.0)
+                && log.get_roster().is_none(),
+            was_registration_scheduled: self.was_registration_scheduled(replica),
+        }
+    }
+
+    fn collect_key_facts(
+        &self,
+        ReadinessView { context, replica, ceremonies, .. }: &ReadinessView,
+    ) -> KeyFacts {
+        let (signer, log) = (replica.get_signer(), replica.get_log());
+        let (keys, newest_root) = (signer.get_keys(), log.get_current_epoch().get_newest_sharing());
+        let missing_share = log.iterate_epochs().find(|(_, epoch)| {
+            epoch.own_index.is_some() && !epoch.get_live_sharings().iter().all(|root| keys.has_share(root))
+        });
+        let received_key = log.get_running().and_then(|running| {
+            let index = running.receivers.find_member(&context.own_keys)?;
+            Some(running.open.keys[usize::from(index)].get_encryption_key())
+        });
+        let empty_table = IdentityTable::default();
+        KeyFacts {
+            has_any_share: !keys.list_sharings().is_empty(),
+            missing_share_epoch: missing_share.and_then(|(id, _)| id.get_epoch()),
+            lacks_ceremony_key: received_key.is_some_and(|key| !keys.has_receiver_key(key)),
+            lacks_inherited_key: keys.has_share(&newest_root)
+                && ceremonies.holds_inherited_key(&newest_root) != Some(true),
+            lacks_registered_key: signer.has_lost_registration(log.get_head()),
+            lacks_listed_initial_key: log.get_current_epoch().own_index.is_none()
+                && self.is_in_roster(context, log, |key| !keys.has_receiver_key(key)),
+            has_unspent_initial_key: keys
+                .has_unspent_initial_key(log.succession.get_sealed_table().unwrap_or(&empty_table)),
+        }
+    }
+
+    /// See [`LogFacts::was_registration_scheduled`]. Earlier builds of this wire version report no keys, so a roster also
+    /// shows that for an upcoming handoff.
+    fn was_registration_scheduled(&self, replica: &Replica) -> bool {
+        let (log, next_height) = (replica.get_log(), replica.get_signer().get_recovered_height() + 1);
+        let root = log.get_current_epoch().get_newest_sharing();
+        let is_carried =
+            SharingWithOpen::load_from(root, |id| replica.get_objects().find_by_id(&id).cloned())
+                .is_none_or(|sharing| sharing.is_carried_into(log.get_head().log));
+        let has_roster = || {
+            log.get_roster().is_some()
+                || self.listed_keys.values().flatten().any(|(id, _)| *id == log.get_head().log)
+        };
+        is_registration_scheduled(log, replica.get_schedule(), next_height, is_carried)
+            || (is_registration_open(log, replica.get_schedule(), next_height) && has_roster())
+    }
+
+    /// Returns whether the next roster lists this validator with an initial key that satisfies `predicate`. A lost disk
+    /// also loses the roster, so those of `f + 1` members count until the chain node supplies it again.
+    pub fn is_in_roster(
+        &self,
+        context: &Context,
+        log: &ControlLog,
+        predicate: impl Fn(Option<Bytes<48>>) -> bool,
+    ) -> bool {
+        if let Some(roster) = log.get_roster() {
+            return roster.find_member(&context.own_keys).is_some()
+                && predicate(roster.find_initial_key(&context.own_peer));
+        }
+        let committee = &log.get_current_epoch().committee;
+        let named = committee.iterate_peers().filter_map(|peer| *self.listed_keys.get(&peer)?);
+        named.filter(|(id, key)| *id == log.get_head().log && predicate(Some(*key))).count()
+            >= committee.get_weak_quorum()
+    }
+
+    /// Makes the inventory state the readiness that follows from `facts`, and tells the peers of a change or a new share.
+    pub fn update_claim(&mut self, context: &mut Context, replica: &mut Replica, facts: &ReadinessFacts) {
+        let signer = replica.get_signer_mut();
+        let reasons = signer.update_readiness(facts);
+        self.awaits_sync = reasons.contains(&UnreadyReason::UnsyncedHistory);
+        let previous = std::mem::replace(&mut self.claim, signer.build_inventory());
+        // Every member lacks a share after each Activate, which its earlier claim already shows.
+        let is_implied = matches!(reasons.first(), Some(UnreadyReason::MissingShare { .. }));
+        if (self.claim.is_ready != previous.is_ready && !is_implied)
+            || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
+        {
+            context.announce_inventory(signer);
+        }
+    }
+}
+
+fn collect_storage_facts(view: &ReadinessView) -> StorageFacts {
+    let ReadinessView { context, replica, ceremonies, peers, .. } = view;
+    let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
+    let committee = &log.get_current_epoch().committee;
+    StorageFacts {
+        stall: view.disk_stall,
+        lacks_heights: ledger.get_highest_missing().is_some(),
+        has_synced_history: signer.has_synced_complete_history(ledger),
+        has_intact_blobs: view.has_intact_blobs,
+        // A chain of version 0.2 may have no copy left, so the seal counts only if a correct member has one.
+        lacks_genesis_seal: !signer.has_genesis_seal
+            && peers.count_claims(context, committee, |inventory| inventory.has_genesis_seal)
+                >= committee.get_weak_quorum(),
+        lacks_bundles: !ceremonies.has_restored_bundles(signer, log, peers),
+    }
+}
