@@ -2,10 +2,13 @@
 import { readFileSync } from "node:fs";
 import { getSystemErrorMap } from "node:util";
 import { InvalidArgumentError, Option } from "commander";
+import { TrustAnchor } from "pelagic-client";
 import { type Address, isAddress } from "viem";
 import { Endpoint } from "./endpoint.ts";
 import { registerSecret } from "./redaction.ts";
 import { DEFAULT_RPC_TIMEOUT_MS } from "./rpc.ts";
+
+export const MAX_DURATION_MS = 86_400_000;
 
 export interface ListenAddress {
   readonly host: string;
@@ -36,9 +39,54 @@ export function createListenOption(defaultAddress: string): Option {
     .default(parseListenAddress(defaultAddress), defaultAddress);
 }
 
+export function createAnchorOption(): Option {
+  return new Option("--anchor <FILE>", "the trust anchor")
+    .argParser(createFileParser(parseAnchor))
+    .makeOptionMandatory();
+}
+
+export function createRelayUrlOption(): Option {
+  return new Option("--url <URL>", "a Pelagic relay; repeat it for each one")
+    .env("PELAGIC_RELAY_URLS")
+    .argParser(appendRelayUrls)
+    .makeOptionMandatory();
+}
+
+export function createStallTimeoutOption(): Option {
+  return new Option(
+    "--stall-timeout-ms <MS>",
+    "report a problem after this long without a new certificate",
+  )
+    .argParser(createIntegerParser(1, MAX_DURATION_MS))
+    .default(60_000);
+}
+
+/** `text` has one URL, or several that white space separates. */
+function appendRelayUrls(text: string, relays: Endpoint[] = []): Endpoint[] {
+  return [...relays, ...text.trim().split(/\s+/).map(parseHttpUrl)];
+}
+
+function parseAnchor(text: string): TrustAnchor {
+  try {
+    JSON.parse(text);
+  } catch {
+    // The parser's message quotes the text.
+    throw new Error("The file is not JSON, expected the content of anchor.json.");
+  }
+  return new TrustAnchor(text);
+}
+
 export function parseHttpUrl(text: string): Endpoint {
   if (/^https?:\/\//i.test(text) && URL.canParse(text)) return new Endpoint(text);
   throw new InvalidArgumentError("Expected an http or https URL.");
+}
+
+export function parseUrlWithoutUser(text: string): Endpoint {
+  const endpoint = parseHttpUrl(text);
+  if (!endpoint.hasUserInformation) return endpoint;
+  throw new InvalidArgumentError(
+    "Expected no user name or password, since the Authorization header carries a token.",
+  );
 }
 
 export function parseContractAddress(text: string): Address {
@@ -91,7 +139,7 @@ export const readTokenFile = createFileParser((token): string => {
   return token;
 });
 
-function parseListenAddress(text: string): ListenAddress {
+export function parseListenAddress(text: string): ListenAddress {
   const [, ipv6Host, otherHost, port] = /^(?:\[(.+)\]|([^:]+)):(\d+)$/.exec(text) ?? [];
   const host = ipv6Host ?? otherHost;
   if (host !== undefined && Number(port) < 2 ** 16) return { host, port: Number(port) };

@@ -1,5 +1,5 @@
-import { type Command, InvalidArgumentError, Option } from "commander";
-import { encodeConstructorArguments, TrustAnchor } from "pelagic-client";
+import { type Command, InvalidArgumentError } from "commander";
+import { encodeConstructorArguments, type TrustAnchor } from "pelagic-client";
 import { PelagicLightClient } from "pelagic-contracts";
 import {
   type Address,
@@ -9,15 +9,17 @@ import {
   parseGwei,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import type { Endpoint } from "../endpoint.ts";
 import {
+  createAnchorOption,
   createFileParser,
   createIntegerParser,
   createListenOption,
+  createRelayUrlOption,
   createRpcTimeoutOption,
   createRpcUrlOption,
+  createStallTimeoutOption,
+  MAX_DURATION_MS,
   parseContractAddress,
-  parseHttpUrl,
   type RpcOptions,
   readTokenFile,
 } from "../options.ts";
@@ -26,8 +28,6 @@ import { deployContract } from "./deployment.ts";
 import { LightClient } from "./light-client.ts";
 import { type RelayerOptions, runRelayer } from "./relayer.ts";
 import { TransactionSender } from "./transaction-sender.ts";
-
-const MAX_DURATION_MS = 86_400_000;
 
 interface DestinationOptions extends RpcOptions {
   readonly anchor: TrustAnchor;
@@ -53,24 +53,14 @@ export function addRelayerCommand(program: Command): void {
   addDestinationOptions(program.command("relayer"))
     .description("keep a PelagicLightClient current, and prove older heights on request")
     .requiredOption("--light-client <ADDRESS>", "the contract's address", parseContractAddress)
-    .addOption(
-      new Option("--url <URL>", "a Pelagic relay; repeat it for each one")
-        .env("PELAGIC_RELAY_URLS")
-        .argParser(appendRelayUrls)
-        .makeOptionMandatory(),
-    )
+    .addOption(createRelayUrlOption())
     .option(
       "--min-interval-ms <MS>",
       "the least time between two updates of the latest height",
       createIntegerParser(0, MAX_DURATION_MS),
       0,
     )
-    .option(
-      "--stall-timeout-ms <MS>",
-      "report a problem after this long without a new certificate",
-      createIntegerParser(1, MAX_DURATION_MS),
-      60_000,
-    )
+    .addOption(createStallTimeoutOption())
     .option(
       "--proof-token-file <FILE>",
       "the bearer token of proof requests; without it, they are refused",
@@ -86,7 +76,7 @@ export function addRelayerCommand(program: Command): void {
 
 function addDestinationOptions(command: Command): Command {
   return command
-    .requiredOption("--anchor <FILE>", "the trust anchor", createFileParser(parseAnchor))
+    .addOption(createAnchorOption())
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of the light client's chain"))
     .addOption(createRpcTimeoutOption())
     .requiredOption(
@@ -118,21 +108,6 @@ function createSender(rpc: PublicClient, options: DestinationOptions): Transacti
     },
     inclusionTimeoutMs: options.inclusionTimeoutMs,
   });
-}
-
-/** `text` has one URL, or several that white space separates. */
-function appendRelayUrls(text: string, relays: Endpoint[] = []): Endpoint[] {
-  return [...relays, ...text.trim().split(/\s+/).map(parseHttpUrl)];
-}
-
-function parseAnchor(text: string): TrustAnchor {
-  try {
-    JSON.parse(text);
-  } catch {
-    // The parser's message quotes the text.
-    throw new Error("The file is not JSON, expected the content of anchor.json.");
-  }
-  return new TrustAnchor(text);
 }
 
 function parsePrivateKey(text: string): LocalAccount {
