@@ -126,8 +126,7 @@ pub(crate) fn restore_replica(
         blocks: Blocks::new(Height(schedule.first_height), &context.config),
         log,
         objects: Objects::default(),
-        exclusive_sharing: None,
-        is_carry_over_deferred: false,
+        preferences: Default::default(),
     };
     let group_key = replica.log.get_group_key();
     adopt_group_key(context, &mut replica, group_key)?;

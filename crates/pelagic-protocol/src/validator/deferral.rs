@@ -31,8 +31,8 @@ pub(super) struct Deferral {
 }
 
 impl Deferral {
-    /// Decides whether the CarryOver of the newest log waits.
-    pub fn update_deferral(&mut self, context: &mut Context, replica: &mut Replica, peers: &Peers) {
+    /// Returns whether the CarryOver of the newest log waits.
+    pub fn poll_deferral(&mut self, context: &mut Context, replica: &Replica, peers: &Peers) -> bool {
         let (log, current) = (replica.get_log().get_head().log, replica.get_log().get_current_epoch());
         self.log_start.take_if(|(known, _)| *known != log);
         let (_, started_at) = *self.log_start.get_or_insert_with(|| {
@@ -48,14 +48,11 @@ impl Deferral {
             .retain(|peer, _| peers.find_inventory(peer).is_some_and(|inventory| !inventory.is_ready));
         let log_count = self.unready_log_counts.values().copied().max().unwrap_or(0);
         let duration = context.get_phase_window().saturating_mul(log_count).saturating_mul(WINDOWS_PER_LOG);
-        let is_deferred = log_count >= MIN_UNREADY_LOG_COUNT
+        log_count >= MIN_UNREADY_LOG_COUNT
             && replica
                 .get_objects()
                 .find_object::<Sharing>(current.get_newest_sharing())
                 .is_some_and(|sharing| is_overdue(sharing.ceremony, log))
-            && !context.poll_deadline(Timer::Control, started_at + duration.min(MAX_REFRESH_DURATION));
-        if std::mem::replace(&mut replica.is_carry_over_deferred, is_deferred) && !is_deferred {
-            context.trigger_timer(Timer::Agreement);
-        }
+            && !context.poll_deadline(Timer::Control, started_at + duration.min(MAX_REFRESH_DURATION))
     }
 }

@@ -1,5 +1,6 @@
 //! One validator without peers, which gets its certificates as downloads.
 
+use pelagic_certificate::Certificate;
 use pelagic_types::identifiers::Height;
 use pelagic_types::message::{Message, PeerStatus, Request, WireCertificate};
 

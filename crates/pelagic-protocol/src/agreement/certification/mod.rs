@@ -373,7 +373,7 @@ impl Certifier {
             replica.get_log(),
             replica.get_schedule(),
             next_height,
-            replica.is_carry_over_deferred,
+            replica.get_preferences().is_carry_over_deferred,
         );
         let Some(committee) = &find_active_committee(replica, &id, &candidates) else { return };
         let instance = Instance {

@@ -47,7 +47,10 @@ fn list_signing_sharings(epoch: &Epoch, replica: &Replica, pacemaker: &Pacemaker
     let keys = replica.get_signer().get_keys();
     let mut held = epoch.get_live_sharings().iter().copied().filter(|root| keys.has_share(root));
     let (oldest, newest) = (held.next(), held.next_back());
-    if newest.is_some() && newest == replica.exclusive_sharing && pacemaker.get_attempt() == 0 {
+    if newest.is_some()
+        && newest == replica.get_preferences().exclusive_sharing
+        && pacemaker.get_attempt() == 0
+    {
         Vec::from_iter(newest)
     } else if epoch.is_refreshed_sharing_enabled || pacemaker.is_stalled() {
         newest.into_iter().chain(oldest).collect()

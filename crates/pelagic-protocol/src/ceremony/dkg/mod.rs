@@ -72,7 +72,7 @@ pub(crate) struct Ceremonies {
     awaited_head: Option<(LogPosition, Duration)>,
     is_head_abandoned: bool,
     /// Whether the peers' answers show that an earlier process may have signed or registered at the head (S15).
-    pub is_head_unsettled: bool,
+    is_head_unsettled: bool,
 }
 
 impl Ceremonies {
@@ -208,6 +208,11 @@ impl Ceremonies {
         self.candidates.iterate_proposed_opens().filter_map(|(proposer, header)| {
             committee.find_index(proposer).filter(|_| header.kind == CeremonyKind::Handoff).map(|_| *header)
         })
+    }
+
+    /// Records whether readiness still awaits a decision at the head of the log (K6).
+    pub fn record_head_state(&mut self, is_settled: bool) {
+        self.is_head_unsettled = !is_settled;
     }
 
     pub fn handle_checked_draft(&mut self, context: &mut Context, result: DraftChecked) {
