@@ -30,7 +30,7 @@ struct CertificateArguments {
 pub struct VerifyArguments {
     #[command(flatten)]
     input: CertificateArguments,
-    /// Also fail if the certificate has no receipt
+    /// Also fail if the certificate has no receipt, which alone shows that its height is final
     #[arg(long)]
     require_final: bool,
 }
@@ -92,7 +92,7 @@ pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
     let body = &certificate.body;
     let is_final = certificate.receipt.is_some();
     ensure!(is_final || !arguments.require_final, "the certificate at height {} has no receipt", body.height);
-    Ok(writeln!(
+    writeln!(
         stdout(),
         "valid, {}: height {}, epoch {}, round {}, {}/{} signers, block {}",
         if is_final { "final" } else { "without a receipt" },
@@ -102,7 +102,15 @@ pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
         body.count_signers(),
         body.committee_size,
         encode_hex(&body.block_hash)
-    )?)
+    )?;
+    if !is_final {
+        writeln!(
+            stdout(),
+            "height {} is not shown final: only a receipt proves that. With --require-final, this certificate fails",
+            body.height
+        )?;
+    }
+    Ok(())
 }
 
 pub fn run_verify_transcript(arguments: &TranscriptArguments) -> Result<()> {

@@ -58,6 +58,7 @@ fn verify_reads_every_form_of_a_certificate() {
     let encoded = load_vectors(&workspace)[0]["encoded"].as_str().unwrap().to_owned();
     let expected = workspace.expect_success(&format!("verify --anchor anchor.json {encoded}"));
     assert!(expected.starts_with("valid, without a receipt: height 1, epoch 0, round 18,"), "{expected}");
+    assert!(expected.contains("\nheight 1 is not shown final"), "{expected}");
     let anchor = fs::read_to_string(workspace.join("anchor.json")).unwrap();
     workspace.write_file("anchor.json", add_windows_encoding(&anchor));
     for contents in [
@@ -72,6 +73,19 @@ fn verify_reads_every_form_of_a_certificate() {
         assert_eq!(command.output().unwrap().stdout, expected.as_bytes());
     }
     workspace.expect_failure("verify --anchor anchor.json --require-final certificate", 1, "has no receipt");
+}
+
+#[test]
+fn every_documented_verify_command_requires_finality() {
+    let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let sources = ["README.md", "docs", "crates/pelagic-http/assets/index.html"];
+    let entries = sources.into_iter().flat_map(|source| walkdir::WalkDir::new(root.join(source)));
+    let texts = Vec::from_iter(entries.filter_map(|entry| fs::read_to_string(entry.unwrap().path()).ok()));
+    let examples = Vec::from_iter(
+        texts.iter().flat_map(|text| text.lines()).filter(|line| line.contains("pelagic verify --")),
+    );
+    assert!(!examples.is_empty());
+    assert!(examples.iter().all(|line| line.contains("--require-final")), "{examples:#?}");
 }
 
 #[test]
