@@ -14,6 +14,8 @@ use crate::files::{FileError, read_text_file};
 
 /// Lower values would leave the timeouts no room for disk writes and verification.
 const MAX_ROUND_TRIP_RANGE_MS: RangeInclusive<u64> = 100..=5000;
+/// With the value 1, it has the effect of `allow_volatile_storage` on every validator that inherits it.
+const ALLOW_VOLATILE_VARIABLE: &str = "PELAGIC_ALLOW_VOLATILE_STORAGE";
 
 /// Everything that [`crate::run_node`] needs. Keys missing from a file take the values of [`Default`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +47,9 @@ pub struct NodeConfig {
     pub max_block_interval_ms: Option<u32>,
     /// The longest round trip between validators, which scales the protocol's timeouts. By default it is 250.
     pub max_round_trip_ms: Option<u64>,
-    /// Whether `data_directory` may be on tmpfs or overlayfs. Only for a network whose group key may be lost.
+    /// Whether the node may run where secrets can be lost or outlive their erasure: on tmpfs, overlayfs or a
+    /// copy-on-write file system, or with swap. Turn it on only for a network whose group key may be lost or leak
+    /// (`journal/design/erasable-storage.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_volatile_storage: bool,
     /// The node switches to `upgrade_binary` once this height is final.
@@ -143,6 +147,12 @@ impl NodeConfig {
     /// If a path is not valid UTF-8.
     pub fn encode_toml(&self) -> String {
         toml::to_string(self).expect("the paths of a NodeConfig are UTF-8")
+    }
+
+    /// Returns whether `allow_volatile_storage` or its environment variable is set.
+    pub(crate) fn is_disposable(&self) -> bool {
+        self.allow_volatile_storage
+            || std::env::var_os(ALLOW_VOLATILE_VARIABLE).is_some_and(|value| value == "1")
     }
 
     /// Returns the paths from which the node reads its identity keys and its chain token.

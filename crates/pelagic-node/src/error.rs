@@ -43,6 +43,15 @@ pub enum NodeError {
         path.display()
     )]
     VolatileStorage { path: PathBuf, file_system: &'static str },
+    #[error(
+        "{} is on {storage}, where overwriting a file does not erase it, so old shares would stay on the disk; move that directory to ext4 or XFS, or set wrapping_key_command. Only for a network whose group key may leak, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1",
+        path.display()
+    )]
+    UnerasableStorage { path: PathBuf, storage: String },
+    #[error(
+        "this host has swap, which would keep erased shares, and this process cannot lock its memory; raise its hard limit on locked memory (`ulimit -Hl unlimited`, systemd's LimitMEMLOCK=infinity, Docker's `--ulimit memlock=-1`), set its cgroup's memory.swap.max to 0, or run `swapoff --all`. Only for a network whose group key may leak, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1"
+    )]
+    SwappableMemory,
     #[error("cannot listen on `{key}` {address}: {cause}")]
     Listen { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error(

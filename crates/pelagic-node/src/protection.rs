@@ -1,23 +1,24 @@
-//! Keeps secrets from other users, from storage that a restart discards, and from backups.
+//! Keeps secrets from other users, from storage that loses or retains them, from swap, and from backups.
+
+mod file_systems;
+mod memory;
+mod permissions;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::FsWord;
-
+pub(crate) use self::file_systems::{refuse_unerasable_storage, refuse_volatile_storage};
+pub use self::memory::{disable_core_dumps, prevent_swapping};
+use self::permissions::restrict_access;
 use crate::files::{
-    Disk, FileError, IoContext, OpenOptions, allow_missing, compare_origin, get_parent_directory,
-    replace_file, update_origin,
+    Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory, replace_file,
+    update_origin,
 };
 use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
 
-const TMPFS_MAGIC: FsWord = 0x0102_1994;
-const RAMFS_MAGIC: FsWord = 0x8584_58f6;
-const OVERLAYFS_SUPER_MAGIC: FsWord = 0x794c_7630;
 /// The files by which tar, restic, Borg and others skip a directory.
 const EXCLUSION_MARKERS: [(&str, &str); 2] = [
     (
@@ -27,23 +28,21 @@ const EXCLUSION_MARKERS: [(&str, &str); 2] = [
     ),
     (".nobackup", ""),
 ];
-/// With the value 1, it has the effect of `allow_volatile_storage` on every validator that inherits it.
-const ALLOW_VOLATILE_VARIABLE: &str = "PELAGIC_ALLOW_VOLATILE_STORAGE";
 
 /// Refuses secrets that other users can access, marks the open data directory against backups, and syncs the keys and
 /// the configuration.
 pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     let name_key = NodeError::attribute_to_key;
     let [identity_path, token_path] = config.locate_credentials();
-    check_mode(&identity_path, 0o600).map_err(name_key("identity_file"))?;
+    restrict_access(&identity_path, 0o600).map_err(name_key("identity_file"))?;
     // The chain node may run as another user of the file's group.
-    check_mode(&token_path, 0o640).map_err(name_key("chain_token_file"))?;
+    restrict_access(&token_path, 0o640).map_err(name_key("chain_token_file"))?;
     for path in list_key_files(&config.identity_file)? {
-        check_mode(&path, 0o600)?;
+        restrict_access(&path, 0o600)?;
     }
     let secrets_directory = config.data_directory.join("secrets");
     for entry in fs::read_dir(&secrets_directory).add_context("list", &secrets_directory)? {
-        check_mode(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
+        restrict_access(&entry.add_context("list", &secrets_directory)?.path(), 0o600)?;
     }
     for (name, content) in EXCLUSION_MARKERS {
         write_if_changed(&config.data_directory.join(name), content.as_bytes())?;
@@ -53,6 +52,13 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
             path = %config.data_directory.display(),
             "data_directory was copied or restored from a backup; destroy every other copy, because this node cannot \
              erase the shares in them"
+        );
+    }
+    if !config.chain_listen.ip().to_canonical().is_loopback() {
+        tracing::warn!(
+            chain_listen = %config.chain_listen,
+            "the chain API listens beyond loopback without TLS; whoever reads its token on the network chooses this \
+             validator's blocks and rosters, so keep that network private"
         );
     }
     sync_operator_files(config)?;
@@ -107,53 +113,10 @@ fn list_links(path: &Path) -> BTreeSet<PathBuf> {
     links
 }
 
-/// Fails if `path` is a regular file that gives its group or others more access than `max_mode` does.
-fn check_mode(path: &Path, max_mode: u32) -> Result<(), FileError> {
-    let Some(metadata) = allow_missing(fs::metadata(path).add_context("read", path))? else { return Ok(()) };
-    let mode = metadata.mode() & 0o777;
-    // systemd passes a credential to the service's user by an ACL, whose mask shows as the group's bits.
-    let is_credential = (metadata.uid(), metadata.gid(), mode) == (0, 0, 0o440);
-    if metadata.is_file() && mode & 0o077 & !max_mode != 0 && !is_credential {
-        let reason = format!(
-            "its mode {mode:04o} gives other users access to a secret; run `chmod {max_mode:o}` on it, and treat the \
-             secret as leaked if they may have read it"
-        );
-        return Err(FileError::invalid(path, reason));
-    }
-    Ok(())
-}
-
 /// Writes durably, because a backup can run between a power loss and the next start.
 fn write_if_changed(path: &Path, content: &[u8]) -> Result<(), FileError> {
     if fs::read(path).is_ok_and(|stored| stored == content) {
         return Ok(());
     }
     replace_file(path, content)
-}
-
-/// Refuses a `data_directory` that a reboot or the replacement of a container discards, wholly or in part.
-pub(crate) fn refuse_volatile_storage(config: &NodeConfig) -> Result<(), NodeError> {
-    if config.allow_volatile_storage
-        || std::env::var_os(ALLOW_VOLATILE_VARIABLE).is_some_and(|value| value == "1")
-    {
-        return Ok(());
-    }
-    let paths = ["", "secrets", "blobs", "rosters", "history"].map(|name| config.data_directory.join(name));
-    for path in paths.into_iter().filter(|path| path.exists()) {
-        if let Some(file_system) = find_volatile_file_system(&path)? {
-            return Err(NodeError::VolatileStorage { path, file_system });
-        }
-    }
-    Ok(())
-}
-
-/// Returns the type of the file system of `path`, if a reboot or the replacement of a container discards it.
-fn find_volatile_file_system(path: &Path) -> Result<Option<&'static str>, FileError> {
-    let statistics = rustix::fs::statfs(path).map_err(std::io::Error::from).add_context("read", path)?;
-    Ok(match statistics.f_type {
-        TMPFS_MAGIC => Some("tmpfs"),
-        RAMFS_MAGIC => Some("ramfs"),
-        OVERLAYFS_SUPER_MAGIC => Some("overlayfs"),
-        _ => None,
-    })
 }

@@ -123,6 +123,9 @@ fn redact_arguments(mut error: clap::Error) -> clap::Error {
 }
 
 fn run_command(command: Command) -> Result<()> {
+    if matches!(command, Command::Keygen(_) | Command::Node(_)) {
+        pelagic_node::disable_core_dumps()?;
+    }
     match command {
         Command::Devnet(arguments) => devnet::run_devnet(&arguments),
         Command::Keygen(arguments) => keys::run_keygen(&arguments),

@@ -43,8 +43,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     exit_with_supervisor()?;
-    // A core dump would hold the share, and one that is piped to a program ignores RLIMIT_CORE.
-    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    pelagic_node::prevent_swapping(&config)?;
     let result =
         pelagic_node::run_node(NodeConfig { wire_version: crate::upgrade::get_version().wire, ..config });
     if let Err(NodeError::UpgradeRequired { height, binary, .. }) = &result {

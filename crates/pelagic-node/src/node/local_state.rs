@@ -14,7 +14,7 @@ use crate::files::{
     IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_identity_file,
     restore_genesis_file, write_anchor_file,
 };
-use crate::protection::{protect_secrets, refuse_volatile_storage};
+use crate::protection::{protect_secrets, refuse_unerasable_storage, refuse_volatile_storage};
 use crate::{NodeConfig, NodeError};
 
 /// What a validator's configuration refers to on its host.
@@ -48,6 +48,7 @@ impl LocalState {
         create_directory(&config.data_directory).map_err(name_key("data_directory"))?;
         refuse_volatile_storage(config)?;
         let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
+        refuse_unerasable_storage(config)?;
         protect_secrets(config)?;
         Ok(Self { keys, token, genesis, owner, connection_limits, directory })
     }

@@ -19,7 +19,7 @@ fn validator_refuses_secrets_that_other_users_can_read() {
     let share_path = network.list_files(0, "secrets", "share-").remove(0);
     for (index, path, refused_mode, accepted_mode) in [
         (0, network.locate_file(0, "identity.json"), 0o644, 0o400),
-        (0, network.locate_file(0, "identity.json"), 0o640, 0o400),
+        (0, network.locate_file(0, "identity.json"), 0o602, 0o400),
         (0, network.locate_file(0, "chain-token"), 0o644, 0o640),
         (0, share_path, 0o644, 0o600),
         (4, network.locate_file(4, "initial-key.json"), 0o604, 0o600),
@@ -32,6 +32,22 @@ fn validator_refuses_secrets_that_other_users_can_read() {
     }
     network.start_nodes([0]);
     network.wait_for_shares([0]);
+}
+
+/// Kubernetes' `fsGroup` does this to a volume at each mount.
+#[test]
+fn validator_removes_the_access_of_its_own_group_to_its_secrets() {
+    let mut network = Network::start(4);
+    network.kill_nodes([0]);
+    let directory = network.locate_file(0, "");
+    assert!(Command::new("chmod").args(["-R", "g+rw"]).arg(directory).status().unwrap().success());
+    network.start_nodes([0]);
+    network.wait_for_shares([0]);
+    for path in
+        network.list_files(0, "secrets", "").into_iter().chain([network.locate_file(0, "identity.json")])
+    {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
+    }
 }
 
 #[test]
