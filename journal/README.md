@@ -44,6 +44,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Replacing a trust anchor](design/disaster-recovery.md)
 - [Keeping a former network's identities out of its successor](design/former-network-identities.md)
 - [A member without an anchor](design/genesis-seal.md)
+- [The life cycle of identities and keys](design/identity-life-cycle.md), which supersedes the other entries on identities
 - [Replay of an identity on another chain](design/identity-replay.md)
 - [Making a restored data directory harmless](design/restored-secrets.md)
 - [Signed identities and the identity table](design/signed-identities.md)

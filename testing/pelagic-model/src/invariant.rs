@@ -20,9 +20,12 @@ pub enum Invariant {
     Recoverability,
     /// The dishonest members' keys, and all keys older than an Open, disclose at most `2 f` shares of its sharing.
     Secrecy,
-    /// The dishonest members, and the disks of all members that have caught up, yield at most `2 f` shares of a
+    /// The dishonest members, all authentication keys, and the disks of all members that have caught up, yield at most `2 f` shares of a
     /// superseded sharing.
     Erasure,
+    /// M5: once `f + 1` correct founders have the seal, all disks and all `identity.json` files together yield fewer than
+    /// `q` keys that can sign another.
+    ForwardSecureGenesis,
     /// P5: a process serves no `latest` below a height that was final when it started.
     MonotonicReads,
     /// S8: a process that signs in an epoch has a certificate of the last height, up to that epoch's end, that was

@@ -1,5 +1,5 @@
-//! Three models of the protocol for the `stateright` checker: one of ceremonies and erasure, one of agreement and
-//! journal compaction, and one of the recovery poll.
+//! Four models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
+//! compaction, of the recovery poll, and of retired members that delete their data.
 //!
 //! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
@@ -9,6 +9,7 @@ mod checker;
 mod committee;
 mod invariant;
 mod recovery;
+mod retirement;
 mod rules;
 mod set;
 
@@ -17,4 +18,5 @@ pub use ceremony::{CeremonyBounds, CeremonyModel};
 pub use checker::{DesignModel, Report, Search, Violation, check_model};
 pub use invariant::Invariant;
 pub use recovery::{RecoveryBounds, RecoveryModel};
+pub use retirement::{RetirementBounds, RetirementModel};
 pub use rules::{Rule, Rules};

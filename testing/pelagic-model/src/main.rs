@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use pelagic_model::{
-    AgreementBounds, AgreementModel, CeremonyBounds, CeremonyModel, RecoveryBounds, RecoveryModel, Rule,
-    Rules, Search, check_model,
+    AgreementBounds, AgreementModel, CeremonyBounds, CeremonyModel, RecoveryBounds, RecoveryModel,
+    RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
 };
 
 /// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
@@ -45,6 +45,13 @@ enum ModelCommand {
         #[command(subcommand)]
         search: Search,
     },
+    /// Checks the floor and the launch key of members that delete their data
+    Retirement {
+        #[command(flatten)]
+        bounds: RetirementBounds,
+        #[command(subcommand)]
+        search: Search,
+    },
 }
 
 fn main() -> ExitCode {
@@ -59,6 +66,9 @@ fn main() -> ExitCode {
         }
         ModelCommand::Recovery { bounds, search } => {
             check_model(RecoveryModel { rules, bounds }, search, thread_count, None)
+        }
+        ModelCommand::Retirement { bounds, search } => {
+            check_model(RetirementModel { rules, bounds }, search, thread_count, None)
         }
     };
     println!("{report}");

@@ -29,10 +29,6 @@ pub enum Rule {
     RegistrationPosition,
     /// K1: a key is durable before it is registered. Without: a restart loses it.
     DurableRegistration,
-    /// K1: a key is inherited from the same identity. Without: from the same index.
-    InheritanceByIdentity,
-    /// K1: a key is inherited from the source sharing. Without: from the previous Open, even an abandoned one.
-    InheritanceFromSource,
     /// S9: a ciphertext is durable before it is acknowledged. Without: a restart loses it.
     DurableAcknowledgement,
     /// K4: an activated dealing covers every receiver. Without: a dishonest dealer needs only `q` acknowledgements.
@@ -52,31 +48,38 @@ pub enum Rule {
     /// S10: a share, fresh key or ciphertext is erased only on a final certificate under a later sharing, or on the
     /// decision that abandons its ceremony. Without: if no sharing that is listed as live needs it.
     ErasureEvidence,
-    /// S10: a key stays while a live sharing names it. Without: until that share is derived.
-    LiveKeyRetention,
     /// S10: a key stays while the running ceremony names it.
     RunningKeyRetention,
     /// S10: a key stays while the position for which it is registered is undecided.
     PendingKeyRetention,
-    /// S10: an initial key stays until a final certificate shows its use or expiry. Without: until any held share's
-    /// sharing is final.
-    InitialKeyEvidence,
-    /// S10: even then, it stays while the final sharing names it.
-    InitialKeyRetention,
-    /// A roster adds no joiner whose initial key was used before.
-    SingleUseKey,
-    /// A roster adds no joiner whose initial key has expired.
-    UnexpiredKey,
-    /// S10: an initial key is erased after its use.
-    UsedKeyErasure,
-    /// S10: an initial key is erased after its range of epochs.
-    ExpiredKeyErasure,
     /// S10: a key that nothing names is erased.
     KeyErasure,
     /// S10: the share of a superseded sharing is erased.
     ShareErasure,
-    /// Every roster entry has an initial key. Without: none has, as after an upgrade from 0.1.
-    InitialKeys,
+    /// M3: a receiver without a registration gets its sub-shares under its authentication key. Without: it gets none.
+    AuthenticationKeyFallback,
+    /// M3: so does a member that stays. Without: it inherits its key from the source sharing.
+    SingleUseKey,
+    /// M4: the authentication key decrypts only ceremonies at or above a stored floor.
+    Floor,
+    /// M4: new keys start with a floor.
+    FirstFloor,
+    /// M4: only new keys do. Without: so does a member that returns.
+    FloorOfNewKeys,
+    /// M4: a member without a share does not count itself in the recovery that yields its floor.
+    FloorQuorum,
+    /// M4: a lost floor returns once the member may serve `latest`. Without: once any recovery has ended.
+    FloorAfterCatchUp,
+    /// M4: the floor rises before a share is erased.
+    FloorRise,
+    /// M4: it rises to the final sharing. Without: to the newest activated one.
+    FloorEvidence,
+    /// M5: a launch key signs the decisions of the genesis log. Without: the vote key does.
+    LaunchKey,
+    /// M5: the launch key is erased after the seal.
+    LaunchKeyErasure,
+    /// M5: it stays until the seal is durable. Without: until it has signed.
+    LaunchKeyRetention,
     /// S8: a recovery needs `q` answers. Without: `q - 1` suffice.
     PollQuorum,
     /// S8: only an answer with a share counts. Without: that of a retired member without its data does too.

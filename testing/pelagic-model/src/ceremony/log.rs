@@ -11,11 +11,10 @@ pub(crate) const MAX_ENTRY_COUNT: usize = 12;
 pub(crate) type Position = u8;
 /// 0 for the genesis log, and `epoch + 1` after it.
 pub(crate) type LogId = u8;
-/// One of a member's encryption keys: the position for which it was generated, or an initial key.
+/// One of a member's encryption keys: the position for which it was generated, or its authentication key.
 pub(crate) type KeyId = u8;
 
-pub(crate) const FIRST_INITIAL_KEY: KeyId = 13;
-pub(crate) const RENEWED_INITIAL_KEY: KeyId = 14;
+pub(crate) const AUTHENTICATION_KEY: KeyId = 14;
 /// Nobody holds this key.
 pub(crate) const NO_KEY: KeyId = 15;
 
@@ -31,8 +30,6 @@ pub(crate) struct Open {
     pub kind: CeremonyKind,
     pub receivers: BitSet,
     pub keys: [KeyId; IDENTITY_COUNT as usize],
-    /// The initial key of each receiver that it adds to the committee.
-    pub joiner_keys: [KeyId; IDENTITY_COUNT as usize],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -71,13 +68,6 @@ impl Log {
 
     pub fn get_key(&self, ceremony: Position, receiver: MemberId) -> KeyId {
         self.get_open(ceremony).keys[usize::from(receiver)]
-    }
-
-    /// Returns the first activated ceremony that added `member` with `initial_key`.
-    pub fn find_key_use(&self, member: MemberId, initial_key: KeyId) -> Option<Position> {
-        self.list_activated()
-            .iter()
-            .find(|sharing| self.get_open(*sharing).joiner_keys[usize::from(member)] == initial_key)
     }
 
     pub fn iterate_opens(&self) -> impl Iterator<Item = (Position, &Open)> {

@@ -1,14 +1,11 @@
 //! One correct validator's disk, and the steps that it takes alone. It follows `dkg::shares` and `safety::retention`.
 
-use super::log::{FIRST_INITIAL_KEY, KeyId, Log, LogId, Position, RENEWED_INITIAL_KEY};
+use super::log::{AUTHENTICATION_KEY, Log, LogId, Position};
 use super::log_store::{LogStore, PublicFile};
 use super::view::{EpochSharing, View};
 use crate::committee::MemberId;
 use crate::rules::{Rule, Rules};
 use crate::set::BitSet;
-
-/// For how many epochs after that of its generation an initial key is valid.
-const KEY_EPOCH_COUNT: LogId = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
@@ -24,15 +21,16 @@ pub enum Step {
         corrupt_file: Option<PublicFile>,
     },
     LoseDisk,
-    /// Generates a second initial key, in the epoch of this log.
-    RenewInitialKey(LogId),
+    /// Stores a floor again after a disk loss (M4).
+    RestoreFloor,
     AssumeCarryOver,
 }
 
-/// Each set but the two of keys holds ceremonies.
+/// Each set but that of keys holds ceremonies.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Disk {
-    pub initial_keys: BitSet,
+    /// The lowest ceremony that its authentication key may decrypt.
+    pub floor: Option<Position>,
     pub fresh_keys: BitSet,
     pub shares: BitSet,
     /// The ceremonies whose acknowledged ciphertexts it has.
@@ -48,12 +46,10 @@ pub(crate) struct Member {
     pub disk: Disk,
     /// `None` if it does not restart again, as after a disk loss.
     pub log_store: Option<Box<LogStore>>,
-    /// The initial key with which a roster can add it.
-    pub roster_key: KeyId,
-    /// The log in whose epoch it generated its second initial key.
-    renewal_log: LogId,
-    /// The keys that its disk held when that was lost.
+    /// The keys that its disk held when that was lost, with the authentication key until it has a floor again.
     pub lost_keys: BitSet,
+    /// The ceremonies whose acknowledged ciphertexts its disk held then.
+    pub lost_ciphertexts: BitSet,
     /// The activated sharings in which a dealing covers it by its acknowledgement.
     pub needs_ciphertexts: BitSet,
     /// The activated sharings in which a dealing lacks its acknowledgement.
@@ -63,15 +59,14 @@ pub(crate) struct Member {
 }
 
 impl Member {
-    pub fn new(id: MemberId, roster_key: KeyId) -> Self {
+    pub fn new(id: MemberId, floor: Option<Position>) -> Self {
         Self {
             id,
             view: View::new(),
-            disk: Disk { initial_keys: BitSet::from_iter([FIRST_INITIAL_KEY]), ..Disk::default() },
+            disk: Disk { floor, ..Disk::default() },
             log_store: None,
-            roster_key,
-            renewal_log: 0,
             lost_keys: BitSet::EMPTY,
+            lost_ciphertexts: BitSet::EMPTY,
             needs_ciphertexts: BitSet::EMPTY,
             needs_bundle: BitSet::EMPTY,
             uncovered: BitSet::EMPTY,
@@ -80,19 +75,16 @@ impl Member {
 
     /// Returns whether the disk has the key that the Open of `ceremony` names.
     pub fn has_key(&self, log: &Log, ceremony: Position) -> bool {
-        self.list_keys().contains(log.get_key(ceremony, self.id))
+        match log.get_key(ceremony, self.id) {
+            AUTHENTICATION_KEY => self.disk.floor.is_some_and(|floor| floor <= ceremony),
+            key => self.list_keys().contains(key),
+        }
     }
 
     /// Returns whether the disk, and the bundles of `served_bundles`, yield the share of `sharing` (K6).
     pub fn can_derive(&self, log: &Log, sharing: Position, served_bundles: BitSet) -> bool {
         let missing = (self.needs_ciphertexts - self.disk.ciphertexts) | (self.needs_bundle - served_bundles);
         !(missing | self.uncovered).contains(sharing) && self.has_key(log, sharing)
-    }
-
-    /// Returns whether the epoch of `log_id` is beyond the signed range of its `initial_key`.
-    pub fn is_expired(&self, initial_key: KeyId, log_id: LogId) -> bool {
-        let generation_log = if initial_key == RENEWED_INITIAL_KEY { self.renewal_log } else { 1 };
-        log_id > generation_log + KEY_EPOCH_COUNT
     }
 
     pub fn apply_step(&mut self, rules: Rules, log: &Log, served_bundles: BitSet, step: Step) {
@@ -108,10 +100,11 @@ impl Member {
                 return self.restart_node(rules, log, oldest_log, corrupt_file);
             }
             Step::LoseDisk => return self.lose_disk(log),
-            Step::RenewInitialKey(log_id) => {
-                (self.roster_key, self.renewal_log) = (RENEWED_INITIAL_KEY, log_id);
-                self.disk.initial_keys.insert(RENEWED_INITIAL_KEY);
+            Step::RestoreFloor if self.lost_keys.contains(AUTHENTICATION_KEY) => {
+                self.disk.floor = Some(self.view.find_final_sharing().unwrap_or(0));
+                self.lost_keys.remove(AUTHENTICATION_KEY);
             }
+            Step::RestoreFloor => {}
             Step::AssumeCarryOver => self.view.assume_carry_over(),
         }
         if let Some((store, previous)) = self.log_store.as_mut().zip(previous_view) {
@@ -145,12 +138,15 @@ impl Member {
             false => self.list_unreferenced(log),
         };
         let is_key_erased_early = |key| {
-            (!rules.is_enabled(Rule::LiveKeyRetention) && disk.shares.contains(key))
-                || (!rules.is_enabled(Rule::RunningKeyRetention) && view.running == Some(key))
+            (!rules.is_enabled(Rule::RunningKeyRetention) && view.running == Some(key))
                 || (!rules.is_enabled(Rule::PendingKeyRetention) && key >= view.head)
         };
+        let raised_floor = match rules.is_enabled(Rule::FloorEvidence) {
+            true => view.find_final_sharing(),
+            false => view.find_newest_sharing(),
+        };
         Disk {
-            initial_keys: disk.initial_keys.filter(|key| !self.is_initial_key_obsolete(rules, log, key)),
+            floor: disk.floor.and(disk.floor.max(raised_floor)),
             fresh_keys: disk.fresh_keys.filter(|key| !is_key_erased_early(key))
                 - obsolete.fresh_keys.filter(|_| rules.is_enabled(Rule::KeyErasure)),
             shares: disk.shares - obsolete.shares.filter(|_| rules.is_enabled(Rule::ShareErasure)),
@@ -198,21 +194,6 @@ impl Member {
         }
     }
 
-    fn is_initial_key_obsolete(&self, rules: Rules, log: &Log, key: KeyId) -> bool {
-        let Some(sharing) = self.view.find_final_sharing() else { return false };
-        // The Open of `sharing` lists the keys that were used up to it, until they expire.
-        let has_evidence = match self.is_expired(key, self.view.final_log_id) {
-            true => rules.is_enabled(Rule::ExpiredKeyErasure),
-            false => {
-                rules.is_enabled(Rule::UsedKeyErasure)
-                    && log.find_key_use(self.id, key).is_some_and(|first| first <= sharing)
-            }
-        };
-        let is_spent = has_evidence
-            || (self.disk.shares.contains(sharing) && !rules.is_enabled(Rule::InitialKeyEvidence));
-        is_spent && (key != log.get_key(sharing, self.id) || !rules.is_enabled(Rule::InitialKeyRetention))
-    }
-
     fn is_bundle_needed(&self, rules: Rules, ceremony: Position) -> bool {
         let view = &self.view;
         let is_retained =
@@ -235,6 +216,8 @@ impl Member {
 
     fn lose_disk(&mut self, log: &Log) {
         self.lost_keys = self.lost_keys | self.list_keys();
+        self.lost_keys.insert(AUTHENTICATION_KEY);
+        self.lost_ciphertexts = self.lost_ciphertexts | self.disk.ciphertexts | self.needs_ciphertexts;
         // It generates another key for the head. An Open with the lost one equals a loss right after that Open.
         self.lost_keys.remove(log.get_head());
         (self.view, self.disk) = (View::new(), Disk::default());
@@ -243,6 +226,6 @@ impl Member {
 
     fn list_keys(&self) -> BitSet {
         // A key that it generates for an old position after a disk loss is not the lost one.
-        (self.disk.initial_keys | self.disk.fresh_keys) - self.lost_keys
+        self.disk.fresh_keys - self.lost_keys
     }
 }

@@ -12,7 +12,7 @@ mod view;
 
 use stateright::{Model, Property};
 
-use self::log::{CeremonyKind, Entry, FIRST_INITIAL_KEY, MAX_ENTRY_COUNT, Position};
+use self::log::{AUTHENTICATION_KEY, CeremonyKind, Entry, MAX_ENTRY_COUNT, Position};
 use self::member::{Member, Step};
 use self::state::{Action, State};
 use self::view::EpochSharing;
@@ -108,15 +108,11 @@ impl CeremonyModel {
     }
 
     fn list_opens(&self, state: &State, kind: CeremonyKind, receivers: BitSet, actions: &mut Vec<Action>) {
-        let joiners = receivers - state.view.committee - state.dishonest;
-        if !joiners.iter().all(|id| has_valid_roster_key(self.rules, state, state.get_member(id))) {
-            return;
-        }
         let candidates =
             state.filter_members(receivers, |member| member.disk.fresh_keys.contains(state.view.head));
         let replayable = receivers.filter(|id| {
             !self.rules.is_enabled(Rule::RegistrationPosition)
-                && state.find_previous_key(id) < FIRST_INITIAL_KEY
+                && state.find_previous_key(id) < AUTHENTICATION_KEY
         });
         // No invariant depends on a dishonest member's key, so it always registers.
         let optional = match self.bounds.omit_any_registration {
@@ -196,14 +192,12 @@ impl CeremonyModel {
         if state.disk_loss_count < self.bounds.disk_loss_count {
             add_step(Step::LoseDisk);
         }
-        if member.roster_key == FIRST_INITIAL_KEY
-            && !state.view.committee.contains(member.id)
-            && !has_valid_roster_key(Rules::default(), state, member)
-        {
-            add_step(Step::RenewInitialKey(state.view.log_id));
-        }
         if !state.asynchronous.contains(member.id) {
             return;
+        }
+        // The retirement model checks that a member which may serve `latest` has this view's final sharing.
+        if member.view.find_final_sharing() == state.view.find_final_sharing() {
+            add_step(Step::RestoreFloor);
         }
         if let Some(store) = &member.log_store {
             let corruptible = store.iterate_files(&state.log).filter(|_| state.can_corrupt_file);
@@ -228,14 +222,6 @@ impl CeremonyModel {
             .chain((!self.rules.is_enabled(Rule::LoggedCarryOver)).then_some(Step::AssumeCarryOver))
             .for_each(add_step);
     }
-}
-
-/// Returns whether `rules` let the next epoch's roster add `member` with its newest initial key.
-fn has_valid_roster_key(rules: Rules, state: &State, member: &Member) -> bool {
-    let is_used = state.log.find_key_use(member.id, member.roster_key).is_some();
-    let is_expired = member.is_expired(member.roster_key, state.view.log_id + 1);
-    !((is_used && rules.is_enabled(Rule::SingleUseKey))
-        || (is_expired && rules.is_enabled(Rule::UnexpiredKey)))
 }
 
 impl Model for CeremonyModel {

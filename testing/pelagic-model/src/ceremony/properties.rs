@@ -1,7 +1,7 @@
 //! The invariants and scenarios of the ceremonies.
 
 use super::CeremonyModel;
-use super::log::{CeremonyKind, FIRST_INITIAL_KEY, Position, RENEWED_INITIAL_KEY};
+use super::log::{AUTHENTICATION_KEY, CeremonyKind, Position};
 use super::member::{Disk, Member};
 use super::state::State;
 use crate::checker::{Condition, DesignModel};
@@ -33,24 +33,23 @@ impl DesignModel for CeremonyModel {
             state.view.running.is_none()
                 && newest.is_some_and(|(ceremony, _)| !state.log.list_activated().contains(ceremony))
         }),
-        ("a joiner derives its share with its initial key", |_, state| {
+        ("a joiner derives its share with its authentication key", |_, state| {
             let shares = state.get_member(JOINER).disk.shares;
-            shares.iter().any(|sharing| state.log.get_key(sharing, JOINER) == FIRST_INITIAL_KEY)
+            shares.iter().any(|sharing| state.log.get_key(sharing, JOINER) == AUTHENTICATION_KEY)
         }),
-        ("a member derives its share with the key of a superseded sharing", |_, state| {
-            state.iterate_correct().any(|member| {
-                let from_bundles = member.disk.shares & member.needs_bundle & state.view.list_live_sharings();
+        ("a member that stays derives its share with its authentication key", |_, state| {
+            state.iterate_correct().filter(|member| ![LEAVER, JOINER].contains(&member.id)).any(|member| {
+                let mut from_bundles = (member.disk.shares & member.needs_bundle).iter();
                 from_bundles
-                    .iter()
-                    .any(|sharing| list_superseded(state).contains(state.log.get_key(sharing, member.id)))
+                    .any(|sharing| sharing > 0 && state.log.get_key(sharing, member.id) == AUTHENTICATION_KEY)
             })
         }),
         ("a leaver erases its share and its keys", |_, state| {
             let leaver = state.get_member(LEAVER);
-            let Disk { initial_keys, fresh_keys, shares, .. } = leaver.disk;
+            let Disk { fresh_keys, shares, .. } = leaver.disk;
             leaver.lost_keys.is_empty()
                 && !leaver.needs_ciphertexts.is_empty()
-                && (initial_keys | fresh_keys | shares).is_empty()
+                && (fresh_keys | shares).is_empty()
         }),
         ("old keys disclose 2 f shares", |_, state| {
             state
@@ -67,14 +66,15 @@ impl DesignModel for CeremonyModel {
                     && list_superseded(state).iter().any(has_lost)
             })
         }),
-        ("a leaver returns with a new initial key", |_, state| {
-            let leaver = state.get_member(LEAVER);
-            leaver.roster_key != FIRST_INITIAL_KEY
-                && leaver
-                    .disk
-                    .shares
-                    .iter()
-                    .any(|sharing| state.log.get_key(sharing, LEAVER) == RENEWED_INITIAL_KEY)
+        ("a leaver returns without a registration", |_, state| {
+            let has_left_before = |sharing| {
+                let earlier = state.log.list_activated().filter(|other| other < sharing);
+                earlier.iter().any(|other| !state.log.get_open(other).receivers.contains(LEAVER))
+            };
+            let mut shares = state.get_member(LEAVER).disk.shares.iter();
+            shares.any(|sharing| {
+                state.log.get_key(sharing, LEAVER) == AUTHENTICATION_KEY && has_left_before(sharing)
+            })
         }),
         ("a member restarts below the ceremony of its share", |_, state| {
             state.iterate_correct().any(|member| member.view.head == 0 && !member.disk.shares.is_empty())
@@ -120,6 +120,7 @@ fn is_recoverable(_: &CeremonyModel, state: &State) -> bool {
         let receivers = state.log.get_open(sharing).receivers;
         let faulty = state.filter_members(receivers, |member| {
             member.lost_keys.contains(state.log.get_key(sharing, member.id))
+                || member.lost_ciphertexts.contains(sharing)
         });
         let served_bundles = state.list_stored_bundles(receivers - faulty);
         let can_sign = |member: &Member| {
@@ -136,6 +137,9 @@ fn is_secret(_: &CeremonyModel, state: &State) -> bool {
 fn is_erased(model: &CeremonyModel, state: &State) -> bool {
     list_superseded(state).iter().all(|sharing| {
         let exposed = state.filter_members(state.log.get_open(sharing).receivers, |member| {
+            if state.log.get_key(sharing, member.id) == AUTHENTICATION_KEY {
+                return true;
+            }
             (member.disk.shares.contains(sharing) || member.has_key(&state.log, sharing))
                 && member.view == state.view
                 && member.disk == member.compute_retained(model.rules, &state.log)

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::CeremonyModel;
 use super::log::{
-    CeremonyKind, Entry, FIRST_INITIAL_KEY, KeyId, Log, MAX_ENTRY_COUNT, NO_KEY, Open, Position,
+    AUTHENTICATION_KEY, CeremonyKind, Entry, KeyId, Log, MAX_ENTRY_COUNT, NO_KEY, Open, Position,
 };
 use super::member::{Member, Step};
 use super::view::{EpochSharing, View};
@@ -16,7 +16,7 @@ use crate::set::BitSet;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
     /// An Open for `receivers` is decided. It has the registrations of `registered`, those of `replayed` from the
-    /// previous Open, and inherited keys for the others.
+    /// previous Open, and authentication keys for the others.
     Open { kind: CeremonyKind, receivers: BitSet, registered: BitSet, replayed: BitSet },
     /// The Activate of `ceremony` is decided. Each of `unacknowledged` is missing from a dealing's acknowledgements,
     /// and `bundle_holders` have endorsed it and stored their bundles. A dishonest dealer has given each of
@@ -56,12 +56,12 @@ impl State {
         dishonest: BitSet,
         asynchronous: BitSet,
     ) -> Self {
-        let roster_key = if rules.is_enabled(Rule::InitialKeys) { FIRST_INITIAL_KEY } else { NO_KEY };
+        let floor = rules.is_enabled(Rule::FirstFloor).then_some(0);
         let mut state = Self {
             log: Log::default(),
             view: View::new(),
             certificates: ArrayVec::new(),
-            members: std::array::from_fn(|id| Member::new(id as MemberId, roster_key)),
+            members: std::array::from_fn(|id| Member::new(id as MemberId, floor)),
             dishonest,
             asynchronous: asynchronous.filter(|_| bounds.synchronous_entry_count == 0),
             later_asynchronous: asynchronous,
@@ -107,14 +107,9 @@ impl State {
                     id if !receivers.contains(id) => NO_KEY,
                     id if registered.contains(id) => self.log.get_head(),
                     id if replayed.contains(id) => self.find_previous_key(id),
-                    id => self.find_inherited_key(rules, id),
+                    id => self.select_fallback_key(rules, id),
                 });
-                let members = self.view.committee.filter(|_| kind != CeremonyKind::Genesis);
-                let joiner_keys = (self.members.each_ref()).map(|member| {
-                    if (receivers - members).contains(member.id) { member.roster_key } else { NO_KEY }
-                });
-                self.log
-                    .append_entry(self.view.log_id, Entry::Open(Open { kind, receivers, keys, joiner_keys }));
+                self.log.append_entry(self.view.log_id, Entry::Open(Open { kind, receivers, keys }));
             }
             Action::Activate { ceremony, unacknowledged, uncovered, bundle_holders } => {
                 self.activate_sharing(ceremony, unacknowledged, uncovered, bundle_holders);
@@ -160,20 +155,16 @@ impl State {
         self.log.iterate_opens().last().map_or(NO_KEY, |(ceremony, _)| self.log.get_key(ceremony, receiver))
     }
 
-    /// Follows `Drafts::find_inherited_key`.
-    fn find_inherited_key(&self, rules: Rules, receiver: MemberId) -> KeyId {
-        let Some(source) = self.view.find_newest_sharing() else {
-            return self.get_member(receiver).roster_key;
-        };
-        if !rules.is_enabled(Rule::InheritanceFromSource) && self.find_previous_key(receiver) != NO_KEY {
-            self.find_previous_key(receiver)
-        } else if self.view.committee.contains(receiver) {
-            self.log.get_key(source, receiver)
-        } else if rules.is_enabled(Rule::InheritanceByIdentity) {
-            self.get_member(receiver).roster_key
-        } else {
-            // The key belongs to the replaced member, so `receiver` does not hold it.
-            NO_KEY
+    /// Follows `pelagic_membership::select_fallback_key`.
+    fn select_fallback_key(&self, rules: Rules, receiver: MemberId) -> KeyId {
+        match self.view.find_newest_sharing() {
+            Some(source)
+                if self.view.committee.contains(receiver) && !rules.is_enabled(Rule::SingleUseKey) =>
+            {
+                self.log.get_key(source, receiver)
+            }
+            _ if rules.is_enabled(Rule::AuthenticationKeyFallback) => AUTHENTICATION_KEY,
+            _ => NO_KEY,
         }
     }
 

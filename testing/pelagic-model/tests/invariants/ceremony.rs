@@ -3,7 +3,9 @@
 use clap::ValueEnum;
 use pelagic_model::{CeremonyBounds, CeremonyModel, Invariant, Rule, Rules, Search, check_model};
 
-use crate::{RANDOM_PATHS, agreement, assert_actions, assert_invariants, assert_violation, recovery};
+use crate::{
+    RANDOM_PATHS, agreement, assert_actions, assert_invariants, assert_violation, recovery, retirement,
+};
 
 const DISHONEST_MEMBER: CeremonyBounds = CeremonyBounds {
     entry_count: 4,
@@ -37,9 +39,7 @@ fn get_dependent_invariant(rule: Rule) -> Invariant {
         Rule::SealEndsLog => Invariant::SingleSeal,
         Rule::LoggedCarryOver | Rule::SealBeforeSigning => Invariant::SingleLineage,
         Rule::FreshKeyQuorum | Rule::RegistrationPosition => Invariant::Secrecy,
-        Rule::KeyErasure | Rule::ShareErasure | Rule::UsedKeyErasure | Rule::ExpiredKeyErasure => {
-            Invariant::Erasure
-        }
+        Rule::KeyErasure | Rule::ShareErasure | Rule::SingleUseKey => Invariant::Erasure,
         Rule::ContiguousReplay | Rule::ReplayEndsAtCorruptLog => Invariant::CompleteView,
         Rule::ErasureEvidence => Invariant::ShareRetention,
         _ => Invariant::Recoverability,
@@ -51,7 +51,7 @@ fn holds_in_every_state_of_two_ceremonies_with_a_dishonest_member() {
     let report = assert_invariants(create_model(&[], DISHONEST_MEMBER), Search::DepthFirst);
     let expected = [
         "a member has a share again after a disk loss",
-        "a leaver returns with a new initial key",
+        "a leaver returns without a registration",
         "a member restarts below the ceremony of its share",
     ];
     assert_eq!(report.unreached_scenarios, expected);
@@ -128,6 +128,7 @@ fn violates_an_invariant_without_each_rule() {
         let (model, search) = match rule {
             _ if agreement::DEPENDENCIES.iter().any(|(other, ..)| *other == rule) => continue,
             _ if recovery::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
+            _ if retirement::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             Rule::ContiguousReplay => (create_model(&[rule], TWO_RESTARTS), Search::BreadthFirst),
             // A contiguous replay makes these two redundant.
             Rule::ReplayEndsAtCorruptLog | Rule::ErasureEvidence => (
@@ -137,14 +138,6 @@ fn violates_an_invariant_without_each_rule() {
             Rule::BundleEvidence | Rule::DurableRegistration | Rule::DurableAcknowledgement => {
                 let bounds = CeremonyBounds { entry_count: 4, synchronous_entry_count: 2, ..CORRUPT_FILE };
                 (create_model(&[rule], bounds), Search::BreadthFirst)
-            }
-            // These counterexamples need several epochs, which more asynchronous members would rarely complete.
-            Rule::UnexpiredKey => (
-                create_model(&[rule], CeremonyBounds { asynchronous_count: 0, ..bounds }),
-                Search::DepthFirst,
-            ),
-            Rule::SingleUseKey | Rule::InitialKeyEvidence | Rule::ExpiredKeyErasure => {
-                (create_model(&[rule], bounds), RANDOM_PATHS)
             }
             _ => (create_model(&[rule], CeremonyBounds { asynchronous_count: 2, ..bounds }), RANDOM_PATHS),
         };

@@ -3,6 +3,7 @@
 mod agreement;
 mod ceremony;
 mod recovery;
+mod retirement;
 
 use pelagic_model::{DesignModel, Invariant, Report, Search, Violation, check_model};
 
