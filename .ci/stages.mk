@@ -1,7 +1,7 @@
 # The order and priority of the stages of .ci/run. The stage NAME is the function NAME of .ci/stage.
 
 # These run real networks, which must keep up with their blocks.
-NETWORK_STAGES = test_packages test_scenarios test_processes test_servers test_with_tools test_javascript test_known_issues
+NETWORK_STAGES = test_packages test_scenarios test_processes test_servers test_with_tools test_javascript
 # These only compute, and stay off a quarter of the cores (journal/measurements/test-time.md).
 COMPUTE_STAGES = lint_rust lint_scripts lint_javascript test_computation test_vectors test_mutations
 COMPUTE_CORES := $(shell python3 -c 'import os; cores = sorted(os.sched_getaffinity(0)); print(*cores[len(cores) // 4 :], sep=",")')
@@ -18,7 +18,7 @@ test_packages: build_test_system
 
 $(COMPUTE_STAGES): private LAUNCHER = taskset --cpu-list $(COMPUTE_CORES) nice --adjustment 5
 # Each runs up to 12 networks, and many more can saturate one disk with their fsyncs. So they take turns.
-test_servers test_processes test_scenarios test_javascript test_known_issues: private LAUNCHER = flock --close $(LOG_DIRECTORY)
+test_servers test_processes test_scenarios test_javascript: private LAUNCHER = flock --close $(LOG_DIRECTORY)
 
 # Cargo would take its job limit from MAKEFLAGS.
 $(STAGES):

@@ -23,6 +23,7 @@ mod operation;
 mod paths;
 mod protection;
 mod readiness;
+mod revived_shares;
 mod shares;
 mod shutdown;
 mod stored_bundles;

@@ -1,4 +1,4 @@
-//! Schedules from the second protocol review. Each test asserts the promised behavior.
+//! Coalitions that attack views, backlogs and handoffs on a fixed schedule. Each test asserts the promised behavior.
 
 mod attacker;
 mod backlog;

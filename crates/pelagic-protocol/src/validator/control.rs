@@ -1,0 +1,128 @@
+//! The control pass: everything that is not on the certification path. Each phase reads what the earlier ones decided.
+
+use pelagic_safety::readiness::ReadinessFacts;
+use pelagic_types::report::State;
+
+use super::Validator;
+use super::pace::{describe_progress, update_pace};
+use super::readiness::ReadinessView;
+use super::sharings::{enable_refreshed_sharing, select_exclusive_sharing};
+use super::status::find_state;
+use crate::replica::{ControlState, SigningPreferences};
+use crate::timer::Timer;
+
+impl Validator {
+    pub(super) fn advance_control(&mut self) {
+        self.downloader.begin_pass(&self.context, self.replica.get_log().get_head());
+        if self.advance_catch_up() {
+            self.advance_ceremonies();
+        }
+        self.advance_membership();
+        self.start_downloads();
+        self.advance_readiness();
+        self.observer.store_observations(&mut self.context, &self.replica, &mut self.ceremonies);
+        self.update_signing_preferences();
+    }
+
+    /// Returns whether the control log has reached the epoch of the highest final height.
+    fn advance_catch_up(&mut self) -> bool {
+        let Self { context, replica, catch_up, downloader, .. } = self;
+        replica.record_highest_final();
+        let is_log_current = catch_up.advance_log(context, replica, downloader);
+        catch_up.advance_recovery(context, replica, downloader, is_log_current);
+        catch_up.publish_height(context, replica);
+        is_log_current
+    }
+
+    fn advance_ceremonies(&mut self) {
+        let Self { context, replica, ceremonies, downloader, readiness, .. } = self;
+        let ControlState { signer, log, ledger, objects } = replica.borrow_control_state();
+        log.succession.load_table(context, objects);
+        ceremonies.record_head_state(readiness.has_settled_head());
+        ceremonies.advance_ceremonies(
+            context,
+            signer,
+            log,
+            ledger.get_final_height() + 1,
+            objects,
+            downloader,
+        );
+    }
+
+    fn advance_membership(&mut self) {
+        let Self { context, replica, catch_up, .. } = self;
+        self.membership.search_history(context, replica);
+        self.retirement.find_successor(
+            replica.get_ledger(),
+            replica.get_log().get_epochs(),
+            !catch_up.genesis_seal.is_missing(),
+            |peer| self.peers.find_inventory(peer),
+        );
+    }
+
+    /// Requests what the earlier phases have required, at the rate that their deadlines need.
+    fn start_downloads(&mut self) {
+        let Self { context, replica, downloader, peers, .. } = self;
+        let claimants = peers.iterate_claimants(replica.get_certifying_epoch().get_newest_sharing());
+        let ControlState { log, objects, .. } = replica.borrow_control_state();
+        let lacks_bundles = self.ceremonies.fetch_bundles(context, log, objects, peers);
+        objects.fetch_absent(context, downloader, claimants);
+        update_pace(context, &mut self.planner, describe_progress(replica, lacks_bundles), downloader);
+        downloader.set_banned_peers(peers.list_banned_peers(context.now));
+        downloader.start_transfers(context);
+        self.server.evict_idle(context.now);
+    }
+
+    /// Updates the claim to be ready, and polls the peers whose answers it or the retirement awaits.
+    fn advance_readiness(&mut self) {
+        self.readiness.follow_progress(&self.context, &mut self.replica);
+        self.update_claim();
+        let is_leaving =
+            self.find_state() == State::Active && self.replica.get_certifying_epoch().own_index.is_none();
+        self.peers
+            .send_heartbeats(&mut self.context, is_leaving || self.readiness.needs_answers(&self.replica));
+    }
+
+    fn update_signing_preferences(&mut self) {
+        let Self { context, replica, peers, .. } = self;
+        enable_refreshed_sharing(context, replica, peers);
+        let preferences = SigningPreferences {
+            exclusive_sharing: select_exclusive_sharing(context, replica, peers),
+            is_carry_over_deferred: self.deferral.poll_deferral(context, replica, peers),
+        };
+        if replica.get_preferences().is_carry_over_deferred && !preferences.is_carry_over_deferred {
+            context.trigger_timer(Timer::Agreement);
+        }
+        replica.set_preferences(preferences);
+    }
+
+    pub(super) fn find_state(&self) -> State {
+        let (is_recovering, has_been_member) =
+            (self.catch_up.is_recovering(), self.membership.has_been_member());
+        find_state(
+            &self.context,
+            &self.replica,
+            &self.retirement,
+            &self.readiness,
+            is_recovering,
+            has_been_member,
+        )
+    }
+
+    pub(super) fn collect_readiness_facts(&self) -> ReadinessFacts {
+        self.readiness.collect_facts(&ReadinessView {
+            context: &self.context,
+            replica: &self.replica,
+            ceremonies: &self.ceremonies,
+            peers: &self.peers,
+            state: self.find_state(),
+            disk_stall: self.disk_watchdog.find_stall(self.context.now),
+            has_intact_blobs: self.catch_up.scrubber.is_intact(),
+        })
+    }
+
+    pub(super) fn update_claim(&mut self) {
+        let facts = self.collect_readiness_facts();
+        self.readiness.update_claim(&mut self.context, &mut self.replica, &facts);
+    }
+}

@@ -1,0 +1,93 @@
+//! The known issue "Rolled-back hosts revive erased shares". Each restores more hosts than the fault bound allows.
+
+use std::process::Command;
+use std::time::Instant;
+
+use crate::support::network::{
+    EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
+};
+use crate::support::node::fetch_json;
+use crate::support::{TIMEOUT, wait_until};
+
+/// The last final height in the backups.
+const BACKUP_HEIGHT: u64 = 5;
+/// The joiner's index.
+const JOINER: usize = 4;
+/// How long the restored nodes have to certify a sibling.
+const FORK_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(20);
+
+/// What a restore replaces.
+#[derive(Clone, Copy)]
+enum Scope {
+    /// `data/`, and the lists of erased secrets beside it.
+    Host,
+    DataDirectory,
+}
+
+fn run_tar(network: &Network, index: usize, arguments: &[&str]) {
+    let archive_path = network.workspace.join(format!("backup-{index}.tar"));
+    let mut command = Command::new("tar");
+    command.arg("--file").arg(archive_path).args(arguments).current_dir(network.locate_file(index, ""));
+    assert!(command.status().unwrap().success());
+}
+
+/// Backs up the hosts `restored` in epoch 0, lets a handoff erase their shares, and restores them. They and the hosts
+/// `stale`, which were down since the backup, then get a sibling of a final block. Returns whether it becomes final.
+fn restore_and_fork(restored: &[usize], stale: &[usize], scope: Scope) -> bool {
+    let mut network = Network::start(4);
+    network.finalize_height(BACKUP_HEIGHT);
+    network.kill_nodes(0..4);
+    restored.iter().for_each(|index| run_tar(&network, *index, &["--create", "."]));
+    let share_paths =
+        Vec::from_iter(restored.iter().flat_map(|index| network.list_files(*index, "secrets", "share-")));
+    assert_eq!(share_paths.len(), restored.len());
+
+    network.start_nodes((0..=JOINER).filter(|index| !stale.contains(index)));
+    network.submit_roster();
+    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(EPOCH_LENGTH + 2);
+    wait_until("the shares of epoch 0 are erased", TIMEOUT, || {
+        share_paths.iter().all(|path| !path.exists()).then_some(())
+    });
+    network.kill_nodes(0..=JOINER);
+
+    for &index in restored {
+        let (directory, archived_path) = match scope {
+            Scope::Host => (network.locate_file(index, ""), "."),
+            Scope::DataDirectory => (network.locate_file(index, "data"), "./data"),
+        };
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        run_tar(&network, index, &["--extract", "--preserve-permissions", archived_path]);
+    }
+    network.start_nodes(restored.iter().chain(stale).copied());
+    let sibling = derive_child(&derive_main_block(BACKUP_HEIGHT), 1);
+    network.submit_block(&sibling);
+    let url = format!("{}/v1/certificates/{}", network.nodes[restored[0]].client_url, sibling.height);
+    let started_at = Instant::now();
+    let is_final = wait_until("the sibling is final, or its time has passed", FORK_TIMEOUT + TIMEOUT, || {
+        fetch_json(&url).map(|_| true).or((started_at.elapsed() > FORK_TIMEOUT).then_some(false))
+    });
+    is_final
+        && network.fetch_chain(restored[0], sibling.height).pop().unwrap().block_hash == sibling.block_hash
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn restored_archives_of_a_quorum_certify_no_sibling() {
+    assert!(!restore_and_fork(&[0, 1, 2], &[], Scope::Host), "known issue: erased shares have signed");
+}
+
+/// Member 0 has left, so the current committee has only one faulty member.
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_rollbacks_in_a_past_committee_certify_no_sibling() {
+    assert!(!restore_and_fork(&[0, 1], &[3], Scope::Host), "known issue: erased shares have signed");
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn restored_data_directories_of_a_quorum_certify_no_sibling() {
+    assert!(!restore_and_fork(&[0, 1, 2], &[], Scope::DataDirectory));
+}
