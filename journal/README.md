@@ -96,7 +96,7 @@ The history of the project's decisions, with the options that failed. The [docum
 ## Relays and clients
 
 - [Untrusted endpoints in the Rust client and the relay](design/endpoint-redundancy.md)
-- [When a relay without its history serves `latest`](design/relay-confirmation.md)
+- [Freshness proofs for relays](design/relay-freshness.md), which supersede [confirmation by a status](design/relay-confirmation.md)
 - [Clients and relays on a slow link](design/slow-client-links.md)
 - [Status page](design/status-page.md)
 - [Stream fan-out](design/stream-fan-out.md)

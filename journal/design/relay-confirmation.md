@@ -1,5 +1,7 @@
 # When a relay without its history serves `latest`
 
+Superseded by [freshness proofs](relay-freshness.md).
+
 ## Problem
 
 Such a relay cannot know what it served before. Four fixes tried to let it start at once if every upstream had answered, and testers

@@ -26,6 +26,16 @@ pub fn compute_receipt_digest(digest: &[u8; 32]) -> [u8; 32] {
     Sha256::new().chain(b"PELAGIC-RECEIPT-V1").chain(digest).finalize()
 }
 
+/// Returns the digest by which a committee states that `next_height` was not final before `nonce` existed.
+pub fn compute_freshness_digest(chain_id: &str, nonce: &[u8; 32], next_height: u64) -> [u8; 32] {
+    Sha256::new()
+        .chain(b"PELAGIC-FRESHNESS-V1")
+        .chain(compute_sha256(chain_id.as_bytes()))
+        .chain(nonce)
+        .chain(next_height.to_be_bytes())
+        .finalize()
+}
+
 pub(crate) const fn compute_body_size(committee_size: u16) -> usize {
     HEADER_SIZE + committee_size.div_ceil(8) as usize
 }

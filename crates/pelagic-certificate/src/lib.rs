@@ -28,7 +28,8 @@ mod verification;
 
 pub use anchor::TrustAnchor;
 pub use body::{
-    CertificateBody, MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, VERSION, compute_quorum, compute_receipt_digest,
+    CertificateBody, MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, VERSION, compute_freshness_digest,
+    compute_quorum, compute_receipt_digest,
 };
 pub use certificate::{Certificate, SIGNATURE_SIZE, compute_final_size};
 pub use committee::{compute_committee_root, compute_member_path, compute_path_root};

@@ -27,7 +27,7 @@ pub use file_system::{Creation, FileHandle, FileSystem, Metadata, OpenOptions, S
 pub use lock::DirectoryLock;
 pub use monitor::{get_access_duration, is_access_stalled, monitor_access};
 #[cfg(unix)]
-pub use origin::{compare_origin, delete_origin, update_origin};
+pub use origin::{compare_origin, update_origin};
 
 /// The unit that a power loss during a write, or a bad sector, can destroy.
 pub const BLOCK_SIZE: usize = 4096;

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FileError, IoContext, TEMPORARY_SUFFIX, delete_file, sync_directory};
+use crate::{FileError, IoContext, TEMPORARY_SUFFIX};
 
 const ORIGIN_FILE: &str = "origin-v1.json";
 
@@ -41,10 +41,4 @@ pub fn update_origin(directory: &Path) -> Result<(), FileError> {
         .and_then(|mut file| file.write_all(&serde_json::to_vec(&Origin::from(file.metadata()?))?));
     result.add_context("write", &temporary_path)?;
     fs::rename(temporary_path, &path).add_context("replace", &path)
-}
-
-/// Durably deletes the origin file of `directory`, if it has one.
-pub fn delete_origin(directory: &Path) -> Result<(), FileError> {
-    delete_file(&directory.join(ORIGIN_FILE))?;
-    sync_directory(directory)
 }

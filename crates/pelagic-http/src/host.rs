@@ -1,5 +1,6 @@
 //! What the server needs from the node or relay that embeds it.
 
+use pelagic_progress::{Progress, ProgressRequest};
 use serde_json::Value;
 
 use crate::ApiError;
@@ -11,6 +12,11 @@ use crate::ApiError;
 pub trait Host: Send + Sync + 'static {
     /// Returns the body of `GET /v1/status`, an object. The server adds `final_age_ms` and `server_time_ms`.
     async fn get_status(&self) -> Value;
+
+    /// Returns the body of `GET /v1/certificates/progress`. The default is a 404.
+    async fn get_progress(&self, _request: ProgressRequest) -> Result<Progress, ApiError> {
+        Err(ApiError::unknown_path(pelagic_progress::PROGRESS_PATH))
+    }
 
     /// Returns the body of `GET /v1/epochs/{epoch}`.
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError>;

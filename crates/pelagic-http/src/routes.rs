@@ -8,6 +8,7 @@ use hyper::header::{
 };
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
+use pelagic_progress::ProgressRequest;
 use serde_json::json;
 
 use crate::ApiError;
@@ -26,16 +27,6 @@ use crate::stream::{build_stream_response, resolve_start_height};
 const PROMETHEUS_TEXT: HeaderValue = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
 /// A range counts against the rate limit as one more request per this many certificates.
 const CERTIFICATES_PER_REQUEST: u64 = 50;
-/// The fields of the status that tell how recently the server was current.
-const PROGRESS_FIELDS: [&str; 7] = [
-    "role",
-    "state",
-    "final_height",
-    "committee_size",
-    "reachable_members",
-    "upstream_age_ms",
-    "confirmation_age_ms",
-];
 /// A load balancer sets this header while it has other servers to try.
 const REQUIRE_READY: &str = "pelagic-require-ready";
 /// It sets this one instead if no server was ready. Another may recover, so the stream of an unready host must end.
@@ -151,7 +142,7 @@ async fn route_resource(
             let timeout = if skips_wait { Duration::ZERO } else { state.config.min_height_timeout };
             serve_latest(state, min_height, timeout, format).await
         }
-        ("certificates", "progress") => Ok(serve_progress(state).await),
+        ("certificates", "progress") => serve_progress(state, permit, request).await,
         ("certificates", "") => {
             let from = parse_query_integer(request, "from")?
                 .ok_or_else(|| ApiError::invalid_parameter("from is required".into()))?;
@@ -197,18 +188,15 @@ pub(crate) async fn serve_status(state: &State) -> ApiResponse {
     build_full_response(JSON, NO_STORE, status.to_string())
 }
 
-/// Serves what a relay needs of the status, on a path that a proxy forwards even if it hides `/v1/status`.
-async fn serve_progress(state: &State) -> ApiResponse {
-    let status = state.host.get_status().await;
-    let problems = status["problems"].as_array().into_iter().flatten();
-    let problems = Vec::from_iter(problems.map(|problem| json!({"code": problem["code"]})));
-    let mut progress = json!({"problems": problems});
-    for field in PROGRESS_FIELDS {
-        if let Some(value) = status.get(field) {
-            progress[field] = value.clone();
-        }
-    }
-    build_full_response(JSON, NO_STORE, progress.to_string())
+async fn serve_progress(
+    state: &State,
+    permit: &ConnectionPermit,
+    request: &Parts,
+) -> Result<ApiResponse, ApiError> {
+    let request = ProgressRequest::parse_query(request.uri.query().unwrap_or_default())
+        .map_err(|error| ApiError::invalid_parameter(error.to_string()))?;
+    permit.add_request_cost(request.nonces.len());
+    Ok(build_full_response(JSON, NO_STORE, json!(state.host.get_progress(request).await?).to_string()))
 }
 
 pub(crate) async fn route_operational(state: &State, path: &str) -> Result<ApiResponse, ApiError> {

@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
-use pelagic_types::bytes::Hash;
+use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::{Committee, CommitteeError};
 use pelagic_types::config::Config;
 use pelagic_types::evidence::EvidenceId;
 use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::identity::IdentityKeys;
-use pelagic_types::message::Lane;
+use pelagic_types::message::{Challenge, Lane};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::JournalWrite;
 
@@ -80,6 +80,9 @@ pub enum Input {
     FileAccessStalled(bool),
     /// Polls every admitted peer once. After [`crate::PROBE_TIMEOUT`], the member list shows who answered.
     ProbePeers,
+    /// Makes one attempt to get [`Effect::ProveFreshness`] for this nonce, and abandons any other. Attempts beyond a
+    /// rate that falls with the committee's size are ignored.
+    Challenge(Hash),
     /// Round trips to admitted peers that have just ended. The driver samples 8 to 16 peers per second, in an
     /// order that no peer can influence.
     RoundTrips(Vec<(PeerId, Duration)>),
@@ -119,6 +122,13 @@ pub enum Effect {
     Halt(StartError),
     /// Logs and counts an event.
     Report(Event),
+    /// Answers [`Input::Challenge`].
+    ProveFreshness {
+        /// What the committee has signed.
+        challenge: Challenge,
+        /// Valid under the group key.
+        signature: Bytes<48>,
+    },
 }
 
 /// Something that operators want to see in logs or metrics.

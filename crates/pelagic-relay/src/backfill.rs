@@ -12,27 +12,27 @@ use tokio::time::sleep;
 
 use crate::pages::{PageSource, split_pages};
 use crate::store::Store;
+use crate::upstream::Upstream;
 
 /// Pages planned at once, so that a new gap does not wait for a long one.
 const PAGES_PER_TURN: usize = 128;
 const RANGES_TIMEOUT: Duration = Duration::from_secs(2);
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Fills the history's gaps from upstream `index`, alongside the other upstreams, until storage fails.
+/// Fills the history's gaps from `upstream`, alongside the other upstreams, until storage fails.
 pub(crate) async fn backfill_history(
     store: &Store,
-    index: usize,
-    endpoint: &Endpoint,
+    upstream: &Upstream,
     source: &PageSource<'_>,
 ) -> Result<Infallible, HistoryError> {
     let mut backoff = Backoff::default();
     loop {
         store.history.check_sync_state()?;
         backoff.wait_for_attempt().await;
-        let snapshot = store.progress.get_snapshot();
-        let gaps = snapshot.final_height.map(|height| store.history.get_gaps(height)).unwrap_or_default();
-        if !gaps.is_empty() && snapshot.is_connected(index) {
-            let pages = plan_pages(&gaps, &fetch_stored_ranges(endpoint).await);
+        let final_height = store.freshness.lock().get_final_height();
+        let gaps = final_height.map(|height| store.history.get_gaps(height)).unwrap_or_default();
+        if !gaps.is_empty() && upstream.is_connected() {
+            let pages = plan_pages(&gaps, &fetch_stored_ranges(&upstream.endpoint).await);
             if store_pages(store, source, pages, &mut backoff).await? {
                 continue;
             }

@@ -26,7 +26,7 @@ pub(crate) enum ProxyError {
     Unavailable,
 }
 
-pub(crate) struct Upstream<'a> {
+pub(crate) struct DocumentSource<'a> {
     pub(crate) endpoint: &'a Endpoint,
     /// Whether it would have the document if that existed. Only then does its denial limit the others' time.
     pub(crate) can_deny: bool,
@@ -62,7 +62,7 @@ impl DocumentProxy {
     pub(crate) async fn get_document(
         &self,
         path: &str,
-        upstreams: &[Upstream<'_>],
+        upstreams: &[DocumentSource<'_>],
         is_valid: impl Fn(&Value) -> bool,
     ) -> Result<Value, ProxyError> {
         let mut entry = self.get_entry(path).lock_owned().await;
@@ -93,7 +93,7 @@ impl DocumentProxy {
     async fn fetch_document(
         &self,
         path: &str,
-        upstreams: &[Upstream<'_>],
+        upstreams: &[DocumentSource<'_>],
         is_valid: impl Fn(&Value) -> bool,
     ) -> Result<Value, ProxyError> {
         let fetch_from = async |index: usize| {
@@ -107,14 +107,14 @@ impl DocumentProxy {
         let mut completion = timeout(self.hedge_delay.get_duration(), responses.next()).await.ok().flatten();
         loop {
             match completion {
-                Some((Upstream { endpoint, .. }, Ok(document))) if is_valid(&document) => {
+                Some((DocumentSource { endpoint, .. }, Ok(document))) if is_valid(&document) => {
                     *self.preferred_url.lock() = endpoint.to_string();
                     if let Some(start) = race_start {
                         self.hedge_delay.record_download(start.elapsed());
                     }
                     return Ok(document);
                 }
-                Some((Upstream { endpoint, .. }, Ok(_))) => {
+                Some((DocumentSource { endpoint, .. }, Ok(_))) => {
                     tracing::warn!(upstream = %endpoint, path, "document contradicts the chain")
                 }
                 Some((upstream, Err(cause))) if cause.get_code() == Some(self.not_found_code) => {

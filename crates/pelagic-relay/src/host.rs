@@ -1,51 +1,89 @@
 //! The relay's status, readiness, proxied documents and metrics.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
-use pelagic_client::Endpoint;
+use parking_lot::Mutex;
 use pelagic_files::is_access_stalled;
 use pelagic_history::History;
 use pelagic_http::{ApiError, Host, async_trait, encode_metrics};
+use pelagic_progress::{Progress, ProgressRequest};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 
-use crate::document_proxy::{DocumentProxy, ProxyError, Upstream};
+use crate::document_proxy::{DocumentProxy, DocumentSource, ProxyError};
 use crate::epochs::{find_committee_root, validate_document};
-use crate::progress::{LIVENESS_TIMEOUT, Progress, Snapshot};
-use crate::upstream_status::{BEHIND, DISK_STALLED, Problem, UPSTREAMS_LOST};
+use crate::freshness::{Freshness, LIVENESS_TIMEOUT};
+use crate::upstream::{Upstream, Upstreams};
+use crate::upstream_status::{BEHIND, DISK_STALLED, Problem, UPSTREAMS_LOST, UpstreamStatus, select_status};
 
 pub(crate) struct RelayHost {
     history: Arc<History>,
-    progress: Arc<Progress>,
-    upstreams: Vec<Endpoint>,
+    freshness: Arc<Mutex<Freshness>>,
+    upstreams: Arc<Upstreams>,
     epochs: DocumentProxy,
     members: DocumentProxy,
 }
 
+/// The relay's state at one time.
+struct Snapshot {
+    has_caught_up: bool,
+    final_height: Option<u64>,
+    final_height_age: Duration,
+    upstream_age: Duration,
+    live_age_ms: Option<u64>,
+    /// Each upstream, and whether it is live.
+    upstreams: Vec<(Arc<Upstream>, bool)>,
+}
+
+impl Snapshot {
+    fn iterate_live_upstreams(&self) -> impl Iterator<Item = &Upstream> {
+        self.upstreams.iter().filter(|(_, is_live)| *is_live).map(|(upstream, _)| &**upstream)
+    }
+
+    fn count_connected_upstreams(&self) -> usize {
+        self.upstreams.iter().filter(|(upstream, _)| upstream.is_connected()).count()
+    }
+
+    fn find_forwarded_status(&self) -> Option<Arc<UpstreamStatus>> {
+        let statuses = self.iterate_live_upstreams().filter_map(|upstream| upstream.status.lock().clone());
+        select_status(statuses, self.final_height_age)
+    }
+}
+
 impl RelayHost {
-    pub(crate) fn new(history: Arc<History>, progress: Arc<Progress>, upstreams: &[Endpoint]) -> Self {
+    pub(crate) fn new(
+        history: Arc<History>,
+        freshness: Arc<Mutex<Freshness>>,
+        upstreams: Arc<Upstreams>,
+    ) -> Self {
         Self {
             history,
-            progress,
-            // Request threads drive these connections, so the followers must not share their pools.
-            upstreams: upstreams.iter().map(Endpoint::clone_with_new_pool).collect(),
+            freshness,
+            upstreams,
             epochs: DocumentProxy::new("unknown_epoch"),
             members: DocumentProxy::new("unknown_path"),
         }
     }
 
-    fn select_upstreams(
-        &self,
-        is_selected: impl Fn(usize) -> bool,
-        can_deny: impl Fn(usize) -> bool,
-    ) -> Vec<Upstream<'_>> {
-        (0..self.upstreams.len())
-            .filter(|&index| is_selected(index))
-            .map(|index| Upstream { endpoint: &self.upstreams[index], can_deny: can_deny(index) })
-            .collect()
+    fn capture_snapshot(&self) -> Snapshot {
+        let upstreams = self.upstreams.list_upstreams();
+        let (freshness, now) = (self.freshness.lock(), Instant::now());
+        let add_liveness = |upstream: Arc<Upstream>| {
+            let is_live = freshness.is_live(upstream.id, now);
+            (upstream, is_live)
+        };
+        Snapshot {
+            has_caught_up: freshness.has_caught_up(),
+            final_height: freshness.get_final_height(),
+            final_height_age: freshness.compute_final_height_age(now),
+            upstream_age: freshness.compute_upstream_age(now),
+            live_age_ms: freshness.compute_live_age_ms(now),
+            upstreams: upstreams.into_iter().map(add_liveness).collect(),
+        }
     }
 
     /// Returns the epoch of the height after the highest stored one.
@@ -58,12 +96,11 @@ impl RelayHost {
 #[async_trait]
 impl Host for RelayHost {
     async fn get_status(&self) -> Value {
-        let (snapshot, now) = (self.progress.get_snapshot(), Instant::now());
+        let snapshot = self.capture_snapshot();
         let (anchor, epoch) = (self.history.get_anchor(), self.compute_next_epoch());
-        let upstream = snapshot.find_live_status(now).cloned().unwrap_or_default();
+        let upstream = Arc::unwrap_or_clone(snapshot.find_forwarded_status().unwrap_or_default());
         let problems: Vec<_> =
-            find_own_problem(&snapshot, now).into_iter().chain(upstream.forwarded_problems).collect();
-        let compute_age_ms = |time: Instant| (now - time).as_nanos().div_ceil(1_000_000);
+            find_own_problem(&snapshot).into_iter().chain(upstream.forwarded_problems).collect();
         let mut status = json!({
             "role": "relay",
             "state": if snapshot.has_caught_up { "active" } else { "recovering" },
@@ -74,8 +111,7 @@ impl Host for RelayHost {
             "has_share": false,
             "connected_peers": snapshot.count_connected_upstreams(),
             "missing_height_count": self.history.count_missing_heights(),
-            "upstream_age_ms": snapshot.get_live_time().map(compute_age_ms),
-            "confirmation_age_ms": snapshot.confirmation_time.map(compute_age_ms),
+            "upstream_age_ms": snapshot.live_age_ms,
             "problems": problems,
             "recent_ceremonies": [],
         });
@@ -85,8 +121,12 @@ impl Host for RelayHost {
         status
     }
 
+    async fn get_progress(&self, request: ProgressRequest) -> Result<Progress, ApiError> {
+        Ok(self.freshness.lock().handle_request(&request, Instant::now()))
+    }
+
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
-        let snapshot = self.progress.get_snapshot();
+        let snapshot = self.capture_snapshot();
         let unknown_epoch =
             ApiError::not_found("unknown_epoch", format!("epoch {epoch} has no committee yet"));
         // A committee is sealed during the preceding epoch, so no upstream knows a later one.
@@ -99,11 +139,12 @@ impl Host for RelayHost {
                 .is_some_and(|root| certified_root.is_none_or(|certified_root| certified_root == root))
         };
         // An upstream that lags may lack any epoch, and a recent joiner one that has begun.
-        let (is_future, now) = (epoch > self.compute_next_epoch(), Instant::now());
-        let upstreams = self.select_upstreams(
-            |index| snapshot.is_connected(index),
-            |index| is_future && snapshot.is_live(index, now),
-        );
+        let is_future = epoch > self.compute_next_epoch();
+        let connected = snapshot.upstreams.iter().filter(|(upstream, _)| upstream.is_connected());
+        let upstreams = Vec::from_iter(connected.map(|(upstream, is_live)| DocumentSource {
+            endpoint: &upstream.document_endpoint,
+            can_deny: is_future && *is_live,
+        }));
         let path = format!("/v1/epochs/{epoch}");
         match self.epochs.get_document(&path, &upstreams, is_valid).await {
             Ok(mut document) => {
@@ -116,8 +157,12 @@ impl Host for RelayHost {
     }
 
     async fn get_members(&self) -> Result<Value, ApiError> {
-        let (snapshot, now, path) = (self.progress.get_snapshot(), Instant::now(), "/v1/members");
-        let upstreams = self.select_upstreams(|index| snapshot.is_live(index, now), |_| false);
+        let (snapshot, path) = (self.capture_snapshot(), "/v1/members");
+        let upstreams = Vec::from_iter(
+            snapshot
+                .iterate_live_upstreams()
+                .map(|upstream| DocumentSource { endpoint: &upstream.document_endpoint, can_deny: false }),
+        );
         let is_valid = |document: &Value| {
             document["members"].is_array()
                 && document["epoch"]
@@ -131,7 +176,7 @@ impl Host for RelayHost {
     }
 
     async fn check_readiness(&self) -> Result<(), ApiError> {
-        match find_own_problem(&self.progress.get_snapshot(), Instant::now()) {
+        match find_own_problem(&self.capture_snapshot()) {
             Some(problem) if problem.code == UPSTREAMS_LOST => {
                 Err(ApiError::unavailable(UPSTREAMS_LOST, problem.message))
             }
@@ -143,44 +188,54 @@ impl Host for RelayHost {
     }
 
     async fn render_metrics(&self) -> String {
-        let (snapshot, now) = (self.progress.get_snapshot(), Instant::now());
-        let is_ready = find_own_problem(&snapshot, now).is_none();
-        let final_age = snapshot.get_final_height_age(now);
-        let block_interval =
-            snapshot.find_live_status(now).map(|status| status.get_max_block_interval()).unwrap_or_default();
+        let snapshot = self.capture_snapshot();
+        let is_ready = find_own_problem(&snapshot).is_none();
+        let final_age = snapshot.final_height_age;
+        let block_interval = snapshot
+            .find_forwarded_status()
+            .map(|status| status.get_max_block_interval())
+            .unwrap_or_default();
         let gauges = [
             ("ready", "1 if the relay has caught up and follows the chain", u64::from(is_ready)),
             ("final_height", "The highest stored height", snapshot.final_height.unwrap_or(0)),
             ("final_height_age_seconds", "Time since the final height advanced", final_age.as_secs()),
             ("max_block_interval_seconds", "An upstream's longest normal pause", block_interval.as_secs()),
-            ("upstreams", "Configured upstreams", self.upstreams.len() as u64),
+            ("upstreams", "Configured upstreams", snapshot.upstreams.len() as u64),
             ("connected_upstreams", "Upstreams that answer", snapshot.count_connected_upstreams() as u64),
-            ("live_upstreams", "Upstreams that follow the chain", snapshot.count_live_upstreams(now) as u64),
+            (
+                "live_upstreams",
+                "Upstreams that follow the chain",
+                snapshot.iterate_live_upstreams().count() as u64,
+            ),
         ];
         let counters = [
-            ("upstream_errors", "Failed upstream requests and streams", snapshot.upstream_error_count),
-            ("invalid_responses", "Forged, stale or malformed answers", snapshot.invalid_response_count),
+            ("upstream_errors", "Failed upstream requests and streams", &self.upstreams.error_count),
+            (
+                "invalid_responses",
+                "Forged, stale or malformed answers",
+                &self.upstreams.invalid_response_count,
+            ),
         ];
         let mut registry = Registry::with_prefix("pelagic_relay");
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value));
         }
         for (name, help, value) in counters {
-            registry.register(name, help, ConstCounter::new(value));
+            registry.register(name, help, ConstCounter::new(value.load(Ordering::Relaxed)));
         }
         encode_metrics(&registry)
     }
 }
 
 /// Returns why the relay is not ready, if it is not.
-fn find_own_problem(snapshot: &Snapshot, now: Instant) -> Option<Problem> {
+fn find_own_problem(snapshot: &Snapshot) -> Option<Problem> {
     if is_access_stalled() {
         return Some(Problem {
             code: DISK_STALLED.into(),
             message: "a file access of this relay hangs; check its disk".into(),
         });
     }
-    let age = snapshot.get_upstream_age(now);
+    let age = snapshot.upstream_age;
     if age > LIVENESS_TIMEOUT {
         let message = format!(
             "every upstream of this relay has been unreachable, cut off, retired or behind for {} s",
@@ -190,7 +245,8 @@ fn find_own_problem(snapshot: &Snapshot, now: Instant) -> Option<Problem> {
     }
     (!snapshot.has_caught_up).then(|| Problem {
         code: BEHIND.into(),
-        message: "this relay is catching up, or waits for a current validator to confirm its height".into(),
+        message: "this relay is catching up, or awaits a freshness proof, which needs a quorum of the committee and \
+                  upstreams of release 0.4.0 or later".into(),
     })
 }
 

@@ -5,25 +5,25 @@
 //!
 //! # Invariants
 //! - U1: only certificates that verify under the trust anchor are stored or served.
-//! - U2: after a start, `latest` is served only once the relay holds the highest height reported, which is at least
-//!   its own from before the start. It must also hold the final height that a current validator had after the
-//!   start, and without its original history, 10 s after it.
+//! - U2: after a start, `latest` is served only once the committee has signed a new nonce of the relay, with a height
+//!   that the relay holds. No upstream can fake that, and no state of the data directory replaces it.
 //! - U3: every height below the latest is eventually stored, if some upstream has it.
-//! - U4: the relay is ready only while some upstream is *live*: it delivers new heights, or the chain has
-//!   stalled and its status leads to an active validator.
+//! - U4: the relay is ready only while new heights arrive, or some upstream is *live*: its progress document leads
+//!   to a validator that follows the chain.
 //! - U5: an upstream repeats the page of another only after twice the time that its own last page took.
 
 mod backfill;
 mod document_proxy;
 mod epochs;
 mod follower;
+mod freshness;
 mod host;
 mod monitor;
 mod options;
 mod pages;
-mod progress;
 mod relay;
 mod store;
+mod upstream;
 mod upstream_status;
 
 pub use options::RelayOptions;

@@ -1,94 +1,86 @@
-//! Polls one upstream's status, which tells a stalled chain from an upstream that has left it (U4).
+//! Polls one upstream's progress, which decides U2 and U4, and its status, which is only forwarded.
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::select_ok;
-use pelagic_client::{Endpoint, EndpointError};
-use serde_json::Value;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use pelagic_client::EndpointError;
+use pelagic_progress::Progress;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
-use crate::progress::Progress;
+use crate::store::Store;
+use crate::upstream::Upstream;
 use crate::upstream_status::{MAX_STATUS_SIZE, UpstreamStatus};
 
 /// At a fixed interval, a round-robin balancer can give every poll to the same server.
 const POLL_INTERVAL_MS: Range<u64> = 250..750;
+const URGENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Polls overlap, so that a hung server behind a balancer delays no later one.
+const MAX_CONCURRENT_POLL_COUNT: usize = 4;
 /// The shipped nginx file takes 1 s to skip each hung relay.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// When an unanswered poll also requests [`PROGRESS_PATH`], which a balancer may pass to a server that does not hang.
-const HEDGE_DELAYS: [Duration; 2] = [Duration::from_millis(1250), Duration::from_millis(1750)];
-const PROGRESS_PATH: &str = "/v1/certificates/progress";
-/// A longer time between two results can hide a pause of the upstream: this process was paused too, or was refused.
-const MAX_POLL_DURATION: Duration = Duration::from_secs(4);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Holds the decoded proofs of the deepest tree of relays.
+const MAX_PROGRESS_SIZE: usize = 1 << 20;
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) async fn monitor_upstream(progress: &Progress, index: usize, endpoint: &Endpoint) -> Infallible {
-    let (mut was_live, mut result_time) = (false, Instant::now());
+pub(crate) async fn poll_progress(store: &Store, upstream: &Upstream) -> Infallible {
+    let (mut polls, mut ticks) = (FuturesUnordered::new(), interval(URGENT_POLL_INTERVAL));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut due_at, mut was_live, mut was_malformed) = (Instant::now(), false, false);
     loop {
-        let request_time = Instant::now();
-        progress.record_status_request(index);
-        let result = fetch_status(progress, index, endpoint).await;
-        let is_refused = result.as_ref().is_err_and(EndpointError::is_overload);
-        let (status, document) = result.ok().unzip();
+        tokio::select! {
+            _ = ticks.tick() => {}
+            Some(result) = polls.next() => {
+                let is_malformed = matches!(result, Err(EndpointError::Malformed { .. }));
+                if let Err(error) = result && is_malformed && !was_malformed {
+                    let hint = "it may be older than release 0.4.0";
+                    tracing::warn!(upstream = %upstream.endpoint, %error, hint, "upstream has no valid progress document");
+                }
+                was_malformed = is_malformed;
+                continue;
+            }
+        }
         let now = Instant::now();
-        if now - result_time > MAX_POLL_DURATION {
-            progress.record_status(index, None, request_time);
+        let (is_urgent, is_live) = {
+            let mut freshness = store.freshness.lock();
+            (freshness.is_poll_urgent(now), freshness.is_live(upstream.id, now))
+        };
+        if (is_urgent && polls.is_empty()) || (now >= due_at && polls.len() < MAX_CONCURRENT_POLL_COUNT) {
+            polls.push(fetch_progress(store, upstream));
+            due_at = now + Duration::from_millis(fastrand::u64(POLL_INTERVAL_MS));
         }
-        // A refusal by a limit says nothing about the validator, so it is no result.
-        if !is_refused {
-            result_time = now;
-            progress.record_status(index, status, request_time);
+        if std::mem::replace(&mut was_live, is_live) && !is_live {
+            let is_retired = upstream.status.lock().as_ref().is_some_and(|status| status.is_retired);
+            tracing::warn!(upstream = %upstream.endpoint, is_retired, "upstream no longer follows the chain");
         }
-        let is_live = progress.get_snapshot().is_live(index, Instant::now());
-        let has_stopped = was_live && !is_live;
-        was_live = is_live;
-        if has_stopped {
-            let is_retired = document.is_some_and(|document| document["state"] == "retired");
-            tracing::warn!(upstream = %endpoint, is_retired, "upstream no longer follows the chain");
-        }
-        tokio::time::sleep(Duration::from_millis(fastrand::u64(POLL_INTERVAL_MS))).await;
     }
 }
 
-/// Returns the status, or its part beside the certificates if a proxy hides, replaces or delays it.
-async fn fetch_status(
-    progress: &Progress,
-    index: usize,
-    endpoint: &Endpoint,
-) -> Result<(UpstreamStatus, Value), EndpointError> {
-    let mut hedged_answer = None;
-    let hedges = select_ok(HEDGE_DELAYS.map(|delay| {
-        Box::pin(async move {
-            tokio::time::sleep(delay).await;
-            let request_time = Instant::now();
-            let result = fetch_document(endpoint, PROGRESS_PATH).await;
-            result.inspect(|(status, _)| progress.record_hedged_status(index, status, request_time))
-        })
-    }));
-    let record_hedged_answer = async {
-        hedged_answer = hedges.await.ok().map(|(answer, _)| answer);
-        std::future::pending().await
-    };
-    let result = tokio::select! {
-        result = fetch_document(endpoint, "/v1/status") => result,
-        result = record_hedged_answer => result,
-    };
-    match result {
-        // A request after the timeout could hide that the upstream was paused.
-        Err(error @ EndpointError::Timeout { .. }) => hedged_answer.ok_or(error),
-        Err(error) if !error.is_overload() => fetch_document(endpoint, PROGRESS_PATH).await,
-        result => result,
+async fn fetch_progress(store: &Store, upstream: &Upstream) -> Result<(), EndpointError> {
+    let poll = store.freshness.lock().start_poll(Instant::now());
+    let target = poll.request.format_target();
+    let document =
+        upstream.endpoint.fetch_json_with_limit(&target, REQUEST_TIMEOUT, MAX_PROGRESS_SIZE).await?;
+    let progress: Progress = serde_json::from_value(document)
+        .map_err(|error| EndpointError::Malformed { message: error.to_string() })?;
+    if !store.handle_progress(upstream, &poll, &progress) {
+        store.upstreams.count_error(true);
+        return Err(EndpointError::Malformed { message: "the signature of a proof is invalid".into() });
     }
+    Ok(())
 }
 
-/// Returns the status at `path`. Nothing from [`PROGRESS_PATH`] is forwarded.
-async fn fetch_document(endpoint: &Endpoint, path: &str) -> Result<(UpstreamStatus, Value), EndpointError> {
-    let document = endpoint.fetch_json_with_limit(path, STATUS_TIMEOUT, MAX_STATUS_SIZE).await?;
-    if document.get("final_height").is_none() {
-        return Err(EndpointError::Malformed { message: format!("{path} has no final_height") });
+pub(crate) async fn poll_status(upstream: &Upstream) -> Infallible {
+    loop {
+        let result =
+            upstream.endpoint.fetch_json_with_limit("/v1/status", REQUEST_TIMEOUT, MAX_STATUS_SIZE).await;
+        // A refusal by a limit says nothing about the upstream, so its last status stays.
+        if !result.as_ref().is_err_and(EndpointError::is_overload) {
+            *upstream.status.lock() = result.ok().map(|document| Arc::new(UpstreamStatus::new(&document)));
+        }
+        sleep(STATUS_INTERVAL).await;
     }
-    let mut status = UpstreamStatus::new(&document);
-    if path == PROGRESS_PATH {
-        (status.forwarded_fields, status.forwarded_problems) = Default::default();
-    }
-    Ok((status, document))
 }

@@ -5,9 +5,11 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use pelagic_client::{Client, ClientError, FinalCertificate, HedgeDelay};
+use pelagic_client::{ClientError, FinalCertificate, HedgeDelay};
 
+use crate::freshness::UpstreamId;
 use crate::store::Store;
+use crate::upstream::Upstream;
 
 const PAGE_SIZE: u64 = pelagic_client::PAGE_SIZE as u64;
 /// Pages in flight on a fast link, so that verification overlaps the network and the disk.
@@ -17,29 +19,21 @@ const MAX_FAST_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// By page, the upstream that first requested it, and when.
 #[derive(Default)]
-pub(crate) struct PageClaims(Mutex<HashMap<RangeInclusive<u64>, (usize, Instant)>>);
+pub(crate) struct PageClaims(Mutex<HashMap<RangeInclusive<u64>, (UpstreamId, Instant)>>);
 
 /// The page downloads of one upstream.
 pub(crate) struct PageSource<'a> {
     store: &'a Store,
     claims: &'a PageClaims,
-    index: usize,
-    client: &'a Client,
+    upstream: &'a Upstream,
     /// How long this upstream leaves a page to another. It follows the duration of its own last page.
     hedge_delay: HedgeDelay,
     concurrent_page_count: Mutex<usize>,
 }
 
 impl<'a> PageSource<'a> {
-    pub(crate) fn new(store: &'a Store, claims: &'a PageClaims, index: usize, client: &'a Client) -> Self {
-        Self {
-            store,
-            claims,
-            index,
-            client,
-            hedge_delay: HedgeDelay::default(),
-            concurrent_page_count: 1.into(),
-        }
+    pub(crate) fn new(store: &'a Store, claims: &'a PageClaims, upstream: &'a Upstream) -> Self {
+        Self { store, claims, upstream, hedge_delay: HedgeDelay::default(), concurrent_page_count: 1.into() }
     }
 
     /// Returns whether this upstream should request `page`. A claim is never renewed, so an upstream that
@@ -50,8 +44,8 @@ impl<'a> PageSource<'a> {
         };
         let mut claims = self.claims.0.lock();
         claims.retain(|page, _| !is_stored(page));
-        let (owner, time) = *claims.entry(page.clone()).or_insert((self.index, Instant::now()));
-        !is_stored(page) && (owner == self.index || time.elapsed() > self.hedge_delay.get_duration())
+        let (owner, time) = *claims.entry(page.clone()).or_insert((self.upstream.id, Instant::now()));
+        !is_stored(page) && (owner == self.upstream.id || time.elapsed() > self.hedge_delay.get_duration())
     }
 
     /// Returns how many pages this upstream should have in flight.
@@ -65,12 +59,12 @@ impl<'a> PageSource<'a> {
         page: RangeInclusive<u64>,
     ) -> Result<Vec<FinalCertificate>, ClientError> {
         let start = Instant::now();
-        let result = self.client.get_range(*page.start(), page.count()).await;
+        let result = self.upstream.client.get_range(*page.start(), page.count()).await;
         let is_delivered = result.as_ref().is_ok_and(|certificates| !certificates.is_empty());
         if is_delivered {
             self.hedge_delay.record_download(start.elapsed());
         } else {
-            self.store.progress.count_error(result.as_ref().is_err_and(ClientError::is_invalid_response));
+            self.store.upstreams.count_error(result.as_ref().is_err_and(ClientError::is_invalid_response));
         }
         let is_fast = is_delivered && self.hedge_delay.get_duration() <= MAX_FAST_HEDGE_DELAY;
         *self.concurrent_page_count.lock() = if is_fast { MAX_CONCURRENT_PAGE_COUNT } else { 1 };

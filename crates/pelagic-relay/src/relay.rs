@@ -4,21 +4,24 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use pelagic_certificate::TrustAnchor;
-use pelagic_client::{Client, ClientError, ClientOptions, Endpoint};
-use pelagic_files::{compare_origin, delete_origin};
+use pelagic_client::ClientError;
 use pelagic_history::{History, HistoryError};
 use pelagic_http::{Server, bind_listener};
+use pelagic_progress::Hex;
 
 use crate::RelayOptions;
 use crate::backfill::backfill_history;
 use crate::follower::follow_upstream;
+use crate::freshness::Freshness;
 use crate::host::RelayHost;
-use crate::monitor::monitor_upstream;
+use crate::monitor::{poll_progress, poll_status};
 use crate::pages::{PageClaims, PageSource};
-use crate::progress::Progress;
 use crate::store::Store;
+use crate::upstream::Upstreams;
 
 /// Why a relay did not start, or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -49,8 +52,6 @@ pub async fn run_relay(anchor: TrustAnchor, options: RelayOptions) -> Result<Inf
 /// A relay that is listening. It serves its stored heights, and follows its upstreams once it runs.
 pub struct Relay {
     store: Store,
-    /// One single-endpoint client per upstream.
-    upstream_clients: Vec<(Endpoint, Client)>,
 }
 
 impl Relay {
@@ -59,33 +60,22 @@ impl Relay {
         if options.upstreams.is_empty() {
             return Err(ClientError::NoEndpoints.into());
         }
-        let mut upstream_clients = Vec::new();
-        for endpoint in &options.upstreams {
-            let client = Client::new(anchor.clone(), vec![endpoint.clone()], ClientOptions::default())?;
-            upstream_clients.push((endpoint.clone(), client));
-        }
         let config = options.build_server_config()?;
-        let directory = options.data_directory.join("history");
-        let history = Arc::new(History::open(&directory, anchor)?);
+        let history = Arc::new(History::open(options.data_directory.join("history"), anchor)?);
         let address = options.listen;
         let listener = bind_listener(address).map_err(|cause| RelayError::Listen { address, cause })?;
-        let (stored_height, synced_height) =
+        let (final_height, synced_height) =
             (history.get_highest_height(), history.get_highest_synced_height());
-        let is_original =
-            compare_origin(&directory) == Some(true) && stored_height.or(synced_height).is_some();
-        if !is_original {
-            // The next start finds heights, which bound nothing until this one has caught up.
-            delete_origin(&directory).map_err(HistoryError::from)?;
-        }
-        let progress =
-            Arc::new(Progress::new(options.upstreams.len(), stored_height, synced_height, is_original));
-        stored_height.into_iter().for_each(|height| progress.record_stored_height(height));
-        let host = RelayHost::new(Arc::clone(&history), Arc::clone(&progress), &options.upstreams);
+        let mut nonce = Hex([0; 32]);
+        getrandom::fill(&mut nonce.0).map_err(|error| RelayError::Start(io::Error::other(error)))?;
+        let freshness = Freshness::new(anchor.clone(), nonce, final_height, synced_height, Instant::now());
+        let (freshness, upstreams) =
+            (Arc::new(Mutex::new(freshness)), Arc::new(Upstreams::new(anchor, &options.upstreams)));
+        let host = RelayHost::new(Arc::clone(&history), Arc::clone(&freshness), Arc::clone(&upstreams));
         let server = Server::start(listener, config, Arc::new(host)).map_err(RelayError::Start)?;
         server.attach_history(Arc::clone(&history));
-        let final_height = history.get_highest_height();
         tracing::info!(address = %server.get_local_address(), final_height, "relay is listening");
-        Ok(Self { store: Store { history, server, progress, directory }, upstream_clients })
+        Ok(Self { store: Store { history, server, freshness, upstreams } })
     }
 
     /// Returns the address of the client API.
@@ -96,20 +86,20 @@ impl Relay {
     /// Follows the upstreams and backfills the history until storage fails.
     pub async fn run(self) -> Result<Infallible, RelayError> {
         let (store, claims) = (&self.store, &PageClaims::default());
-        let upstream_tasks = self.upstream_clients.iter().enumerate().map(|(index, (endpoint, client))| {
+        let upstream_tasks = store.upstreams.list_upstreams().into_iter().map(|upstream| {
             Box::pin(async move {
-                let source = &PageSource::new(store, claims, index, client);
+                let source = &PageSource::new(store, claims, &upstream);
                 tokio::select! {
-                    result = follow_upstream(store, index, endpoint, client, source) => result,
-                    result = backfill_history(store, index, endpoint, source) => result,
-                    never = monitor_upstream(&store.progress, index, endpoint) => Ok(never),
+                    result = follow_upstream(store, &upstream, source) => result,
+                    result = backfill_history(store, &upstream, source) => result,
+                    never = poll_progress(store, &upstream) => Ok(never),
+                    never = poll_status(&upstream) => Ok(never),
                 }
             })
         });
         let Err(error) = tokio::select! {
             (result, ..) = futures_util::future::select_all(upstream_tasks) => result,
             result = store.scrub_history() => result,
-            never = store.publish_readiness() => Ok(never),
         };
         Err(error.into())
     }

@@ -1,29 +1,27 @@
 //! Stores verified certificates and publishes them to clients.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use pelagic_certificate::FinalCertificate;
-use pelagic_files::{monitor_access, update_origin};
+use pelagic_files::monitor_access;
 use pelagic_history::{History, HistoryError, REREAD_INTERVAL, Scrubber};
 use pelagic_http::Server;
+use pelagic_progress::Progress;
 use tokio::task::{JoinError, spawn_blocking};
 
-use crate::progress::Progress;
+use crate::freshness::{Freshness, Poll};
+use crate::upstream::{Upstream, Upstreams};
 
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(5);
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// A backup that is older than this is recognized even if it is restored in place.
-const ORIGIN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Store {
     pub(crate) history: Arc<History>,
     pub(crate) server: Server,
-    pub(crate) progress: Arc<Progress>,
-    /// That of `history`.
-    pub(crate) directory: PathBuf,
+    pub(crate) freshness: Arc<Mutex<Freshness>>,
+    pub(crate) upstreams: Arc<Upstreams>,
 }
 
 impl Store {
@@ -39,7 +37,7 @@ impl Store {
         let write = move || history.insert(&certificates).and_then(|()| history.sync());
         access_disk(write).await.expect("the write does not panic")?;
         self.server.publish_height(height);
-        self.progress.record_stored_height(height);
+        self.update_freshness(|freshness| freshness.handle_stored_height(height, Instant::now()));
         Ok(())
     }
 
@@ -60,19 +58,23 @@ impl Store {
         }
     }
 
-    /// Lets the server answer `latest` once the relay has caught up (U2). From then on it marks the history as the one
-    /// that holds every served height.
-    pub(crate) async fn publish_readiness(&self) -> Infallible {
-        while !self.progress.poll_catch_up() {
-            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-        }
-        loop {
-            let directory = self.directory.clone();
-            // A server at its descriptor limit must not stop, and the next attempt repeats the update.
-            let _ = access_disk(move || update_origin(&directory)).await;
+    /// See [`Freshness::handle_progress`].
+    pub(crate) fn handle_progress(&self, upstream: &Upstream, poll: &Poll, progress: &Progress) -> bool {
+        self.update_freshness(|freshness| {
+            freshness.handle_progress(upstream.id, poll, progress, Instant::now())
+        })
+    }
+
+    /// Lets the server answer `latest` if the relay has caught up through `update` (U2).
+    fn update_freshness<T>(&self, update: impl FnOnce(&mut Freshness) -> T) -> T {
+        let mut freshness = self.freshness.lock();
+        let had_caught_up = freshness.has_caught_up();
+        let result = update(&mut freshness);
+        if freshness.has_caught_up() && !had_caught_up {
             self.server.set_ready(true);
-            tokio::time::sleep(ORIGIN_INTERVAL).await;
+            tracing::info!(final_height = freshness.get_final_height(), "relay has caught up");
         }
+        result
     }
 }
 

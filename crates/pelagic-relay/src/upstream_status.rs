@@ -1,13 +1,16 @@
-//! The parts of an upstream's unverified `/v1/status` that a relay uses.
+//! The parts of an upstream's unverified `/v1/status` that a relay forwards. No decision rests on them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_client::estimate_decoded_size;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+use crate::freshness::LIVENESS_TIMEOUT;
+
 /// Fields that only a node knows.
-const FORWARDED_FIELDS: [&str; 12] = [
+const FORWARDED_FIELDS: [&str; 11] = [
     "genesis_time_ms",
     "round_interval_ms",
     "max_block_interval_ms",
@@ -17,7 +20,6 @@ const FORWARDED_FIELDS: [&str; 12] = [
     "share_holder_margin",
     "carried_over",
     "sealed_epoch",
-    "term",
     "collector_index",
     "collector_indices",
 ];
@@ -29,7 +31,7 @@ const MAX_BLOCK_INTERVAL: Duration = Duration::from_secs(900);
 pub(crate) const UPSTREAMS_LOST: &str = "upstreams_lost";
 /// The problem of a server that has not caught up.
 pub(crate) const BEHIND: &str = "behind";
-/// The problem of a server whose file access hangs. A validator then cannot tell whether the chain advances.
+/// The problem of a server whose file access hangs.
 pub(crate) const DISK_STALLED: &str = "disk_stalled";
 /// Problems that concern the chain, and not only the server that reports them.
 const FORWARDED_PROBLEMS: [&str; 6] =
@@ -38,22 +40,12 @@ const FORWARDED_PROBLEMS: [&str; 6] =
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Problem {
     pub(crate) code: String,
-    /// Empty in `/v1/certificates/progress`.
-    #[serde(default)]
     pub(crate) message: String,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct UpstreamStatus {
-    /// How long ago the upstream was, or had heard from, an active validator. Relays pass on the age, and
-    /// not a flag, so that those in a cycle cannot keep each other live.
-    pub(crate) upstream_age: Option<Duration>,
-    /// How long ago an active or joining validator that was not behind had at most `final_height`. Unlike `upstream_age`, a new
-    /// height does not renew it.
-    pub(crate) confirmation_age: Option<Duration>,
-    /// Whether it is a validator without which the others may be finalizing.
-    pub(crate) is_cut_off: bool,
-    pub(crate) final_height: Option<u64>,
+    pub(crate) is_retired: bool,
     pub(crate) forwarded_fields: Map<String, Value>,
     pub(crate) forwarded_problems: Vec<Problem>,
 }
@@ -66,47 +58,31 @@ impl UpstreamStatus {
     }
 
     pub(crate) fn new(document: &Value) -> Self {
-        let mut problems = Vec::<Problem>::deserialize(&document["problems"]).unwrap_or_default();
-        let is_relay = document["role"] == "relay";
-        let is_cut_off = !is_relay
-            && (is_cut_off(document) || problems.iter().any(|problem| problem.code == DISK_STALLED));
-        let is_behind = problems.iter().any(|problem| problem.code == BEHIND);
-        let compute_age = |validator_states: &[&str]| {
-            if is_relay {
-                return document["upstream_age_ms"].as_u64().map(Duration::from_millis);
-            }
-            let has_state = validator_states.iter().any(|state| document["state"] == *state);
-            (has_state && !is_behind && !is_cut_off).then_some(Duration::ZERO)
-        };
-        let upstream_age = compute_age(&["active"]);
-        // Validators and the relays of earlier releases lack this field.
-        let confirmation_age = document
-            .get("confirmation_age_ms")
-            .map_or(compute_age(&["active", "joining"]), |age| age.as_u64().map(Duration::from_millis));
-        let final_height = document["final_height"].as_u64();
+        let is_retired = document["state"] == "retired";
         if estimate_decoded_size(document.to_string().as_bytes()) > MAX_STATUS_SIZE / 2 {
-            return Self { upstream_age, confirmation_age, is_cut_off, final_height, ..Self::default() };
+            return Self { is_retired, ..Self::default() };
         }
-        problems.retain(|problem| !is_cut_off && FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
+        let mut problems = Vec::<Problem>::deserialize(&document["problems"]).unwrap_or_default();
+        problems.retain(|problem| FORWARDED_PROBLEMS.contains(&problem.code.as_str()));
         let copy_field = |field: &str| Some((field.to_owned(), document.get(field)?.clone()));
         Self {
-            upstream_age,
-            confirmation_age,
-            is_cut_off,
-            final_height,
+            is_retired,
             forwarded_fields: FORWARDED_FIELDS.into_iter().filter_map(copy_field).collect(),
             forwarded_problems: problems,
         }
     }
 }
 
-/// Returns whether the members that a validator does not reach are a quorum, and so may finalize without it.
-fn is_cut_off(document: &Value) -> bool {
-    // Releases before 0.3 report only their connections.
-    let connected_count = document["connected_peers"].as_u64().map(|count| count.saturating_add(1));
-    let counts =
-        document["reachable_members"].as_u64().or(connected_count).zip(document["committee_size"].as_u64());
-    counts.is_some_and(|(reachable_count, committee_size)| {
-        reachable_count <= committee_size.saturating_sub(1) / 3
-    })
+/// Returns the first of the live upstreams' `statuses` that has something to forward. A validator also reports the
+/// problems of its own chain node, so one with problems is preferred only if `final_height_age` shows a stall.
+pub(crate) fn select_status(
+    statuses: impl Iterator<Item = Arc<UpstreamStatus>>,
+    final_height_age: Duration,
+) -> Option<Arc<UpstreamStatus>> {
+    statuses
+        .filter(|status| !status.forwarded_fields.is_empty() || !status.forwarded_problems.is_empty())
+        .min_by_key(|status| {
+            let is_stalled = final_height_age > LIVENESS_TIMEOUT + status.get_max_block_interval();
+            status.forwarded_problems.is_empty() == is_stalled
+        })
 }

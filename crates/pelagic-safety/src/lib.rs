@@ -22,6 +22,8 @@
 //!   or a replaced initial key.
 //! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
 //! - S15: after a start, it claims to be ready only once it holds all that the promises need from a correct member.
+//! - S16: it signs that a height was not final before a nonce only with a live share of that height's epoch, and only
+//!   if it had no certificate of that or a higher height when the nonce arrived.
 
 #![allow(
     missing_docs,
@@ -49,5 +51,5 @@ pub use keys::retention::Retention;
 pub use keys::retirement::Retirement;
 pub use keys::secrets::{Acknowledgement, DealerKey, SecretAccess, SecretName, StoredSecret};
 pub use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, RecoveryProof};
-pub use signer::{Delivery, Signer, SigningRequest};
+pub use signer::{Delivery, ObservedNonce, Signer, SigningRequest};
 pub use signing_state::SigningState;

@@ -58,6 +58,11 @@ impl DurableCertificates {
         self.recovered_height = ledger.get_highest_certified_height().max(locked_height);
     }
 
+    /// Returns the highest height whose receipt this process may have signed, or whose certificate the journal holds.
+    pub fn find_highest_height(&self) -> Height {
+        self.certificates.iter().map(Height::from_certificate).fold(self.covered_height, Height::max)
+    }
+
     pub fn get_recovered_height(&self) -> Height {
         self.recovered_height
     }

@@ -1,5 +1,7 @@
 //! Checks each request against the safety rules, records its consequences, and signs.
 
+mod freshness;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -40,6 +42,8 @@ use crate::keys::key_store::{Erasure, KeyStore};
 use crate::keys::retention::Retention;
 use crate::keys::secrets::Acknowledgement;
 use crate::readiness::{ReadinessFacts, claims_readiness};
+
+pub use self::freshness::ObservedNonce;
 
 /// How many heights above its final one version 0.1 tracks. Version 0.2 tracks fewer.
 const LEGACY_WINDOW_SIZE: u64 = 32;

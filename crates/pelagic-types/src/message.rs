@@ -16,7 +16,7 @@ use super::object::ObjectId;
 use super::statement::{QuorumCertificate, Statement, Ticket, Value, Vote};
 
 /// The version of this module's encoding.
-pub const WIRE_VERSION: u32 = 6;
+pub const WIRE_VERSION: u32 = 7;
 
 /// Every completion without an encryption is smaller, in bytes.
 pub const MAX_INLINE_COMPLETION_SIZE: usize = 512;
@@ -58,6 +58,25 @@ pub enum Message {
     Response { request: Request, payload: Vec<u8> },
     /// The sender lacks the requested data, or has no capacity to serve it now.
     Refusal(Request),
+    /// Asks for a [`Message::Attestation`] on the same lane.
+    Challenge(Challenge),
+    /// The answer to a challenge.
+    Attestation(Box<Attestation>),
+}
+
+/// The statement that `next_height` was not final before `nonce` existed (S16).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Challenge {
+    pub nonce: Hash,
+    pub next_height: Height,
+}
+
+/// One member's signature on `challenge`, with its share of `sharing`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attestation {
+    pub challenge: Challenge,
+    pub sharing: Hash,
+    pub signature: MemberSignature,
 }
 
 /// The longest list of sources in an [`AgreementMessage::Signature`].
@@ -301,7 +320,7 @@ impl Message {
     pub fn get_lane(&self) -> Option<Lane> {
         match self {
             Self::Agreement(_) | Self::Inventory(_) => Some(Lane::Certification),
-            Self::Poll { .. } | Self::Status(_) => None,
+            Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
             Self::Ceremony(_) | Self::Request(_) | Self::Response { .. } | Self::Refusal(_) => {
                 Some(Lane::Background)
             }

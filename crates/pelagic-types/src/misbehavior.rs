@@ -26,6 +26,8 @@ pub enum Misbehavior {
     InvalidTicket(Position),
     #[error("invalid endorsement")]
     InvalidEndorsement,
+    #[error("invalid signature on a challenge")]
+    InvalidAttestation,
     #[error("invalid registration of an encryption key")]
     InvalidRegistration,
     #[error("response that does not match {0:?}")]

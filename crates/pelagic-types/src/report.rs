@@ -162,6 +162,9 @@ pub struct MemberList {
     /// The members of each other committee that is sealed for a later epoch, or receives a running handoff.
     #[serde(skip)]
     pub next_committees: Vec<Vec<PeerId>>,
+    /// Whether the members that have not answered the last probe may be finalizing without this validator.
+    #[serde(skip)]
+    pub is_partitioned: bool,
 }
 
 /// One member, as this validator observes it. None of it is proof.

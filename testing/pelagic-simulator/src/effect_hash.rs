@@ -26,6 +26,7 @@ impl EffectHash {
             Effect::SetPeers(peers) => peers.hash(hasher),
             Effect::SetOwnAddress(address) => address.hash(hasher),
             Effect::Report(event) => std::mem::discriminant(event).hash(hasher),
+            Effect::ProveFreshness { challenge, .. } => challenge.hash(hasher),
             Effect::CaughtUp | Effect::SaveAnchor(_) | Effect::Halt(_) => {}
         }
     }

@@ -9,8 +9,9 @@ use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::{Coalition, DishonestValidator};
 use pelagic_dkg::DecryptionKey;
+use pelagic_protocol::types::message::Challenge;
 use pelagic_protocol::{
-    Committee, Config, Event, Genesis, IdentityKeys, Input, NetworkConditions, PeerId, PublicIdentity,
+    Bytes, Committee, Config, Event, Genesis, IdentityKeys, Input, NetworkConditions, PeerId, PublicIdentity,
     SecretName, SecretStore, Startup, StateMachine, StatusReport, Validator, Validity, sign_identity,
 };
 
@@ -38,6 +39,8 @@ pub struct Node {
     pub invalid_message_count: u64,
     /// The trust anchor beside its keys.
     pub anchor: Option<TrustAnchor>,
+    /// Its answers to `Input::Challenge`.
+    pub freshness_proofs: Vec<(Challenge, Bytes<48>)>,
     /// Every identity that it has signed, oldest first.
     pub(crate) identities: Vec<PublicIdentity>,
     /// Those of `identities` whose initial key its disk lacked after its last loss of data.
@@ -62,6 +65,7 @@ impl Node {
             role: Role::Correct,
             invalid_message_count: 0,
             anchor: None,
+            freshness_proofs: Vec::new(),
             identities: Vec::new(),
             lost_identities: Vec::new(),
             is_decommissioned: false,

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use pelagic_protocol::{
-    Effect, Input, Job, JobQueue, JournalWrite, NetworkConditions, PeerId, StateMachine, StatusReport,
+    Effect, Input, Job, JobQueue, JournalWrite, MemberList, NetworkConditions, PeerId, StateMachine,
+    StatusReport,
 };
 
 use crate::parameters::{Parameters, draw_duration};
@@ -52,6 +53,10 @@ impl Process {
 
     pub fn get_status(&self) -> StatusReport {
         self.validator.get_status()
+    }
+
+    pub fn list_members(&mut self, now: Duration) -> MemberList {
+        self.validator.list_members(now + self.clock_offset)
     }
 
     pub fn advance_clock(&mut self, scheduler: &mut Scheduler, duration: Duration) {

@@ -442,6 +442,13 @@ impl Simulation {
         self.nodes[index].get_process().deliver_input(&mut self.scheduler, input);
     }
 
+    /// Lets node `index` probe its peers, and returns what it then observes.
+    pub fn probe_members(&mut self, index: usize) -> pelagic_protocol::MemberList {
+        self.deliver_input(index, Input::ProbePeers);
+        self.advance_time(pelagic_protocol::PROBE_TIMEOUT);
+        self.nodes[index].get_process().list_members(self.now)
+    }
+
     fn execute_effects(&mut self, index: usize) {
         for _ in 0..MAX_EFFECT_COUNT {
             let Some(effect) = self.nodes[index].get_process().poll_effect(&mut self.scheduler) else {
@@ -472,6 +479,9 @@ impl Simulation {
                 node.get_process().published_height = Some(height);
             }
             Effect::CaughtUp => {}
+            Effect::ProveFreshness { challenge, signature } => {
+                node.freshness_proofs.push((challenge, signature))
+            }
             Effect::Halt(error) => panic!("P1: node {index} halted: {error}"),
             Effect::SetPeers(peers) => {
                 node.get_process().addresses = peers.into_iter().map(|(peer, _)| peer).collect();

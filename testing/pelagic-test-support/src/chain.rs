@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 
 use pelagic_certificate::{
-    Certificate, CertificateBody, FinalCertificate, TrustAnchor, compute_receipt_digest,
+    Certificate, CertificateBody, FinalCertificate, TrustAnchor, compute_freshness_digest,
+    compute_receipt_digest,
 };
 use pelagic_crypto::bls::{HashedMessage, PublicKey, sign_message};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::sha256::compute_sha256;
+use pelagic_progress::{FreshnessProof, Hex, Nonce, Progress, ProgressRequest};
 
 /// A deterministic chain that starts at height 1 and has epochs of 100 heights.
 #[derive(Clone)]
@@ -73,6 +75,20 @@ impl TestChain {
     /// Returns the final certificates at `heights`.
     pub fn sign_range(&self, heights: RangeInclusive<u64>) -> Vec<FinalCertificate> {
         heights.map(|height| self.sign_height(height)).collect()
+    }
+
+    /// Returns the proof that `next_height` was not final before `nonce`.
+    pub fn sign_freshness(&self, nonce: Nonce, next_height: u64) -> FreshnessProof {
+        let digest = compute_freshness_digest(self.anchor.get_chain_id(), &nonce.0, next_height);
+        let signature = Hex(sign_message(&self.secret, &HashedMessage::hash(&digest)).to_bytes());
+        FreshnessProof { nonce, path: Vec::new(), next_height, signature }
+    }
+
+    /// Returns the answer to `request` of a validator that reaches its committee, if the chain ends at `final_height`.
+    pub fn build_progress(&self, request: &ProgressRequest, final_height: Option<u64>) -> Progress {
+        let next_height = final_height.unwrap_or(0) + 1;
+        let proofs = request.nonces.iter().map(|nonce| self.sign_freshness(*nonce, next_height)).collect();
+        Progress { final_height, live_age_ms: Some(0), is_partitioned: false, proofs }
     }
 
     /// Returns certificates with placeholder signatures, quickly, for code that does not verify them.

@@ -16,7 +16,7 @@ pub use http::{
 };
 pub use mock::{MockResponse, MockServer};
 pub use nginx::{ChildGuard, Nginx};
-pub use origin::{Origin, StaticHost};
+pub use origin::{Origin, StaticHost, TestValidator};
 pub use slow_link::SlowLink;
 
 /// A generous bound on anything that a test waits for.

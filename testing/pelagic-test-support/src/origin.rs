@@ -2,13 +2,16 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
 use pelagic_history::History;
 use pelagic_http::{ApiError, Host, Server, ServerConfig, async_trait, bind_listener};
+use pelagic_progress::{Progress, ProgressRequest};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+
+use crate::TestChain;
 
 /// A host with a fixed status and no epochs.
 pub struct StaticHost;
@@ -19,12 +22,51 @@ impl Host for StaticHost {
         json!({"state": "active", "final_height": null, "has_share": true, "round_interval_ms": 500})
     }
 
+    async fn get_progress(&self, _request: ProgressRequest) -> Result<Progress, ApiError> {
+        Ok(Progress::default())
+    }
+
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
         Err(ApiError::not_found("unknown_epoch", format!("epoch {epoch} is unknown")))
     }
 
     async fn render_metrics(&self) -> String {
         "origin_up 1\n".into()
+    }
+}
+
+/// A validator whose committee has exactly its heights, unless the test changes its answers.
+pub struct TestValidator {
+    chain: TestChain,
+    history: OnceLock<Arc<History>>,
+    /// The body of `/v1/status`.
+    pub status: Mutex<Value>,
+    /// Changes each progress document before it is served.
+    pub modify_progress: Mutex<fn(&mut Progress)>,
+}
+
+#[async_trait]
+impl Host for TestValidator {
+    async fn get_status(&self) -> Value {
+        self.status.lock().unwrap().clone()
+    }
+
+    async fn get_progress(&self, request: ProgressRequest) -> Result<Progress, ApiError> {
+        let mut progress = self.chain.build_progress(&request, self.history.wait().get_highest_height());
+        self.modify_progress.lock().unwrap()(&mut progress);
+        Ok(progress)
+    }
+
+    async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
+        StaticHost.get_epoch(epoch).await
+    }
+
+    async fn get_members(&self) -> Result<Value, ApiError> {
+        Ok(json!({"epoch": 0, "members": [{"address": self.status.lock().unwrap()["state"]}]}))
+    }
+
+    async fn render_metrics(&self) -> String {
+        String::new()
     }
 }
 
@@ -44,6 +86,19 @@ impl Origin {
     /// Starts a server with default settings on a free loopback port.
     pub fn start(anchor: &TrustAnchor) -> Self {
         Self::start_with(anchor, |_| {})
+    }
+
+    /// Like [`Self::start`], for an upstream below which a relay becomes ready.
+    pub fn start_validator(chain: &TestChain) -> (Self, Arc<TestValidator>) {
+        let validator = Arc::new(TestValidator {
+            chain: chain.clone(),
+            history: OnceLock::new(),
+            status: json!({"state": "active", "round_interval_ms": 500}).into(),
+            modify_progress: Mutex::new(|_| {}),
+        });
+        let origin = Self::start_with_host(&chain.anchor, validator.clone(), |_| {});
+        validator.history.get_or_init(|| Arc::clone(&origin.history));
+        (origin, validator)
     }
 
     /// Like [`Self::start`], with the settings that `configure` changes.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_http::{ApiError, Host};
+use pelagic_progress::{Progress, ProgressRequest};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
 use pelagic_storage::DataDirectory;
@@ -15,6 +16,7 @@ use tokio::time::timeout;
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
 use crate::diagnostics::{Diagnosis, DiagnosisCollector, HealthMonitor, MemberProber};
+use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::{DriverHandle, Stopped};
 use crate::telemetry::metrics::Metrics;
 
@@ -29,6 +31,7 @@ pub(crate) struct ClientApiHost {
     pub(crate) chain_clock: Arc<ChainClock>,
     pub(crate) health_monitor: Arc<HealthMonitor>,
     pub(crate) prober: Arc<MemberProber>,
+    pub(crate) challenges: Arc<Challenges>,
     /// Serializes the reads of stored documents, each of which may load a committee into memory.
     pub(crate) read_lock: Mutex<()>,
 }
@@ -97,6 +100,17 @@ impl Host for ClientApiHost {
             status["genesis_time_ms"] = genesis_time_ms.into();
         }
         status
+    }
+
+    async fn get_progress(&self, request: ProgressRequest) -> Result<Progress, ApiError> {
+        let proofs = self.challenges.handle_request(&request);
+        let diagnosis = self.diagnose_with_timeout().await?;
+        Ok(Progress {
+            final_height: diagnosis.status.final_height,
+            live_age_ms: diagnosis.follows_chain().then_some(0),
+            is_partitioned: diagnosis.is_partitioned,
+            proofs,
+        })
     }
 
     async fn check_health(&self) -> Result<(), ApiError> {

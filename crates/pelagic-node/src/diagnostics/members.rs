@@ -21,6 +21,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 pub(crate) struct Members {
     epoch: u64,
     members: Vec<Member>,
+    /// See [`pelagic_protocol::MemberList::is_partitioned`].
+    #[serde(skip)]
+    pub(super) is_partitioned: bool,
 }
 
 #[derive(Serialize)]
@@ -107,6 +110,10 @@ impl MemberProber {
             }
         };
         let list = self.driver.list_members().await?;
-        Ok(Members { epoch: list.epoch, members: list.members.into_iter().map(describe_member).collect() })
+        Ok(Members {
+            epoch: list.epoch,
+            is_partitioned: list.is_partitioned,
+            members: list.members.into_iter().map(describe_member).collect(),
+        })
     }
 }

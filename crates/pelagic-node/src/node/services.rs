@@ -17,6 +17,7 @@ use crate::api::chain_clock::ChainClock;
 use crate::api::client::ClientApiHost;
 use crate::api::rosters::Rosters;
 use crate::diagnostics::{ChainFeed, HealthMonitor, MemberProber};
+use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::DriverHandle;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
@@ -37,6 +38,7 @@ pub(super) struct Services<'a> {
     pub(super) metrics: Arc<Metrics>,
     pub(super) chain_clock: Arc<ChainClock>,
     pub(super) feed: Arc<ChainFeed>,
+    pub(super) challenges: Arc<Challenges>,
     /// The last published height.
     pub(super) final_height: watch::Sender<Option<u64>>,
 }
@@ -62,6 +64,7 @@ impl<'a> Services<'a> {
             config,
             local,
             runtimes,
+            challenges: Arc::new(Challenges::new(driver.clone())),
             driver,
             credentials,
             metrics: Arc::new(Metrics::new()),
@@ -142,6 +145,7 @@ impl<'a> Services<'a> {
             chain_clock: self.chain_clock.clone(),
             health_monitor,
             prober,
+            challenges: self.challenges.clone(),
             read_lock: Default::default(),
         };
         let max_connections = local.connection_limits.client_connections;

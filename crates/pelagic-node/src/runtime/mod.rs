@@ -1,5 +1,6 @@
 //! The driver of the state machine, and the threads and tasks that feed it.
 
+pub(crate) mod challenges;
 pub(crate) mod commands;
 pub(crate) mod committer;
 pub(crate) mod driver;

@@ -13,9 +13,10 @@ pub(crate) use environment::Environment;
 use outbox::Outbox;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_safety::{SecretAccess, SecretName, Signer};
+use pelagic_types::bytes::Bytes;
 use pelagic_types::hasher::Hasher;
 use pelagic_types::identifiers::PeerId;
-use pelagic_types::message::{Lane, Message};
+use pelagic_types::message::{Challenge, Lane, Message};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::ranking::sample_items;
 use pelagic_types::store::Store;
@@ -128,14 +129,18 @@ impl Context {
         recipients: impl IntoIterator<Item = PeerId>,
         message: impl Into<Message>,
     ) {
-        let (recipients, message): (Vec<PeerId>, Message) =
-            (recipients.into_iter().collect(), message.into());
-        let is_local = recipients.contains(&self.own_peer);
-        self.send_payload(
-            recipients,
+        let message: Message = message.into();
+        self.send_on_lane(
+            recipients.into_iter().collect(),
             message.get_lane().unwrap_or(Lane::Background),
-            message.encode().into(),
+            message,
         );
+    }
+
+    /// Like [`Self::send_message`], for a message that either lane may carry.
+    pub fn send_on_lane(&mut self, recipients: Vec<PeerId>, lane: Lane, message: Message) {
+        let is_local = recipients.contains(&self.own_peer);
+        self.send_payload(recipients, lane, message.encode().into());
         if is_local {
             self.outbox.push_local_message(message);
         }
@@ -230,6 +235,10 @@ impl Context {
 
     pub fn report_event(&mut self, event: Event) {
         self.outbox.push_effect(Effect::Report(event));
+    }
+
+    pub fn report_freshness(&mut self, challenge: Challenge, signature: Bytes<48>) {
+        self.outbox.push_effect(Effect::ProveFreshness { challenge, signature });
     }
 
     /// Reports `peer`, which also bans it for a while.

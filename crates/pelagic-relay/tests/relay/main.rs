@@ -1,13 +1,16 @@
 //! Runs relays between honest, failing and lying upstreams and an independent HTTP client.
 
+mod freshness;
 mod upstreams;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use pelagic_certificate::{decode_hex_array, encode_hex};
+use pelagic_progress::{PROGRESS_PATH, Progress, ProgressRequest};
 use pelagic_relay::{Relay, RelayError, RelayOptions};
 use pelagic_test_support::*;
 use serde_json::{Value, json};
@@ -56,15 +59,51 @@ fn build_options(directory: &Path, upstream_urls: &[&str]) -> RelayOptions {
     RelayOptions::new(upstreams, ([127, 0, 0, 1], 0).into(), directory.to_owned())
 }
 
-fn start_origin(last_height: u64) -> Origin {
-    let origin = Origin::start(&CHAIN.anchor);
+/// Starts a validator whose committee's chain ends at `last_height`.
+fn start_validator(last_height: u64) -> (Origin, Arc<TestValidator>) {
+    let (origin, validator) = Origin::start_validator(&CHAIN);
     origin.publish_certificates(&CHAIN.sign_range(1..=last_height));
-    origin
+    (origin, validator)
+}
+
+fn start_origin(last_height: u64) -> Origin {
+    start_validator(last_height).0
+}
+
+/// Starts a validator that trails its committee, and so gets no proof, but claims to be current.
+fn start_trailing_validator(last_height: u64) -> (Origin, Arc<TestValidator>) {
+    let (origin, validator) = start_validator(last_height);
+    set_progress(&validator, |progress| progress.proofs.clear());
+    (origin, validator)
+}
+
+fn set_progress(validator: &TestValidator, modify_progress: fn(&mut Progress)) {
+    *validator.modify_progress.lock().unwrap() = modify_progress;
+}
+
+/// Returns a current validator's answer to the request for `target`.
+fn build_progress_response(target: &str, final_height: u64) -> MockResponse {
+    let request = ProgressRequest::parse_query(target.split_once('?').unwrap_or_default().1).unwrap();
+    MockResponse::from_body(json!(CHAIN.build_progress(&request, Some(final_height))).to_string())
+}
+
+/// Checks this for 2 s after each relay has connected to an upstream.
+fn assert_latest_is_withheld(relays: &[&RunningRelay]) {
+    wait_until(|| {
+        relays.iter().all(|relay| fetch_metric(&relay.url, "pelagic_relay_connected_upstreams") > 0)
+    });
+    let start = Instant::now();
+    while start.elapsed() < Duration::from_secs(2) {
+        for relay in relays {
+            relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 /// Without these heartbeats, the relay would count the upstream as failed every 5 s.
 fn build_idle_stream() -> MockResponse {
-    MockResponse::from_body(b":\n\n".repeat(1000)).send_in_parts(3, std::time::Duration::from_millis(100))
+    MockResponse::from_body(b":\n\n".repeat(1000)).send_in_parts(3, Duration::from_millis(100))
 }
 
 #[test]
@@ -77,7 +116,7 @@ fn limits_request_headers() {
 
 #[test]
 fn streams_through_two_tiers_from_an_empty_chain() {
-    let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
+    let (origin, directory) = (Origin::start_validator(&CHAIN).0, TempDir::new().unwrap());
     let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
     let lower = RunningRelay::start_ready(directory.path().join("lower"), &[&upper.url]);
     lower.fetch_path("/v1/certificates/1").assert_error(404, "not_final");
@@ -99,7 +138,7 @@ fn streams_through_two_tiers_from_an_empty_chain() {
 
 #[test]
 fn fails_over_without_gap_repeat_or_regression() {
-    let (first, second, lagging) = (start_origin(5), start_origin(5), start_origin(1));
+    let (first, second, lagging) = (start_origin(5), start_origin(5), start_trailing_validator(1).0);
     let directory = TempDir::new().unwrap();
     let relay = RunningRelay::start_ready(&directory, &[&lagging.url, &first.url, &second.url]);
     assert_eq!(relay.fetch_latest_height(), 5, "U2");
@@ -140,86 +179,21 @@ fn stores_nothing_from_a_forging_upstream() {
 
 #[test]
 fn withholds_latest_after_restart_until_an_upstream_is_as_high() {
-    let (origin, lagging, directory) = (start_origin(6), start_origin(2), TempDir::new().unwrap());
+    let (origin, (lagging, validator), directory) =
+        (start_origin(6), start_trailing_validator(2), TempDir::new().unwrap());
     drop(RunningRelay::start_ready(&directory, &[&origin.url]));
     let relay = RunningRelay::start(&directory, &[&lagging.url]);
-    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 2);
-    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+    assert_latest_is_withheld(&[&relay]);
     relay.open_stream(1).assert_heights(1..=6);
     lagging.publish_certificates(&CHAIN.sign_range(3..=6));
+    set_progress(&validator, |_| {});
     wait_until(|| relay.fetch_latest_height() == 6);
 }
 
 #[test]
-fn restart_does_not_end_the_wait_of_an_empty_relay() {
-    let (trailing, directory) = (start_origin(3), TempDir::new().unwrap());
-    let stopped = MockServer::start(|_| MockResponse::from_status(502, b""));
-    let relay = RunningRelay::start(&directory, &[&stopped.url, &trailing.url]);
-    wait_until(|| relay.fetch_path("/v1/certificates/3").status == 200);
-    let had_caught_up = relay.fetch_path("/readyz").status == 200;
-    drop(relay);
-    let (start, relay) =
-        (std::time::Instant::now(), RunningRelay::start(&directory, &[&stopped.url, &trailing.url]));
-    wait_until(|| relay.fetch_latest_height() == 3);
-    assert!(had_caught_up || start.elapsed().as_secs() >= 10, "{:?}", start.elapsed());
-}
-
-#[test]
-fn restart_does_not_end_the_wait_of_a_relay_whose_records_were_deleted() {
-    let (trailing, directory) = (start_origin(3), TempDir::new().unwrap());
-    drop(RunningRelay::start_ready(&directory, &[&trailing.url]));
-    for entry in std::fs::read_dir(directory.path().join("history")).unwrap() {
-        let path = entry.unwrap().path();
-        if path.extension().is_some_and(|extension| extension == "bin") {
-            std::fs::remove_file(path).unwrap();
-        }
-    }
-    let stopped = MockServer::start(|_| MockResponse::from_status(502, b""));
-    let (start, relay) =
-        (std::time::Instant::now(), RunningRelay::start(&directory, &[&stopped.url, &trailing.url]));
-    wait_until(|| relay.fetch_path("/v1/certificates/3").status == 200);
-    drop(relay);
-    let relay = RunningRelay::start(&directory, &[&stopped.url, &trailing.url]);
-    wait_until(|| relay.fetch_latest_height() == 3);
-    assert!(start.elapsed().as_secs() >= 10, "{:?}", start.elapsed());
-}
-
-#[test]
-fn relay_on_a_restored_copy_waits_as_long_as_an_empty_one() {
-    let (trailing, directory) = (start_origin(3), TempDir::new().unwrap());
-    let [original, copy] = ["original", "copy"].map(|name| directory.path().join(name));
-    drop(RunningRelay::start_ready(&original, &[&trailing.url]));
-    assert!(
-        std::process::Command::new("cp")
-            .arg("--archive")
-            .args([&original, &copy])
-            .status()
-            .unwrap()
-            .success()
-    );
-    let stopped = MockServer::start(|_| MockResponse::from_status(502, b""));
-    let (start, relay) =
-        (std::time::Instant::now(), RunningRelay::start(&copy, &[&stopped.url, &trailing.url]));
-    wait_until(|| relay.fetch_latest_height() == 3);
-    assert!(start.elapsed().as_secs() >= 10, "{:?}", start.elapsed());
-}
-
-/// `trailing` claims to be an active validator that is not behind, so the relay sees what a restart in a stall shows.
-#[test]
-#[should_panic(expected = "known issue")]
-fn restored_directory_does_not_lower_the_latest_height() {
-    let (trailing, current, directory) = (start_origin(3), start_origin(6), TempDir::new().unwrap());
-    let [original, backup] = ["original", "backup"].map(|name| directory.path().join(name));
-    drop(RunningRelay::start_ready(&backup, &[&trailing.url]));
-    assert_eq!(RunningRelay::start_ready(&original, &[&current.url, &trailing.url]).fetch_latest_height(), 6);
-    let stopped = MockServer::start(|_| MockResponse::from_status(502, b""));
-    let relay = RunningRelay::start_ready(&backup, &[&stopped.url, &trailing.url]);
-    assert_eq!(relay.fetch_latest_height(), 6, "known issue: the backup lacks the heights that were served");
-}
-
-#[test]
 fn withholds_latest_after_the_loss_of_its_highest_records() {
-    let (origin, lagging, directory) = (start_origin(40), start_origin(39), TempDir::new().unwrap());
+    let (origin, (lagging, validator), directory) =
+        (start_origin(40), start_trailing_validator(39), TempDir::new().unwrap());
     let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
     drop(origin);
     let records =
@@ -228,9 +202,9 @@ fn withholds_latest_after_the_loss_of_its_highest_records() {
     relay.fetch_path("/v1/certificates/40").assert_error(503, "history_unavailable");
     drop(relay);
     let relay = RunningRelay::start(&directory, &[&lagging.url]);
-    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 2);
-    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
+    assert_latest_is_withheld(&[&relay]);
     lagging.publish_certificates(&[CHAIN.sign_height(40)]);
+    set_progress(&validator, |_| {});
     wait_until(|| relay.fetch_latest_height() == 40);
 }
 
@@ -247,7 +221,7 @@ fn repairs_a_corrupt_record_that_no_client_reads() {
 
 #[test]
 fn serves_latest_first_and_backfills_what_upstreams_have() {
-    let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
+    let (origin, directory) = (Origin::start_validator(&CHAIN).0, TempDir::new().unwrap());
     origin.publish_certificates(&CHAIN.sign_range(19_990..=20_010));
     let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
     assert_eq!(relay.fetch_latest_height(), 20_010);
@@ -308,7 +282,7 @@ fn start_epoch_upstream(members_seed: u8, root_seed: u8) -> MockServer {
             MockResponse::from_body(document.to_string())
         }
         _ if target.contains("stream") => build_idle_stream(),
-        _ if target == "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 1}"#),
+        _ if target.starts_with(PROGRESS_PATH) => build_progress_response(target, 1),
         _ => MockResponse::from_body(chain.sign_height(1).encode()),
     })
 }

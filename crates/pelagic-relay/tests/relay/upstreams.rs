@@ -2,43 +2,22 @@
 
 use std::io::Write;
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Barrier, Mutex};
-use std::time::Duration;
-
-use pelagic_http::{ApiError, Host, async_trait};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Barrier, Mutex};
 
 use super::*;
 
-/// A validator whose status the test sets.
-struct Validator(Mutex<Value>);
-
-#[async_trait]
-impl Host for Validator {
-    async fn get_status(&self) -> Value {
-        let mut status = self.0.lock().unwrap().clone();
-        status.as_object_mut().unwrap().entry("final_height").or_insert(Value::Null);
-        status
-    }
-
-    async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
-        StaticHost.get_epoch(epoch).await
-    }
-
-    async fn get_members(&self) -> Result<Value, ApiError> {
-        Ok(json!({"epoch": 0, "members": [{"address": self.0.lock().unwrap()["state"]}]}))
-    }
-
-    async fn render_metrics(&self) -> String {
-        String::new()
-    }
+fn start_validator_with_status(status: Value) -> (Origin, Arc<TestValidator>) {
+    let (origin, validator) = start_validator(3);
+    *validator.status.lock().unwrap() = status;
+    (origin, validator)
 }
 
-fn start_validator(status: Value) -> (Origin, Arc<Validator>) {
-    let validator = Arc::new(Validator(status.into()));
-    let origin = Origin::start_with_host(&CHAIN.anchor, validator.clone(), |_| {});
-    origin.publish_certificates(&CHAIN.sign_range(1..=3));
-    (origin, validator)
+/// Makes `validator` one that does not follow the chain, and gets no proof.
+fn retire_validator(validator: &TestValidator) {
+    set_progress(validator, |progress| {
+        *progress = Progress { final_height: progress.final_height, ..Progress::default() }
+    });
 }
 
 fn wait_for_lost_upstreams(relay: &RunningRelay) {
@@ -55,11 +34,11 @@ fn wait_for_lost_upstreams(relay: &RunningRelay) {
 #[test]
 fn every_tier_is_unready_while_its_validators_are_stopped_or_retired() {
     let (stopped, directory) = (start_origin(3), TempDir::new().unwrap());
-    let (origin, validator) = start_validator(json!({"state": "active"}));
+    let (origin, validator) = start_validator(3);
     let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&stopped.url, &origin.url]);
     let lower = RunningRelay::start_ready(directory.path().join("lower"), &[&upper.url]);
     drop(stopped);
-    *validator.0.lock().unwrap() = json!({"state": "retired"});
+    retire_validator(&validator);
     for relay in [&upper, &lower] {
         wait_for_lost_upstreams(relay);
     }
@@ -73,7 +52,9 @@ fn relay_in_a_cycle_does_not_keep_itself_ready() {
     let relay_url = Arc::new(std::sync::OnceLock::<String>::new());
     let target_url = Arc::clone(&relay_url);
     let mirror = MockServer::start(move |target| match target {
-        "/v1/status" => MockResponse::from_body(fetch_url(format!("{}{target}", target_url.wait())).body),
+        _ if target.starts_with(PROGRESS_PATH) => {
+            MockResponse::from_body(fetch_url(format!("{}{target}", target_url.wait())).body)
+        }
         _ if target.contains("stream") => MockResponse::from_events([]),
         _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
     });
@@ -85,23 +66,26 @@ fn relay_in_a_cycle_does_not_keep_itself_ready() {
 }
 
 #[test]
-fn status_polls_do_not_stay_in_phase_with_a_balancer() {
+fn polls_do_not_stay_in_phase_with_a_balancer() {
     let (last_poll_time, directory) = (Mutex::new(None), TempDir::new().unwrap());
     // Only a poll that overtakes another relay's, at 500 ms, reaches the server that is not cut off.
     let balancer = MockServer::start(move |target| match target {
-        "/v1/status" => {
-            let last_time = last_poll_time.lock().unwrap().replace(std::time::Instant::now());
+        PROGRESS_PATH => {
+            let last_time = last_poll_time.lock().unwrap().replace(Instant::now());
             let is_early = last_time.is_some_and(|time| time.elapsed() < Duration::from_millis(500));
-            let age_ms = if is_early { 0 } else { 3_600_000 };
+            let live_age_ms = Some(if is_early { 0 } else { 3_600_000 });
             MockResponse::from_body(
-                json!({"role": "relay", "final_height": 3, "upstream_age_ms": age_ms}).to_string(),
+                json!(Progress { final_height: Some(3), live_age_ms, ..Progress::default() }).to_string(),
             )
         }
-        _ if target.contains("stream") => MockResponse::from_events([]),
+        _ if target.contains("stream") => build_idle_stream(),
         _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
     });
-    let relay = RunningRelay::start_ready(&directory, &[&balancer.url]);
-    assert_eq!(relay.fetch_path("/v1/certificates/latest").status, 200);
+    // The polls with a nonce come faster, and only end the start.
+    let (origin, validator) = start_validator(3);
+    set_progress(&validator, |progress| progress.live_age_ms = None);
+    let relay = RunningRelay::start_ready(&directory, &[&balancer.url, &origin.url]);
+    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_live_upstreams") == 1);
 }
 
 /// Starts a proxy of the server at `get_url()`, which answers `/v1/status` itself, with `status_code` and `body`.
@@ -120,44 +104,6 @@ fn start_status_hiding_proxy(
     })
 }
 
-fn assert_latest_is_withheld(relays: &[RunningRelay], duration: Duration) {
-    let start = std::time::Instant::now();
-    while start.elapsed() < duration {
-        for relay in relays {
-            relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-#[test]
-fn stale_relays_behind_a_replaced_status_release_no_latest() {
-    let stale_status = json!({"role": "relay", "upstream_age_ms": 60_000, "confirmation_age_ms": 60_000});
-    let [stale, higher] = [(); 2].map(|()| start_validator(stale_status.clone()).0);
-    higher.publish_certificates(&CHAIN.sign_range(4..=6));
-    let (current, directory) = (start_origin(9), TempDir::new().unwrap());
-    let target_url = Arc::new(Mutex::new(stale.url.clone()));
-    let answers = [
-        (404, ""),
-        (200, "maintenance"),
-        (200, r#"{"message": "maintenance"}"#),
-        (200, r#"{"state": "active"}"#),
-    ];
-    let proxies = answers.map(|(status_code, body)| {
-        let target_url = Arc::clone(&target_url);
-        start_status_hiding_proxy(status_code, body, move || target_url.lock().unwrap().clone())
-    });
-    let relays: [_; 4] = std::array::from_fn(|index| {
-        RunningRelay::start(directory.path().join(index.to_string()), &[&proxies[index].url])
-    });
-    assert_latest_is_withheld(&relays, Duration::from_secs(11));
-    *target_url.lock().unwrap() = higher.url.clone();
-    wait_until(|| relays.iter().all(|relay| relay.fetch_path("/v1/certificates/6").status == 200));
-    assert_latest_is_withheld(&relays, Duration::from_secs(2));
-    *target_url.lock().unwrap() = current.url.clone();
-    wait_until(|| relays.iter().all(|relay| relay.fetch_latest_height() == 9));
-}
-
 #[test]
 fn every_tier_becomes_ready_in_a_stall_although_proxies_hide_the_status() {
     let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
@@ -173,8 +119,9 @@ fn every_tier_becomes_ready_in_a_stall_although_proxies_hide_the_status() {
 
 #[test]
 fn upstream_with_a_hidden_status_does_not_displace_the_status_of_another() {
-    let (origin, _) =
-        start_validator(json!({"state": "active", "committee_size": 4, "round_interval_ms": 500}));
+    let (origin, _) = start_validator_with_status(
+        json!({"state": "active", "committee_size": 4, "round_interval_ms": 500}),
+    );
     let (url, directory) = (origin.url.clone(), TempDir::new().unwrap());
     let proxy = start_status_hiding_proxy(404, "", move || url.clone());
     let relay = RunningRelay::start(&directory, &[&proxy.url, &origin.url]);
@@ -184,137 +131,30 @@ fn upstream_with_a_hidden_status_does_not_displace_the_status_of_another() {
     }
 }
 
-/// Its validator may have been paused with it.
 #[test]
-fn relay_is_not_confirmed_right_after_its_own_pause() {
-    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
-    let relay = RunningRelay::start(&directory, &[&origin.url]);
-    let fetch_age_ms = || relay.fetch_path("/v1/status").parse_json()["confirmation_age_ms"].as_u64();
-    wait_until(|| fetch_age_ms().is_some());
-    relay._runtime.spawn(async { std::thread::sleep(Duration::from_secs(5)) });
-    wait_until(|| fetch_age_ms() >= Some(9000));
-}
-
-#[test]
-fn relay_on_a_volume_snapshot_withholds_the_latest_height_of_its_stale_upstreams() {
-    let (stale, validator) = start_validator(json!({"state": "active"}));
-    // A snapshot restores exactly this directory, whatever the relay has served since.
-    let directory = TempDir::new().unwrap();
-    drop(RunningRelay::start_ready(&directory, &[&stale.url]));
-    *validator.0.lock().unwrap() = json!({"role": "relay", "confirmation_age_ms": 60_000});
-    let relays = [RunningRelay::start(&directory, &[&stale.url])];
-    wait_until(|| fetch_metric(&relays[0].url, "pelagic_relay_connected_upstreams") == 1);
-    assert_latest_is_withheld(&relays, Duration::from_secs(2));
-    *validator.0.lock().unwrap() = json!({"state": "active", "final_height": 6});
-    assert_latest_is_withheld(&relays, Duration::from_secs(2));
-    stale.publish_certificates(&CHAIN.sign_range(4..=6));
-    wait_until(|| relays[0].fetch_latest_height() == 6);
-}
-
-/// Starts a current validator at height 3. It refuses each status request for whose index `is_refused` holds.
-fn start_rate_limiting_upstream(is_refused: impl Fn(usize) -> bool + Send + Sync + 'static) -> MockServer {
-    let request_count = AtomicUsize::new(0);
-    MockServer::start(move |target| match target {
-        "/v1/status" if is_refused(request_count.fetch_add(1, Ordering::Relaxed)) => {
-            MockResponse::from_error(429, json!({"code": "rate_limited"}))
-        }
-        "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#),
-        _ if target.contains("stream") => build_idle_stream(),
-        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
-    })
-}
-
-#[test]
-fn upstream_that_rate_limits_some_status_requests_confirms_a_new_relay() {
-    let (upstream, directory) =
-        (start_rate_limiting_upstream(|index| index % 3 == 1), TempDir::new().unwrap());
-    let relay = RunningRelay::start(&directory, &[&upstream.url]);
-    wait_until(|| relay.fetch_latest_height() == 3);
-}
-
-#[test]
-fn balancer_with_some_hung_servers_confirms_a_new_relay() {
+fn new_relay_stays_ready_in_a_stall_although_some_polls_hang_or_are_refused() {
     let (request_count, directory) = (AtomicUsize::new(0), TempDir::new().unwrap());
     let balancer = MockServer::start(move |target| match target {
-        "/v1/status" if request_count.fetch_add(1, Ordering::Relaxed) % 10 == 5 => {
-            MockResponse::from_silence()
-        }
-        "/v1/status" | "/v1/certificates/progress" => {
-            MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#)
-        }
-        _ if target.contains("stream") => build_idle_stream(),
-        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
-    });
-    let relay = RunningRelay::start(&directory, &[&balancer.url]);
-    wait_until(|| relay.fetch_latest_height() == 3);
-}
-
-#[test]
-fn upstream_stays_live_in_a_stall_although_every_status_request_hangs() {
-    let proxy = MockServer::start(|target| match target {
         "/v1/status" => MockResponse::from_silence(),
-        "/v1/certificates/progress" => MockResponse::from_body(r#"{"state": "active", "final_height": 3}"#),
+        _ if target.starts_with(PROGRESS_PATH) => match request_count.fetch_add(1, Ordering::Relaxed) % 3 {
+            0 => MockResponse::from_silence(),
+            1 => MockResponse::from_error(429, json!({"code": "rate_limited"})),
+            _ => build_progress_response(target, 3),
+        },
         _ if target.contains("stream") => build_idle_stream(),
         _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
     });
-    let directory = TempDir::new().unwrap();
-    let relay = RunningRelay::start(&directory, &[&proxy.url]);
-    let mut loss_time = std::time::Instant::now();
+    let relay = RunningRelay::start_ready(&directory, &[&balancer.url]);
+    let start = Instant::now();
     wait_until(|| {
-        if fetch_metric(&relay.url, "pelagic_relay_live_upstreams") == 0 {
-            loss_time = std::time::Instant::now();
-        }
-        loss_time.elapsed() > Duration::from_secs(8)
+        assert_eq!(relay.fetch_path("/readyz").status, 200);
+        start.elapsed() > Duration::from_secs(8)
     });
 }
 
 #[test]
-fn validator_confirms_although_another_upstream_delivers_the_heights_first() {
-    let (faster, _) = start_validator(json!({"role": "relay"}));
-    faster.publish_certificates(&CHAIN.sign_range(4..=9));
-    // Its certificates are still on their way.
-    let validator = MockServer::start(|target| match target {
-        "/v1/status" => MockResponse::from_body(r#"{"state": "active", "final_height": 9}"#),
-        _ if target.contains("stream") => build_idle_stream(),
-        _ => MockResponse::from_body(CHAIN.sign_height(3).encode()),
-    });
-    let (stale, _) = start_validator(json!({"state": "active", "final_height": 3}));
-    let directory = TempDir::new().unwrap();
-    let unconfirmed = RunningRelay::start(directory.path().join("a"), &[&faster.url, &stale.url]);
-    let confirmed = RunningRelay::start(directory.path().join("b"), &[&faster.url, &validator.url]);
-    wait_until(|| confirmed.fetch_latest_height() == 9);
-    assert_latest_is_withheld(&[unconfirmed], Duration::from_secs(2));
-}
-
-/// A proxy refuses requests also while its validator is paused.
-#[test]
-fn upstream_confirms_nothing_right_after_a_long_series_of_refusals() {
-    let is_refusing = Arc::new(AtomicBool::new(false));
-    let flag = Arc::clone(&is_refusing);
-    let upstream = start_rate_limiting_upstream(move |_| flag.load(Ordering::Relaxed));
-    let directory = TempDir::new().unwrap();
-    let relay = RunningRelay::start(&directory, &[&upstream.url]);
-    let fetch_age_ms = || relay.fetch_path("/v1/status").parse_json()["confirmation_age_ms"].as_u64();
-    wait_until(|| fetch_age_ms().is_some());
-    is_refusing.store(true, Ordering::Relaxed);
-    wait_until(|| fetch_age_ms() >= Some(5000));
-    is_refusing.store(false, Ordering::Relaxed);
-    wait_until(|| fetch_age_ms() >= Some(10_000));
-}
-
-/// The validator needs up to 10 s to notice that it trails, and a balancer may have used another one before.
-#[test]
-fn empty_relay_waits_although_its_only_upstream_claims_to_be_current() {
-    let (trailing, directory) = (start_origin(3), TempDir::new().unwrap());
-    let (start, relay) = (std::time::Instant::now(), RunningRelay::start(&directory, &[&trailing.url]));
-    wait_until(|| relay.fetch_latest_height() == 3);
-    assert!(start.elapsed().as_secs() >= 10, "{:?}", start.elapsed());
-}
-
-#[test]
-fn fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server() {
-    let ((origin, validator), directory) =
-        (start_validator(json!({"state": "active"})), TempDir::new().unwrap());
+fn fetches_a_claimed_height_while_the_stream_stays_on_a_stale_server() {
+    let (origin, directory) = (start_origin(3), TempDir::new().unwrap());
     let (url, stream_count) = (origin.url.clone(), Arc::new(AtomicUsize::new(0)));
     let counter = Arc::clone(&stream_count);
     let balancer = MockServer::start(move |target| {
@@ -327,7 +167,6 @@ fn fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server() {
     let relay = RunningRelay::start(&directory, &[&balancer.url]);
     wait_until(|| stream_count.load(Ordering::Relaxed) > 0);
     origin.publish_certificates(&CHAIN.sign_range(4..=6));
-    *validator.0.lock().unwrap() = json!({"state": "active", "final_height": 6});
     wait_until(|| relay.fetch_path("/v1/certificates/6").status == 200);
     wait_until(|| fetch_metric(&relay.url, "pelagic_http_missing_heights") == 0);
 }
@@ -336,12 +175,14 @@ fn fetches_the_height_of_a_status_while_the_stream_stays_on_a_stale_server() {
 fn stays_ready_through_a_stall_and_forwards_its_cause() {
     let problem = json!({"code": "no_quorum", "message": "2 of 4 members are reachable"});
     let ceremonies = json!([{"epoch": 0, "duration_ms": 900}]);
-    let (stalled, _) = start_validator(json!({
+    let (stalled, _) = start_validator_with_status(json!({
         "state": "active",
         "problems": [{"code": "no_share", "message": "this member has no share"}, problem],
         "recent_ceremonies": ceremonies,
     }));
-    let ((retired, _), directory) = (start_validator(json!({"state": "retired"})), TempDir::new().unwrap());
+    let ((retired, validator), directory) =
+        (start_validator_with_status(json!({"state": "retired"})), TempDir::new().unwrap());
+    retire_validator(&validator);
     let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&retired.url, &stalled.url]);
     let lower = RunningRelay::start_ready(directory.path().join("lower"), &[&upper.url]);
     wait_until(|| {
@@ -357,7 +198,7 @@ fn stays_ready_through_a_stall_and_forwards_its_cause() {
 #[test]
 fn forwards_the_problem_of_one_upstream_only_in_a_stall() {
     let problems = json!([{"code": "no_blocks", "message": "its own chain node is down"}]);
-    let (unfed, _) = start_validator(json!({"state": "active", "problems": problems}));
+    let (unfed, _) = start_validator_with_status(json!({"state": "active", "problems": problems}));
     let (healthy, directory) = (start_origin(3), TempDir::new().unwrap());
     let relay = RunningRelay::start_ready(&directory, &[&unfed.url, &healthy.url]);
     let (fetch_problems, mut height) =
@@ -397,16 +238,14 @@ fn assert_no_wait_for_silent_upstreams(is_empty: bool) {
             _ => MockResponse::from_body(CHAIN.sign_height(9000).encode()),
         })
     });
-    let (origin, directory) = (Origin::start(&CHAIN.anchor), TempDir::new().unwrap());
+    let (origin, directory) = (Origin::start_validator(&CHAIN).0, TempDir::new().unwrap());
     origin.publish_certificates(&[CHAIN.sign_height(9000)]);
     let old_certificates = CHAIN.sign_range(1..=30);
     if !is_empty {
         drop(RunningRelay::start_ready(&directory, &[&origin.url]));
     }
     let relay = RunningRelay::start(&directory, &[&silent.url, &withholding.url, &origin.url]);
-    // U2 withholds only `latest` of an empty relay for longer than the timeouts.
-    let path = if is_empty { "/v1/certificates/9000" } else { "/readyz" };
-    wait_until(|| relay.fetch_path(path).status == 200);
+    wait_until(|| relay.fetch_path("/readyz").status == 200);
     wait_until(|| unanswered_counts.iter().all(|count| count.load(Ordering::Relaxed) > 0));
     origin.publish_certificates(&old_certificates);
     wait_until(|| relay.fetch_path("/v1/certificates/30").status == 200);
@@ -432,7 +271,7 @@ fn metrics_pass_promtool() {
 /// Starts an empty relay with three upstreams behind one link of 1 Mbit/s. They store 2,000 heights.
 fn assert_about_one_copy(first_height: u64) {
     let (origin, link, directory) =
-        (Origin::start(&CHAIN.anchor), SlowLink::new(1_000_000), TempDir::new().unwrap());
+        (Origin::start_validator(&CHAIN).0, SlowLink::new(1_000_000), TempDir::new().unwrap());
     let certificates = CHAIN.sign_range(first_height..=first_height + 1999);
     origin.publish_certificates(&certificates);
     let urls = [(); 3].map(|()| link.start_proxy(&origin.url));
@@ -455,55 +294,16 @@ fn backfill_on_a_slow_link_downloads_about_one_copy() {
 }
 
 #[test]
-fn empty_relay_withholds_the_latest_height_of_a_stale_upstream_while_another_is_down() {
-    let (stale, validator) = start_validator(json!({"role": "relay", "upstream_age_ms": 60_000}));
-    let (stopped, directory) =
-        (MockServer::start(|_| MockResponse::from_status(502, b"")), TempDir::new().unwrap());
-    let relay = RunningRelay::start(&directory, &[&stopped.url, &stale.url]);
-    wait_until(|| relay.fetch_path("/v1/certificates/3").status == 200);
-    wait_until(|| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 5);
-    relay.fetch_path("/v1/certificates/latest").assert_error(503, "catching_up");
-    relay.fetch_path("/v1/certificates/4").assert_error(503, "catching_up");
-    *validator.0.lock().unwrap() = json!({"role": "relay", "upstream_age_ms": 100});
-    wait_until(|| relay.fetch_latest_height() == 3);
-}
-
-#[test]
-fn deliveries_of_a_trailing_validator_release_latest_in_no_tier() {
-    let (origin, validator) = start_validator(json!({"state": "active"}));
-    let (stopped, directory) =
-        (MockServer::start(|_| MockResponse::from_status(502, b"")), TempDir::new().unwrap());
-    // These are what snapshots of the volumes restore.
-    let paths = ["direct", "lower"].map(|name| directory.path().join(name));
-    paths.iter().for_each(|path| drop(RunningRelay::start_ready(path, &[&origin.url])));
-    let upper = RunningRelay::start_ready(directory.path().join("upper"), &[&origin.url]);
-    *validator.0.lock().unwrap() =
-        json!({"state": "active", "problems": [{"code": "behind", "message": ""}]});
-    let relays = [(&paths[0], &origin.url), (&paths[1], &upper.url)]
-        .map(|(path, url)| RunningRelay::start(path, &[&stopped.url, url]));
-    let mut height = 3;
-    wait_until(|| {
-        height += 1;
-        origin.publish_certificates(&[CHAIN.sign_height(height)]);
-        relays.iter().all(|relay| fetch_metric(&relay.url, "pelagic_relay_upstream_errors_total") >= 6)
-    });
-    for relay in &relays {
-        wait_until(|| relay.fetch_path(&format!("/v1/certificates/{height}")).status == 200);
-    }
-    assert_eq!(relays.each_ref().map(|relay| relay.fetch_path("/v1/certificates/latest").status), [503; 2]);
-    *validator.0.lock().unwrap() = json!({"state": "active", "final_height": height});
-    wait_until(|| relays.iter().all(|relay| relay.fetch_latest_height() == height));
-}
-
-#[test]
 fn forwards_a_large_status_and_no_oversized_one() {
     let disqualification = json!({"dealer": 399, "complainer": 398, "reason": "invalid_sub_share"});
     let ceremony =
         json!({"dealers": Vec::from_iter(0..400), "disqualifications": vec![disqualification; 133]});
     let expected = json!(vec![ceremony; 17]);
     let nested = (0..100).fold(json!(0), |value, _| json!({"": value}));
-    let upstreams = [json!(vec![&nested; 200]), json!(vec![&nested; 100]), expected.clone()]
-        .map(|ceremonies| start_validator(json!({"state": "active", "recent_ceremonies": ceremonies})).0);
+    let upstreams =
+        [json!(vec![&nested; 200]), json!(vec![&nested; 100]), expected.clone()].map(|ceremonies| {
+            start_validator_with_status(json!({"state": "active", "recent_ceremonies": ceremonies})).0
+        });
     let directory = TempDir::new().unwrap();
     let relay = RunningRelay::start_ready(&directory, &upstreams.each_ref().map(|origin| &*origin.url));
     wait_until(|| relay.fetch_path("/v1/status").parse_json()["final_age_ms"].as_u64() > Some(1500));
@@ -512,7 +312,8 @@ fn forwards_a_large_status_and_no_oversized_one() {
 
 #[test]
 fn lagging_upstream_becomes_live_when_it_catches_up_in_a_stall() {
-    let (current, lagging, directory) = (start_origin(20), start_origin(10), TempDir::new().unwrap());
+    let (current, lagging, directory) =
+        (start_origin(20), start_trailing_validator(10).0, TempDir::new().unwrap());
     drop(RunningRelay::start_ready(&directory, &[&current.url]));
     let relay = RunningRelay::start_ready(&directory, &[&current.url, &lagging.url]);
     wait_until(|| fetch_metric(&lagging.url, "pelagic_http_subscribers") == 1);
@@ -522,12 +323,12 @@ fn lagging_upstream_becomes_live_when_it_catches_up_in_a_stall() {
 
 #[test]
 fn relay_behind_a_partitioned_validator_is_unready_and_forwards_no_blame() {
-    let (origin, validator) = start_validator(json!({"state": "active"}));
+    let (origin, validator) = start_validator(3);
     let directory = TempDir::new().unwrap();
     let relay = RunningRelay::start_ready(&directory, &[&origin.url]);
     let problem = json!({"code": "no_quorum", "message": "1 of 10 members are reachable"});
-    *validator.0.lock().unwrap() =
-        json!({"state": "active", "committee_size": 10, "reachable_members": 1, "problems": [problem]});
+    *validator.status.lock().unwrap() = json!({"state": "active", "problems": [problem]});
+    set_progress(&validator, |progress| *progress = Progress { is_partitioned: true, ..Progress::default() });
     wait_for_lost_upstreams(&relay);
     assert_eq!(relay.fetch_path("/v1/status").parse_json()["problems"].as_array().unwrap().len(), 1);
     relay.fetch_path("/v1/members").assert_error(503, "upstream_unavailable");
@@ -549,9 +350,7 @@ fn start_document_proxy(
 #[test]
 fn denial_of_a_lagging_upstream_does_not_hide_a_slow_epoch_document() {
     let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
-    let lagging = start_document_proxy(&upstream, |target| {
-        target.contains("epochs").then(|| MockResponse::from_error(404, json!({"code": "unknown_epoch"})))
-    });
+    let lagging = start_denying_proxy(&upstream);
     let slow = start_document_proxy(&upstream, |target| {
         if target.contains("epochs") {
             std::thread::sleep(Duration::from_millis(850));
@@ -573,19 +372,16 @@ fn start_trickling_proxy(upstream: &MockServer, padding_count: usize) -> MockSer
     })
 }
 
-fn start_live_denying_proxy(upstream: &MockServer) -> MockServer {
-    start_document_proxy(upstream, |target| match target {
-        "/v1/status" => Some(MockResponse::from_body(r#"{"state": "active", "final_height": 1}"#)),
-        _ => {
-            target.contains("epochs").then(|| MockResponse::from_error(404, json!({"code": "unknown_epoch"})))
-        }
+fn start_denying_proxy(upstream: &MockServer) -> MockServer {
+    start_document_proxy(upstream, |target| {
+        target.contains("epochs").then(|| MockResponse::from_error(404, json!({"code": "unknown_epoch"})))
     })
 }
 
 #[test]
 fn denial_of_a_live_upstream_ends_a_slow_download_only_for_a_future_epoch() {
     let (upstream, directory) = (start_epoch_upstream(1, 1), TempDir::new().unwrap());
-    let live = start_live_denying_proxy(&upstream);
+    let live = start_denying_proxy(&upstream);
     // The second case would end after 20 s, with a document.
     for (epoch, padding_count, expected_status) in [(0, 25, 200), (1, 200, 404)] {
         let slow = start_trickling_proxy(&upstream, padding_count);

@@ -19,7 +19,7 @@ use crate::support::process::{Process, Workspace, send_signal};
 fn start_origin(workspace: &Workspace, last_height: u64) -> (TestChain, Origin) {
     let chain = TestChain::new(1, 4);
     workspace.write_file("anchor.json", chain.anchor.to_json());
-    let origin = Origin::start(&chain.anchor);
+    let (origin, _) = Origin::start_validator(&chain);
     origin.publish_certificates(&chain.sign_range(1..=last_height));
     (chain, origin)
 }

@@ -196,7 +196,7 @@ fn relay_is_unready_and_can_stop_while_a_file_access_hangs() {
     };
     let stall_ready_relay = || {
         wait_for_readiness(200, "");
-        symlink("origin-v1.json.tmp", &trigger_path).unwrap();
+        symlink("hang-reads", &trigger_path).unwrap();
         wait_for_readiness(503, "disk_stalled");
     };
     stall_ready_relay();

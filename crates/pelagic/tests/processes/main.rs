@@ -23,6 +23,7 @@ mod operation;
 mod paths;
 mod protection;
 mod readiness;
+mod relays;
 mod revived_shares;
 mod shares;
 mod shutdown;

@@ -16,7 +16,7 @@ use crate::support::{
 };
 
 /// Returns a chain stopped at `final_height`, and the members of epochs 0 and 1, which differ.
-fn create_chain_with_churn(final_height: u64) -> (Simulation, [Vec<usize>; 2]) {
+pub fn create_chain_with_churn(final_height: u64) -> (Simulation, [Vec<usize>; 2]) {
     let mut simulation = Simulation::new(Parameters {
         churn_probability: 1.0,
         round_interval_ms: 2000,

@@ -6,6 +6,7 @@ mod ceremonies;
 mod deadlocks;
 mod epochs;
 mod forks;
+mod freshness;
 mod fuzz;
 mod group_key;
 mod hints;

@@ -20,9 +20,9 @@ use crate::telemetry::warnings::Problem;
 /// By how many heights this node, or its chain node, may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
 const BACKFILLING: &str = "backfilling";
-const BEHIND: &str = "behind";
+pub(super) const BEHIND: &str = "behind";
 const CATCHING_UP: &str = "catching_up";
-const DISK_STALLED: &str = "disk_stalled";
+pub(super) const DISK_STALLED: &str = "disk_stalled";
 const JOINING: &str = "joining";
 const NO_KEY: &str = "no_key";
 const NO_SHARE: &str = "no_share";

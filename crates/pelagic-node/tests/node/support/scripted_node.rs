@@ -105,7 +105,7 @@ impl StateMachine for ScriptedMachine {
             dealing: None,
             participation: None,
         });
-        MemberList { epoch: 0, members: members.collect(), next_committees: Vec::new() }
+        MemberList { epoch: 0, members: members.collect(), ..MemberList::default() }
     }
 
     fn get_status(&self) -> StatusReport {

@@ -22,7 +22,7 @@ pub struct BackfillOptions {
 
 pub fn run_benchmark(options: &BackfillOptions) -> Result<()> {
     let chain = TestChain::new(1, 400);
-    let origin = Origin::start(&chain.anchor);
+    let (origin, _) = Origin::start_validator(&chain);
     let chunk_size = options.heights.div_ceil(std::thread::available_parallelism()?.get() as u64);
     std::thread::scope(|scope| {
         for first in (1..=options.heights).step_by(chunk_size as usize) {
@@ -53,7 +53,6 @@ pub fn run_benchmark(options: &BackfillOptions) -> Result<()> {
     }
     let (seconds, cpu_seconds) =
         (start.elapsed().as_secs_f64(), measure_usage([relay.process.get_pid()])?.cpu_seconds);
-    // A new relay withholds `latest` for 10 s, which is no part of the backfill's duration.
     relay.wait_until_ready()?;
     let latest_height = fetch_json(&relay.url, "/v1/certificates/latest")?["height"].take();
     ensure!(

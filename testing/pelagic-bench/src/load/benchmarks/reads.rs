@@ -56,7 +56,7 @@ pub fn run_benchmark(options: &ReadsOptions) -> Result<()> {
     let chain = TestChain::new(1, 400);
     History::open(root.join("relay/history"), &chain.anchor)?
         .insert(&chain.build_unsigned_range(1..=HEIGHT_COUNT - 1))?;
-    let origin = Origin::start(&chain.anchor);
+    let (origin, _) = Origin::start_validator(&chain);
     origin.publish_certificates(&[chain.sign_height(HEIGHT_COUNT)]);
     fs::write(root.join("anchor.json"), chain.anchor.to_json())?;
     let mut command = pin_command();

@@ -53,7 +53,7 @@ impl Source {
     pub fn start_synthetic() -> Self {
         let (initial_height, round_interval_ms) = (2000, 500);
         let chain = TestChain::new(1, 400);
-        let origin = Origin::start(&chain.anchor);
+        let (origin, _) = Origin::start_validator(&chain);
         origin.publish_certificates(&chain.sign_range(1..=initial_height));
         let compute_offset_ms = move |height| TestChain::compute_round(height) as i64 * round_interval_ms;
         let genesis_time_ms = get_unix_microseconds() / 1000 - compute_offset_ms(initial_height);

@@ -1,0 +1,60 @@
+//! Relays below real validators.
+
+use std::fs;
+use std::time::Duration;
+
+use pelagic_test_support::fetch_url;
+
+use crate::support::network::Network;
+use crate::support::node::fetch_json;
+use crate::support::process::Process;
+use crate::support::{PortBlock, TIMEOUT, wait_until};
+
+struct Relay {
+    url: String,
+    _process: Process,
+}
+
+impl Relay {
+    fn start(network: &Network, port: u16, upstream_url: &str) -> Self {
+        let arguments = format!(
+            "relay --anchor validator-0/anchor.json --data-directory relay-{port} --listen 127.0.0.1:{port} \
+             --upstream {upstream_url}"
+        );
+        let mut process = network.workspace.spawn_command(&arguments, &format!("relay-{port}.log"));
+        process.wait_for_output("relay is listening");
+        Self { url: format!("http://127.0.0.1:{port}"), _process: process }
+    }
+
+    fn wait_for_height(&self, path: &str) -> u64 {
+        let url = format!("{}/v1/certificates/{path}", self.url);
+        wait_until(&format!("{url} has a certificate"), TIMEOUT, || fetch_json(&url)?["height"].as_u64())
+    }
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn wiped_tree_of_relays_serves_latest_in_a_stall_but_only_with_a_quorum() {
+    let (mut network, ports) = (Network::start(4), PortBlock::reserve());
+    (1..=2).for_each(|height| network.finalize_height(height));
+    let start_tree = |network: &Network| {
+        let upper = Relay::start(network, ports.base_port, &network.nodes[0].client_url);
+        (Relay::start(network, ports.base_port + 1, &upper.url), upper)
+    };
+    network.kill_nodes([3]);
+    assert_eq!(start_tree(&network).0.wait_for_height("latest"), 2);
+
+    network.kill_nodes([2]);
+    for port in [ports.base_port, ports.base_port + 1] {
+        fs::remove_dir_all(network.workspace.join(format!("relay-{port}"))).unwrap();
+        fs::remove_file(network.workspace.join(format!("relay-{port}.log"))).unwrap();
+    }
+    let (lower, upper) = start_tree(&network);
+    upper.wait_for_height("2");
+    std::thread::sleep(Duration::from_secs(2));
+    for relay in [&upper, &lower] {
+        fetch_url(format!("{}/v1/certificates/latest", relay.url)).assert_error(503, "catching_up");
+    }
+    network.start_nodes([2]);
+    assert_eq!(lower.wait_for_height("latest"), 2);
+}
