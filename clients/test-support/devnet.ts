@@ -1,15 +1,11 @@
 /** Runs the `pelagic` binary that `PELAGIC_BINARY` names. */
 import { type ChildProcess, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { waitUntil } from "./helpers.ts";
-import { listIntegers } from "./test-chain.ts";
-
-const PORT_COUNT = 99;
+import { findFreePorts, PORT_COUNT } from "./ports.ts";
 
 if (!process.env.PELAGIC_BINARY) throw new Error("set PELAGIC_BINARY to the path of `pelagic`");
 export const PELAGIC_BINARY = resolve(process.env.PELAGIC_BINARY);
@@ -86,28 +82,4 @@ export class Devnet {
     this.#processes.push(child);
     return child;
   }
-}
-
-function listenOnPort(port: number): Promise<Server | undefined> {
-  return new Promise((resolve) => {
-    const server = createServer().once("error", () => resolve(undefined));
-    server.listen(port, "127.0.0.1", () => resolve(server.unref()));
-  });
-}
-
-/**
- * Returns the first of `PORT_COUNT` free ports. Until this process exits, a listener on the port
- * before them keeps other tests out, as `PortBlock` does in the Rust tests.
- */
-export function findFreePorts(): Promise<number> {
-  return waitUntil("free ports", async () => {
-    const guardPort = randomInt(40, 120) * (PORT_COUNT + 1);
-    const guard = await listenOnPort(guardPort);
-    if (!guard) return undefined;
-    const servers = await Promise.all(listIntegers(guardPort + 1, PORT_COUNT).map(listenOnPort));
-    await Promise.all(servers.map((server) => server && once(server.close(), "close")));
-    if (servers.every(Boolean)) return guardPort + 1;
-    guard.close();
-    return undefined;
-  });
 }

@@ -11,8 +11,13 @@ export interface Scope {
 
 /** Returns a scope that ends with the test file, and cleans up in reverse order. */
 export function createFileScope(): Scope {
+  return createScope({ after });
+}
+
+/** Returns a scope that ends with `parent`, and cleans up in reverse order. */
+export function createScope(parent: Scope): Scope {
   const cleanups: (() => unknown)[] = [];
-  after(async () => {
+  parent.after(async () => {
     for (const cleanUp of cleanups) await cleanUp();
   });
   return { after: (cleanUp) => cleanups.unshift(cleanUp) };

@@ -3,12 +3,13 @@ import assert from "node:assert/strict";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { findFreePorts, PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
+import { PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import {
   createFileScope,
   createTemporaryDirectory,
   waitUntil,
 } from "../../clients/test-support/helpers.ts";
+import { findFreePorts } from "../../clients/test-support/ports.ts";
 import { FUNDED_KEY, startAnvil } from "../test-support/anvil.ts";
 import { Operator, runPelagic } from "../test-support/operator.ts";
 import { TestProcess } from "../test-support/process.ts";

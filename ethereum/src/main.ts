@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 import { Command } from "commander";
 import { addAdapterCommand } from "./adapter/command.ts";
+import { addFollowCommand } from "./engine/command.ts";
 import { describeError } from "./problem.ts";
 import { redactUsageError } from "./redaction.ts";
 import { addDeployCommand, addRelayerCommand } from "./relayer/commands.ts";
@@ -11,6 +12,7 @@ const program = new Command("pelagic-ethereum")
   .configureOutput({ outputError: (message, write) => write(redactUsageError(message)) })
   .exitOverride(({ exitCode }) => process.exit(exitCode === 0 ? 0 : 2));
 addAdapterCommand(program);
+addFollowCommand(program);
 addDeployCommand(program);
 addRelayerCommand(program);
 

@@ -20,6 +20,8 @@ export type ProblemCode =
   | "roster_mismatch"
   | "invalid_roster_file"
   | "unsupported_chain"
+  | "engine_failed"
+  | "engine_bypassed"
   | "no_certificates"
   | "anchor_mismatch"
   | "transaction_failed";

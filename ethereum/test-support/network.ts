@@ -1,14 +1,13 @@
 /** Operators on one anvil chain with a staking contract. The test mines every block itself. */
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { ExampleStaking } from "pelagic-contracts";
 import type { Address } from "viem";
-import { findFreePorts } from "../../clients/test-support/devnet.ts";
 import { createFileScope, createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
+import { findFreePorts } from "../../clients/test-support/ports.ts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { startAnvil } from "./anvil.ts";
-import { Operator, runPelagic } from "./operator.ts";
+import { Operator, startGenesis } from "./operator.ts";
 import type { Options } from "./service.ts";
 
 export const FIRST_HEIGHT = 20_000_000;
@@ -107,22 +106,8 @@ export async function createNetwork(operatorCount: number) {
     genesisOptions: Options = { "first-height": FIRST_HEIGHT },
   ): Promise<void> {
     const members = operators.slice(0, count);
-    const genesis = runPelagic(
-      "genesis",
-      {
-        "chain-id": "anvil",
-        ...genesisOptions,
-        "epoch-length": EPOCH_LENGTH,
-        "round-interval-ms": 1000,
-        "phase-window-ms": 3000,
-      },
-      members.map((member) => member.getPath("public-identity.json")),
-    );
-    for (const member of members) {
-      writeFileSync(member.getPath("genesis.json"), genesis);
-      member.startValidator();
-      await registerIdentity(member.identity, 10n);
-    }
+    startGenesis(members, { "epoch-length": EPOCH_LENGTH, ...genesisOptions });
+    for (const member of members) await registerIdentity(member.identity, 10n);
   }
 
   return {

@@ -23,6 +23,19 @@ export function runPelagic(
   return execFileSync(PELAGIC_BINARY, commandArguments, { encoding: "utf8", stdio: "pipe" });
 }
 
+/** Assembles a genesis file, and starts the validators of its `members`. */
+export function startGenesis(members: readonly Operator[], options: Options): void {
+  const genesis = runPelagic(
+    "genesis",
+    { "chain-id": "anvil", "round-interval-ms": 1000, "phase-window-ms": 3000, ...options },
+    members.map((member) => member.getPath("public-identity.json")),
+  );
+  for (const member of members) {
+    writeFileSync(member.getPath("genesis.json"), genesis);
+    member.startValidator();
+  }
+}
+
 export class Operator {
   identity: PublicIdentity;
   readonly client: ValidatorClient;

@@ -25,6 +25,10 @@ export class TestProcess {
     scope.after(() => this.stopProcess());
   }
 
+  get pid(): number | undefined {
+    return this.#child.pid;
+  }
+
   /** Returns the first capture group of `pattern`, once the output matches it. */
   waitForOutput(pattern: RegExp): Promise<string> {
     return waitUntil(`output ${pattern}`, () => {

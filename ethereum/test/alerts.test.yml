@@ -10,6 +10,8 @@ tests:
       - { series: 'up{instance="a", job="pelagic-adapter"}', values: 1 1 }
       - { series: 'up{instance="d", job="pelagic-adapter"}', values: 0 0 }
       - { series: 'up{instance="e", job="pelagic-relayer"}', values: 0 0 }
+      - { series: 'up{instance="f", job="pelagic-follower"}', values: 0 0 }
+      - { series: 'pelagic_follower_problem{instance="g", code="engine_failed"}', values: 1 1 }
       - { series: 'pelagic_adapter_deferred_joiners{instance="a"}', values: 2 2 }
       - { series: 'pelagic_adapter_deferred_joiners{instance="b"}', values: 0 0 }
     alert_rule_test:
@@ -39,3 +41,14 @@ tests:
         exp_alerts:
           - exp_labels: { instance: e, job: pelagic-relayer, severity: critical }
             exp_annotations: { summary: Relayer e does not answer scrapes. }
+      - alertname: PelagicFollowerDown
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: f, job: pelagic-follower, severity: critical }
+            exp_annotations:
+              { summary: "Follower f does not answer scrapes, so its chain node may not advance." }
+      - alertname: PelagicFollowerProblem
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: g, severity: critical }
+            exp_annotations: { summary: Follower g has a problem; /readyz has the cause. }

@@ -24,7 +24,8 @@ const MAX_LAG_RATIO = 1 / 8;
 export const BATCH_LAG_TIMEOUT_MS = 30_000;
 /** How long the block above the final height may stay uncertified without a problem. */
 export const STALL_TIMEOUT_MS = 30_000;
-const RECONCILIATION_INTERVAL_MS = 1000;
+/** The interval between reconciliations while blocks await finality. */
+const PENDING_INTERVAL_MS = 1000;
 /** The interval while blocks wait above the window. */
 const BACKLOG_INTERVAL_MS = 50;
 
@@ -51,6 +52,7 @@ export class BlockSubmitter {
   readonly #wakeup = new Wakeup();
   /** Undefined unless its certificate matched the chain and the clock at the last reconciliation. */
   #base: Base | undefined;
+  #hasPendingBlocks = false;
   #hasBacklog = false;
   /** Since when the chain node has lagged by more than `MAX_LAG_RATIO`. */
   #lagStartMs: number | undefined;
@@ -90,10 +92,12 @@ export class BlockSubmitter {
     }
   }
 
-  /** Returns once the next reconciliation is due. */
-  waitForReconciliation(): Promise<void> {
-    const intervalMs = this.#hasBacklog ? BACKLOG_INTERVAL_MS : RECONCILIATION_INTERVAL_MS;
-    return this.#wakeup.waitForWakeup(intervalMs);
+  /** Returns once the next reconciliation is due: after `idleIntervalMs`, if every block was final. */
+  waitForReconciliation(idleIntervalMs: number): Promise<void> {
+    if (this.#hasBacklog) return this.#wakeup.waitForWakeup(BACKLOG_INTERVAL_MS);
+    return this.#wakeup.waitForWakeup(
+      this.#hasPendingBlocks ? PENDING_INTERVAL_MS : idleIntervalMs,
+    );
   }
 
   /** Runs a reconciliation. Calls `onHeights` as soon as they are known, even if it then throws. */
@@ -104,6 +108,7 @@ export class BlockSubmitter {
     });
     const { final, finalHeight, windowSize } = base;
     this.#base = head.height >= finalHeight ? base : undefined;
+    this.#hasPendingBlocks = branch.length > 0;
     this.#hasBacklog = head.height > finalHeight + windowSize;
     const blocks = this.#assignRounds(branch, base);
     await this.#sender.sendBlocks(blocks);

@@ -71,9 +71,14 @@ export class Chain {
 
   /** Takes `head` as the chain node's latest block, and returns it. */
   recordLatest(head: Header): Header {
-    this.#headers.set(head.block_hash, head);
     this.#latestHeight = head.height;
-    return head;
+    return this.recordHeader(head);
+  }
+
+  /** Caches `header`, which the chain node has vouched for, and returns it. */
+  recordHeader(header: Header): Header {
+    this.#headers.set(header.block_hash, header);
+    return header;
   }
 
   /** Returns the height of the last `latest` block that was read or recorded, or -1. */
@@ -174,8 +179,6 @@ export class Chain {
   }
 
   async #fetchHeader(query: Query): Promise<Header> {
-    const header = convertHeader(await this.#rpc.getBlock(query));
-    this.#headers.set(header.block_hash, header);
-    return header;
+    return this.recordHeader(convertHeader(await this.#rpc.getBlock(query)));
   }
 }

@@ -1,6 +1,10 @@
+import { setTimeout } from "node:timers/promises";
 import { type Command, InvalidArgumentError, Option } from "commander";
+import { TrustAnchor } from "pelagic-client";
 import type { Address } from "viem";
 import { Endpoint } from "../endpoint.ts";
+import { CertifiedBlocks } from "../engine/certified-blocks.ts";
+import { addEngineOptions, type EngineOptions, startEngineTask } from "../engine/command.ts";
 import {
   createIntegerParser,
   createListenOption,
@@ -9,10 +13,12 @@ import {
   type ListenAddress,
   parseContractAddress,
   parseHttpUrl,
+  parseUrlWithoutUser,
   type RpcOptions,
   readTokenFile,
 } from "../options.ts";
 import { Problem } from "../problem.ts";
+import { createRelayClient } from "../relayer/relay-client.ts";
 import { createRpcClient } from "../rpc.ts";
 import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
@@ -24,10 +30,10 @@ import { type RoundClock, RoundSchedule } from "./rounds.ts";
 import { StakingContract } from "./staking.ts";
 import { ValidatorClient } from "./validator-client.ts";
 
-const ROSTER_INTERVAL_MS = 1000;
-const STATE_INTERVAL_MS = 1000;
+/** Between these limits, the periodic checks are half of the head's age apart, since an idle chain changes nothing. */
+const [MIN_CHECK_INTERVAL_MS, MAX_CHECK_INTERVAL_MS] = [1000, 5000];
 
-interface AdapterOptions extends RpcOptions {
+interface AdapterOptions extends RpcOptions, Partial<EngineOptions> {
   readonly rpcWebsocketUrl?: Endpoint;
   readonly confirmations: Confirmations;
   /** The file's content. */
@@ -43,7 +49,7 @@ interface AdapterOptions extends RpcOptions {
 }
 
 export function addAdapterCommand(program: Command): void {
-  program
+  const command = program
     .command("adapter")
     .description("submit an EVM chain's blocks and rosters to one validator")
     .addOption(createRpcUrlOption("the JSON-RPC endpoint of your own chain node"))
@@ -59,7 +65,7 @@ export function addAdapterCommand(program: Command): void {
       parseConfirmations,
     )
     .requiredOption("--chain-token-file <FILE>", "the validator's chain-token", readTokenFile)
-    .addOption(createApiOption("chain", "http://127.0.0.1:7402", parseChainUrl))
+    .addOption(createApiOption("chain", "http://127.0.0.1:7402", parseUrlWithoutUser))
     .addOption(createApiOption("client", "http://127.0.0.1:7401", parseHttpUrl))
     .option(
       "--staking-contract <ADDRESS>",
@@ -86,8 +92,23 @@ export function addAdapterCommand(program: Command): void {
       createIntegerParser(1, 60_000),
       50,
     )
-    .addOption(createListenOption("127.0.0.1:7403"))
-    .action(runAdapter);
+    .addOption(createListenOption("127.0.0.1:7403"));
+  addEngineOptions(command, false).hook("preAction", checkEngineOptions).action(runAdapter);
+}
+
+function checkEngineOptions(command: Command): void {
+  const { engineUrl, confirmations, jwtSecretFile } = command.opts<AdapterOptions>();
+  if (engineUrl === undefined) {
+    const isGiven = (name: string): boolean => command.getOptionValueSource(name) === "cli";
+    if (["jwtSecretFile", "engineListen", "engineProxy"].some(isGiven))
+      command.error("error: the other Engine API options require --engine-url");
+  } else if (jwtSecretFile === undefined) {
+    command.error("error: --engine-url requires --jwt-secret-file");
+  } else if (confirmations === "finalized") {
+    command.error(
+      "error: with --engine-url, the finalized tag follows the certificates, so --confirmations cannot wait for it",
+    );
+  }
 }
 
 async function runAdapter(options: AdapterOptions): Promise<void> {
@@ -98,25 +119,29 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   const service = new Service("adapter");
   await service.startListening(options.listen);
 
+  const heads = new HeadFollower(chain, options.pollIntervalMs, service.logger);
+  const computeIntervalMs = (): number =>
+    Math.min(Math.max(heads.getHeadAgeMs() / 2, MIN_CHECK_INTERVAL_MS), MAX_CHECK_INTERVAL_MS);
+  const waitForCheck = (): Promise<void> => setTimeout(computeIntervalMs());
+
   const rounds = new RoundSchedule(options.roundClock ?? []);
   const blocks = new BlockSubmitter(chain, validator, options.confirmations, rounds);
   const chainGauge = service.createGauge("chain_height", "The highest confirmed height.");
   const finalGauge = service.createGauge("final_height", "The validator's final height.");
   void service.repeatTask(
     "blocks",
-    () => blocks.waitForReconciliation(),
+    () => blocks.waitForReconciliation(computeIntervalMs()),
     () =>
       blocks.submitMissingBlocks(({ chainHeight, finalHeight }) => {
         chainGauge.set(chainHeight);
         finalGauge.set(finalHeight);
       }),
   );
-  const heads = new HeadFollower(chain, options.pollIntervalMs, service.logger);
   void heads.followHeads(options.rpcWebsocketUrl ?? options.rpcUrl, (head) =>
     blocks.submitHead(head),
   );
   const subscriptionGauge = service.createGauge("subscribed", "1 while newHeads replaces polling.");
-  void service.repeatTask("validator", STATE_INTERVAL_MS, async () => {
+  void service.repeatTask("validator", waitForCheck, async () => {
     subscriptionGauge.set(Number(heads.hasSubscription()));
     const { state } = await validator.getStatus();
     if (["recovering", "genesis", "unresponsive", "stopping"].includes(state)) {
@@ -127,20 +152,31 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
     }
   });
 
+  if (options.engineUrl) {
+    const certificates = new CertifiedBlocks(async () =>
+      createRelayClient(service, new TrustAnchor(await validator.getAnchor()), [clientUrl]),
+    );
+    await startEngineTask(service, certificates, options as EngineOptions);
+  }
+
   const { rosterDirectory: correctionDirectory, excludeRegistration: exclusions = [] } = options;
   if (stakingContract === undefined && correctionDirectory === undefined) return;
   const staking = stakingContract && new StakingContract(rpc, stakingContract);
   const sources = { chain, validator, staking, correctionDirectory, exclusions };
-  startRosterTask(service, new RosterSubmitter(sources, service.logger));
+  startRosterTask(service, new RosterSubmitter(sources, service.logger), waitForCheck);
 }
 
-function startRosterTask(service: Service, rosters: RosterSubmitter): void {
+function startRosterTask(
+  service: Service,
+  rosters: RosterSubmitter,
+  waitForCheck: () => Promise<void>,
+): void {
   const epochGauge = service.createGauge("roster_epoch", "The epoch of the last accepted roster.");
   const deferredGauge = service.createGauge(
     "deferred_joiners",
     "The elected joiners that wait because they or members are absent.",
   );
-  void service.repeatTask("rosters", ROSTER_INTERVAL_MS, async () => {
+  void service.repeatTask("rosters", waitForCheck, async () => {
     const status = await rosters.submitNextRoster();
     if (status === undefined) return;
     deferredGauge.set(status.deferredCount);
@@ -167,14 +203,6 @@ function createApiOption(
   return new Option(`--${name}-url <URL>`, `the validator's ${name} API`)
     .argParser(parseUrl)
     .default(parseUrl(defaultUrl), defaultUrl);
-}
-
-function parseChainUrl(text: string): Endpoint {
-  const endpoint = parseHttpUrl(text);
-  if (!endpoint.hasUserInformation) return endpoint;
-  throw new InvalidArgumentError(
-    "Expected no user name or password, since the Authorization header carries the chain token.",
-  );
 }
 
 function parseWebSocketUrl(text: string): Endpoint {

@@ -61,6 +61,10 @@ export class HeadFollower {
     }
   }
 
+  getHeadAgeMs(): number {
+    return performance.now() - this.#headTimeMs;
+  }
+
   hasSubscription(): boolean {
     return this.#subscription !== undefined;
   }
@@ -85,7 +89,7 @@ export class HeadFollower {
     const isUnchanged = this.#head !== undefined && height === this.#head.height;
     this.#hasPollFoundHead = !isUnchanged && this.#recordHead(await this.#chain.getHead(0));
     if (this.#subscription) this.#subscription.height ??= this.#head?.height;
-    const idleDelayMs = (performance.now() - this.#headTimeMs) * IDLE_DELAY_RATIO;
+    const idleDelayMs = this.getHeadAgeMs() * IDLE_DELAY_RATIO;
     return Math.max(this.#pollIntervalMs, Math.min(idleDelayMs, MAX_IDLE_DELAY_MS));
   }
 

@@ -1,5 +1,6 @@
 /** The requests that a chain node makes to its own validator, whose answers it trusts. */
 import { LRUCache } from "lru-cache";
+import type { TrustAnchorJson } from "pelagic-client";
 import { withTimeout } from "viem";
 import type { Endpoint } from "../endpoint.ts";
 import { describeError, Problem } from "../problem.ts";
@@ -113,6 +114,10 @@ export class ValidatorClient {
   async #fetchSchedule(): Promise<Schedule> {
     const anchor = await this.#callClientApi<Schedule>("/v1/info");
     return { ...anchor, round_interval_ms: (await this.getStatus()).round_interval_ms };
+  }
+
+  getAnchor(): Promise<TrustAnchorJson> {
+    return this.#callClientApi("/v1/info");
   }
 
   getStatus(): Promise<ValidatorStatus> {

@@ -1,5 +1,6 @@
 import { EventEmitter, once } from "node:events";
 import type { FinalCertificate, PelagicClient } from "pelagic-client";
+import { Problem } from "../problem.ts";
 
 /** A certificate that arrives after a longer pause may be the first of a backlog. */
 const MAX_CONTINUOUS_GAP_MS = 5000;
@@ -40,6 +41,13 @@ export class CertificateFollower {
   /** Returns the time since the last certificate arrived, or else since the start. */
   getIdleTimeMs(): number {
     return Math.round(performance.now() - this.#arrivalTimeMs);
+  }
+
+  /** Throws `no_certificates` if none has arrived for `timeoutMs`. */
+  checkProgress(timeoutMs: number): void {
+    const idleTimeMs = this.getIdleTimeMs();
+    if (idleTimeMs <= timeoutMs) return;
+    throw new Problem("no_certificates", `no relay has sent a new height for ${idleTimeMs} ms`);
   }
 
   /** Returns the newest certificate once it is above `height`, or undefined after `timeoutMs`. */

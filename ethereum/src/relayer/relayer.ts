@@ -3,7 +3,6 @@ import { setTimeout } from "node:timers/promises";
 import type { TrustAnchor } from "pelagic-client";
 import type { Endpoint } from "../endpoint.ts";
 import type { ListenAddress } from "../options.ts";
-import { Problem } from "../problem.ts";
 import { Service } from "../service.ts";
 import { CertificateFollower } from "./certificate-follower.ts";
 import type { LightClient } from "./light-client.ts";
@@ -39,10 +38,7 @@ export async function runRelayer(
   const finalGauge = service.createGauge("final_height", "The highest verified height.");
   void service.repeatTask("certificates", STALL_CHECK_INTERVAL_MS, async () => {
     finalGauge.set(Number(follower.getNewest()?.height ?? 0));
-    const idleTimeMs = follower.getIdleTimeMs();
-    if (idleTimeMs > options.stallTimeoutMs) {
-      throw new Problem("no_certificates", `no relay has sent a new height for ${idleTimeMs} ms`);
-    }
+    follower.checkProgress(options.stallTimeoutMs);
   });
 
   void service.repeatTask("inclusion", STALL_CHECK_INTERVAL_MS, async () => sender.checkPolling());
