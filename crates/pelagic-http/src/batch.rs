@@ -6,6 +6,8 @@ use bytes::Bytes;
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_history::{History, HistoryError};
 
+use crate::stream::write_binary_message;
+
 /// How each certificate of a [`Batch`] is written.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Encoding {
@@ -14,6 +16,8 @@ pub(crate) enum Encoding {
     JsonElement,
     /// A server-sent event.
     Event,
+    /// A binary WebSocket message.
+    Message,
 }
 
 #[derive(Default)]
@@ -40,18 +44,7 @@ impl Batch {
             }
             let height = first_height + offsets.len() as u64;
             offsets.push(bytes.len());
-            match encoding {
-                Encoding::Binary => bytes.extend_from_slice(encoded),
-                Encoding::JsonElement => {
-                    bytes.push(b',');
-                    write_certificate_json(encoded, history.get_anchor(), &mut bytes);
-                }
-                Encoding::Event => {
-                    bytes.extend_from_slice(format!("id: {height}\ndata: ").as_bytes());
-                    write_certificate_json(encoded, history.get_anchor(), &mut bytes);
-                    bytes.extend_from_slice(b"\n\n");
-                }
-            }
+            write_certificate(encoding, height, encoded, history.get_anchor(), &mut bytes);
         })?;
         Ok(Self { first_height, offsets, bytes: bytes.into() })
     }
@@ -72,6 +65,29 @@ impl Batch {
 
     pub(crate) fn get_bytes(&self) -> &Bytes {
         &self.bytes
+    }
+}
+
+/// Appends the stored certificate `encoded` of `height` to `output`.
+pub(crate) fn write_certificate(
+    encoding: Encoding,
+    height: u64,
+    encoded: &[u8],
+    anchor: &TrustAnchor,
+    output: &mut Vec<u8>,
+) {
+    match encoding {
+        Encoding::Binary => output.extend_from_slice(encoded),
+        Encoding::JsonElement => {
+            output.push(b',');
+            write_certificate_json(encoded, anchor, output);
+        }
+        Encoding::Event => {
+            output.extend_from_slice(format!("id: {height}\ndata: ").as_bytes());
+            write_certificate_json(encoded, anchor, output);
+            output.extend_from_slice(b"\n\n");
+        }
+        Encoding::Message => write_binary_message(encoded, output),
     }
 }
 

@@ -51,9 +51,10 @@ impl ChainView {
         })
     }
 
-    pub(crate) fn set_ready(&self, is_ready: bool) {
+    /// Returns whether the readiness has changed.
+    pub(crate) fn set_ready(&self, is_ready: bool) -> bool {
         self.progress
-            .send_if_modified(|progress| std::mem::replace(&mut progress.is_ready, is_ready) != is_ready);
+            .send_if_modified(|progress| std::mem::replace(&mut progress.is_ready, is_ready) != is_ready)
     }
 
     /// Returns once `min_height` is final, or after `timeout`.

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 
+use crate::TlsAcceptor;
+
 /// `127.0.0.0/8` and `::1/128`.
 pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
     IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 0)), 8),
@@ -16,10 +18,12 @@ pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
 /// The settings of a [`Server`](crate::Server).
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
-    /// The number of request threads, and the maximum number of broadcast threads.
+    /// The number of request threads, and of broadcast threads.
     pub thread_count: NonZeroUsize,
     /// How far the server's threads are below the process's scheduling priority. Linux only.
     pub niceness_increment: u8,
+    /// Makes the listener speak HTTPS instead of HTTP.
+    pub tls: Option<TlsAcceptor>,
     /// Connections beyond this count, subscribers included, get a 503, except from `/healthz` and `/metrics`.
     pub max_connections: usize,
     /// Connections beyond this count from one IPv4 address or IPv6 /64 get a 429.
@@ -34,11 +38,13 @@ pub struct ServerConfig {
     pub body_file_directory: Option<PathBuf>,
     /// How long `latest` waits for `min_height`.
     pub min_height_timeout: Duration,
+    /// How long a TLS handshake may take.
+    pub handshake_timeout: Duration,
     /// How long a connection may take to send its next request header.
     pub header_timeout: Duration,
     /// How long a client may stop reading before it is disconnected.
     pub write_timeout: Duration,
-    /// How often an idle stream carries a comment.
+    /// How often an idle gapless stream carries a heartbeat, unless its client chooses.
     pub heartbeat_interval: Duration,
 }
 
@@ -58,6 +64,7 @@ impl ServerConfig {
         Self {
             thread_count,
             niceness_increment: 0,
+            tls: None,
             max_connections: 19_000,
             max_connections_per_address: 256,
             requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
@@ -65,6 +72,7 @@ impl ServerConfig {
             range_cache_bytes: 32 << 20,
             body_file_directory: None,
             min_height_timeout: Duration::from_secs(2),
+            handshake_timeout: Duration::from_secs(10),
             header_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(15),
             heartbeat_interval: Duration::from_secs(2),

@@ -1,124 +1,162 @@
-//! Accepts connections and serves HTTP/1.1 on them until they close or become streams.
+//! A client's non-blocking socket, with or without TLS. It holds a buffer only while the socket is full.
 
-use std::convert::Infallible;
-use std::io;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::io::{self, ErrorKind, Write};
+use std::mem::MaybeUninit;
+use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::task::{Context, Poll, ready};
 
-use http_body_util::Either;
-use hyper::Request;
-use hyper::body::Incoming;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
+use tokio::io::Interest;
 
-use crate::ApiError;
-use crate::excess_connections::ExcessConnections;
-use crate::limits::ConnectionPermit;
-use crate::request_threads::RequestThreads;
-use crate::routes::{Outcome, route_request};
-use crate::state::State;
-use crate::stream::start_stream;
+use crate::tls::Session;
 
-/// Larger request headers get a 431.
-pub(crate) const MAX_HEADER_SIZE: usize = 32 * 1024;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const READINESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The most bytes of one read.
+const READ_SIZE: usize = 2048;
 
-/// Returns a builder of HTTP/1.1 connections that answer 431 and close when the request line and headers
-/// exceed `max_header_size` bytes. Panics if `max_header_size` is below 8 KiB.
-pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
-    let mut builder = http1::Builder::new();
-    // `max_buf_size` bounds the read and write buffers, but one read can exceed it.
-    builder.max_header_size(max_header_size).max_buf_size(max_header_size);
-    builder
+/// A connection of a request thread, which its runtime has registered.
+pub(crate) type AsyncConnection = Connection<tokio::net::TcpStream>;
+
+pub(crate) struct Connection<Socket = TcpStream> {
+    socket: Socket,
+    /// `None` without TLS, and during the handshake.
+    session: Option<Box<Session>>,
+    /// Bytes, already encrypted, that the socket has not accepted yet.
+    unsent: Vec<u8>,
+    has_read_end: bool,
 }
 
-/// Accepts connections and spreads them over `threads`. Its own thread reads no file, so it can report a hung disk.
-pub(crate) async fn accept_connections(
-    listener: TcpListener,
-    state: Arc<State>,
-    mut threads: RequestThreads,
-) {
-    let mut excess_connections = ExcessConnections::default();
-    loop {
-        let (socket, address) = match listener.accept().await {
-            Ok(connection) => connection,
-            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
+impl<Socket: AsFd> Connection<Socket> {
+    pub(crate) fn new(socket: Socket) -> Self {
+        Self { socket, session: None, unsent: Vec::new(), has_read_end: false }
+    }
+
+    /// Encrypts and decrypts all further bytes with `session`.
+    #[cfg(feature = "https")]
+    pub(crate) fn start_session(&mut self, session: Session) {
+        self.session = Some(Box::new(session));
+    }
+
+    pub(crate) fn get_socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    pub(crate) fn has_tls(&self) -> bool {
+        self.session.is_some()
+    }
+
+    pub(crate) fn get_unsent_size(&self) -> usize {
+        self.unsent.len()
+    }
+
+    /// Returns whether the client has ended its input, by TCP or by TLS.
+    pub(crate) fn is_input_closed(&self) -> bool {
+        self.has_read_end || self.session.as_ref().is_some_and(|session| session.is_input_closed())
+    }
+
+    /// Adds `plaintext` to the unsent bytes, which the next send or flush writes.
+    pub(crate) fn queue_bytes(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        match &mut self.session {
+            Some(session) => session.encrypt_data(plaintext, &mut self.unsent),
+            None => self.unsent.write_all(plaintext),
+        }
+    }
+
+    /// Writes the unsent bytes and `plaintext`, and keeps what the socket does not accept.
+    pub(crate) fn send_bytes(&mut self, plaintext: &[u8]) -> io::Result<()> {
+        if self.session.is_none() && self.unsent.is_empty() {
+            let sent_size = write_available(self.socket.as_fd(), plaintext)?;
+            return self.queue_bytes(&plaintext[sent_size..]);
+        }
+        self.queue_bytes(plaintext)?;
+        self.flush_unsent().map(drop)
+    }
+
+    /// Returns whether the socket has accepted every byte.
+    pub(crate) fn flush_unsent(&mut self) -> io::Result<bool> {
+        let sent_size = write_available(self.socket.as_fd(), &self.unsent)?;
+        self.unsent = self.unsent.split_off(sent_size);
+        Ok(self.unsent.is_empty())
+    }
+
+    /// Reads the socket once, and appends the result to `plaintext`. Returns the count of bytes read before decryption,
+    /// which is 0 if the socket is empty or [closed](Self::is_input_closed).
+    pub(crate) fn receive_bytes(&mut self, plaintext: &mut Vec<u8>) -> io::Result<usize> {
+        let mut buffer = [MaybeUninit::uninit(); READ_SIZE];
+        let ((bytes, _), size) = match recv(&self.socket, &mut buffer, RecvFlags::empty()) {
+            Err(Errno::AGAIN) => return Ok(0),
+            result => result?,
         };
-        // The socket moves to another runtime's reactor.
-        let Ok(socket) = socket.into_std() else { continue };
-        let admission = (threads.select_runtime().await.ok_or_else(ApiError::disk_stalled))
-            .and_then(|runtime| Ok((runtime, state.limiter.admit_connection(address.ip())?)));
-        match admission {
-            Ok((runtime, permit)) => {
-                drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit)))
+        self.has_read_end |= size == 0;
+        let Some(session) = &mut self.session else { return plaintext.write(bytes) };
+        let result = session.decrypt_data(bytes, plaintext, &mut self.unsent);
+        if result.is_err() {
+            // The session has queued an alert that names the cause.
+            self.flush_unsent()?;
+        }
+        result.map(|()| size)
+    }
+
+    /// Queues the end of the TLS session, unless it is queued already.
+    pub(crate) fn queue_closure(&mut self) -> io::Result<()> {
+        self.session.as_mut().map_or(Ok(()), |session| session.encrypt_close_notify(&mut self.unsent))
+    }
+
+    /// Ends the output. Bytes that the socket does not accept now are lost.
+    pub(crate) fn close_output(&mut self) -> io::Result<()> {
+        self.queue_closure()?;
+        self.flush_unsent()?;
+        self.unsent = Vec::new();
+        Ok(shutdown(&self.socket, Shutdown::Write)?)
+    }
+}
+
+impl AsyncConnection {
+    /// Removes the socket from the runtime.
+    pub(crate) fn into_std(self) -> io::Result<Connection> {
+        let Self { socket, session, unsent, has_read_end } = self;
+        Ok(Connection { socket: socket.into_std()?, session, unsent, has_read_end })
+    }
+
+    /// Returns the next bytes, which are empty once the client has ended its input.
+    pub(crate) fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Vec<u8>>> {
+        let mut plaintext = Vec::new();
+        while plaintext.is_empty() && !self.is_input_closed() {
+            ready!(self.socket.poll_read_ready(context))?;
+            // A short read has emptied the socket.
+            if self.receive_bytes(&mut plaintext)? < READ_SIZE {
+                self.clear_readiness(Interest::READABLE);
             }
-            Err(error) => excess_connections.add_connection(&state, socket, address.ip(), error).await,
+        }
+        Poll::Ready(Ok(plaintext))
+    }
+
+    /// Completes once the socket has accepted every byte.
+    pub(crate) fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            ready!(self.socket.poll_write_ready(context))?;
+            if !self.flush_unsent()? {
+                self.clear_readiness(Interest::WRITABLE);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// The runtime has one thread, so it has recorded no event since the system call that this follows.
+    fn clear_readiness(&self, interest: Interest) {
+        let _ = self.socket.try_io(interest, || Err::<(), _>(ErrorKind::WouldBlock.into()));
+    }
+}
+
+/// Writes `bytes` until the socket is full, and returns the count written.
+fn write_available(socket: BorrowedFd<'_>, bytes: &[u8]) -> io::Result<usize> {
+    let mut sent_size = 0;
+    while sent_size < bytes.len() {
+        match send(socket, &bytes[sent_size..], SendFlags::NOSIGNAL) {
+            Err(Errno::AGAIN) => break,
+            result => sent_size += result?,
         }
     }
-}
-
-async fn serve_connection(
-    state: Arc<State>,
-    socket: std::net::TcpStream,
-    permit: ConnectionPermit,
-) -> io::Result<()> {
-    let mut socket = TcpStream::from_std(socket)?;
-    if let Some((next_height, readiness_deadline)) = serve_requests(&state, &mut socket, &permit).await {
-        if readiness_deadline.is_some() {
-            state.readiness_polling.call_once(|| drop(tokio::spawn(poll_readiness(Arc::clone(&state)))));
-        }
-        start_stream(Arc::clone(&state.broadcaster), socket, permit, next_height, readiness_deadline)?;
-    }
-    Ok(())
-}
-
-/// Tells the broadcast threads, which cannot ask the host, whether it is ready.
-async fn poll_readiness(state: Arc<State>) {
-    loop {
-        state.chain.is_host_unready.store(state.host.check_readiness().await.is_err(), Ordering::Relaxed);
-        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-    }
-}
-
-/// Serves requests until the connection closes or asks for a stream, for which it returns [`Outcome::Subscribe`]'s fields.
-///
-/// Returning drops hyper's connection state, whose buffers alone exceed a subscriber's memory budget.
-async fn serve_requests(
-    state: &State,
-    socket: &mut TcpStream,
-    permit: &ConnectionPermit,
-) -> Option<(u64, Option<Instant>)> {
-    let (start_sender, mut start_receiver) = mpsc::channel(1);
-    let start_sender = &start_sender;
-    let service = service_fn(|request: Request<Incoming>| async move {
-        state.metrics.requests.inc();
-        Ok::<_, Infallible>(match route_request(state, permit, &request.into_parts().0).await {
-            Ok(Outcome::Respond(response)) => response,
-            Ok(Outcome::Subscribe { next_height, readiness_deadline }) => {
-                let _ = start_sender.try_send((next_height, readiness_deadline));
-                std::future::pending().await
-            }
-            Err(error) => error.into_response().map(Either::Left),
-        })
-    });
-    let socket = crate::socket::ResponseSocket::new(socket, &state.body_files);
-    let connection = create_connection_builder(MAX_HEADER_SIZE)
-        .timer(TokioTimer::new())
-        .header_read_timeout(state.config.header_timeout)
-        .serve_connection(TokioIo::new(socket), service);
-    tokio::select! {
-        biased;
-        _ = connection => None,
-        start = start_receiver.recv() => start,
-    }
+    Ok(sent_size)
 }

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::header::{ALLOW, HeaderValue, RETRY_AFTER};
+use hyper::header::{ALLOW, CONTENT_LENGTH, HeaderValue, RETRY_AFTER};
 use hyper::{Response, StatusCode};
 use pelagic_history::HistoryError;
 use serde_json::json;
 
-use crate::headers::{JSON, NO_STORE, build_response};
+use crate::headers::{JSON, NO_STORE, build_response, encode_closing_head};
 
 /// An error response: `{"error": {"code": ..., "message": ...}}`, never cached.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,6 +88,14 @@ impl ApiError {
     pub(crate) fn round_skipped(round: u64, next_height: u64, proof: Vec<String>) -> Self {
         let message = format!("round {round} was skipped; height {next_height} has the next certified round");
         Self { next_height: Some(next_height), proof, ..Self::not_found("round_skipped", message) }
+    }
+
+    /// Returns the whole HTTP response, for a connection that closes after it.
+    pub(crate) fn encode_closing_response(self) -> Vec<u8> {
+        let body = self.encode_body();
+        let mut response = self.into_response();
+        response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        [encode_closing_head(&response), body.into_bytes()].concat()
     }
 
     pub(crate) fn encode_body(&self) -> String {

@@ -2,27 +2,24 @@
 //! A server whose request threads all hang counts as full.
 
 use std::convert::Infallible;
-use std::io::{self, Write};
-use std::net::IpAddr;
+use std::io;
+use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use http_body_util::Either;
 use hyper::body::Incoming;
-use hyper::header::CONTENT_LENGTH;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::ApiError;
-use crate::connection::{MAX_HEADER_SIZE, create_connection_builder};
-use crate::headers::encode_closing_head;
 use crate::limits::compute_address_key;
+use crate::listener::{MAX_HEADER_SIZE, create_connection_builder};
 use crate::routes::{requires_readiness, route_operational, serve_status};
 use crate::socket::ResponseSocket;
 use crate::state::State;
@@ -36,11 +33,11 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The lists are oldest first. They are separate, so that an address over its own limit displaces no health check.
 #[derive(Default)]
 pub(crate) struct ExcessConnections {
-    over_server_limit: Vec<Connection>,
-    over_address_limit: Vec<Connection>,
+    over_server_limit: Vec<ExcessConnection>,
+    over_address_limit: Vec<ExcessConnection>,
 }
 
-struct Connection {
+struct ExcessConnection {
     address_key: IpAddr,
     has_request: Arc<AtomicBool>,
     /// Dropping it ends `task`.
@@ -53,7 +50,7 @@ impl ExcessConnections {
     pub(crate) async fn add_connection(
         &mut self,
         state: &Arc<State>,
-        socket: std::net::TcpStream,
+        socket: TcpStream,
         address: IpAddr,
         refusal: ApiError,
     ) {
@@ -65,7 +62,7 @@ impl ExcessConnections {
         }
         connections.retain(|connection| !connection.task.is_finished());
         if connections.len() >= MAX_EXCESS_CONNECTIONS {
-            let Connection { close_sender, task, .. } =
+            let ExcessConnection { close_sender, task, .. } =
                 connections.remove(select_eviction_index(connections));
             drop(close_sender);
             let _ = task.await;
@@ -78,7 +75,7 @@ impl ExcessConnections {
             Arc::clone(&has_request),
             close_receiver,
         ));
-        connections.push(Connection {
+        connections.push(ExcessConnection {
             address_key: compute_address_key(address),
             has_request,
             close_sender,
@@ -88,9 +85,9 @@ impl ExcessConnections {
 }
 
 /// Selects the oldest connection of the address that has the most, and one without a request if possible.
-fn select_eviction_index(connections: &[Connection]) -> usize {
+fn select_eviction_index(connections: &[ExcessConnection]) -> usize {
     let compute_rank = |&index: &usize| {
-        let Connection { address_key, has_request, .. } = &connections[index];
+        let ExcessConnection { address_key, has_request, .. } = &connections[index];
         let connection_count = connections.iter().filter(|other| other.address_key == *address_key).count();
         (connection_count, !has_request.load(Ordering::Relaxed))
     };
@@ -104,10 +101,10 @@ fn is_server_full(refusal: &ApiError) -> bool {
 /// Answers one request with `refusal`. A full server is still alive, so it answers its monitors.
 async fn serve_connection(
     state: Arc<State>,
-    socket: std::net::TcpStream,
+    socket: TcpStream,
     refusal: ApiError,
     has_request: Arc<AtomicBool>,
-    close_receiver: oneshot::Receiver<Infallible>,
+    mut close_receiver: oneshot::Receiver<Infallible>,
 ) -> io::Result<()> {
     let (state, refusal, has_request) = (&state, &refusal, &has_request);
     let service = service_fn(|request: Request<Incoming>| async move {
@@ -127,27 +124,24 @@ async fn serve_connection(
         };
         Ok::<_, Infallible>(result.unwrap_or_else(|error| error.into_response().map(Either::Left)))
     });
-    let mut socket = TcpStream::from_std(socket)?;
+    let mut socket = tokio::select! {
+        biased;
+        socket = ResponseSocket::accept(state, socket) => socket?,
+        _ = &mut close_receiver => return Ok(()),
+    };
     let connection = create_connection_builder(MAX_HEADER_SIZE)
         .keep_alive(false)
         .timer(TokioTimer::new())
         .header_read_timeout(REQUEST_TIMEOUT)
-        .serve_connection(TokioIo::new(ResponseSocket::new(&mut socket, &state.body_files)), service);
+        .serve_connection(TokioIo::new(&mut socket), service);
     let is_evicted = tokio::select! {
         biased;
         _ = timeout(RESPONSE_TIMEOUT, connection) => false,
         _ = close_receiver => true,
     };
     if is_evicted && !has_request.load(Ordering::Relaxed) {
-        write_refusal(socket.into_std()?, refusal.clone());
+        // Its unread request resets the connection, so the client may lose the response.
+        socket.into_connection()?.send_bytes(&refusal.clone().encode_closing_response())?;
     }
     Ok(())
-}
-
-/// Writes `refusal` and closes `socket`. Its unread request resets it, so the client may lose the response.
-fn write_refusal(mut socket: std::net::TcpStream, refusal: ApiError) {
-    let body = refusal.encode_body();
-    let mut response = refusal.into_response();
-    response.headers_mut().insert(CONTENT_LENGTH, body.len().into());
-    let _ = socket.write_all(&[encode_closing_head(&response), body.into_bytes()].concat());
 }

@@ -1,13 +1,13 @@
 //! The client API, shared by nodes and relays.
 //!
 //! A [`Server`] runs on its own threads, so client load never runs on its host's. *Request threads*
-//! answer requests and bring stream subscribers up to date from storage. *Broadcast threads* only
-//! write each new height to the subscribers that are up to date, so requests cannot delay them.
+//! run TLS handshakes, answer requests and read old heights. *Broadcast threads* only serve the
+//! streams, so requests and reconnections cannot delay a new height.
 //!
 //! # Invariants
 //! - A1: a height is durable before it is first served.
 //! - A2: `latest` never decreases, and is never below the request's `min_height`.
-//! - A3: a stream carries consecutive heights.
+//! - A3: a gapless stream carries consecutive heights, and a newest-only stream increasing ones.
 //! - A4: a response is `immutable` only if it can never change. Errors are `no-store`.
 //! - A5: publishing a height wakes no thread unless a client is waiting for it.
 //! - A6: each URL has at most one representation that a cache may store.
@@ -24,6 +24,7 @@ mod excess_connections;
 mod headers;
 mod host;
 mod limits;
+mod listener;
 mod metrics;
 mod page_cache;
 mod range_body;
@@ -36,13 +37,16 @@ mod server;
 mod socket;
 mod state;
 mod stream;
+#[cfg_attr(not(feature = "https"), path = "tls/absent.rs")]
+mod tls;
 
 pub use async_trait::async_trait;
 pub use config::{LOOPBACK_NETWORKS, ServerConfig};
-pub use connection::create_connection_builder;
 pub use error::ApiError;
 pub use host::Host;
 pub use hyper::StatusCode;
 pub use ipnet::IpNet;
+pub use listener::create_connection_builder;
 pub use metrics::encode_metrics;
 pub use server::{Server, bind_listener, lower_thread_priority};
+pub use tls::TlsAcceptor;

@@ -17,6 +17,9 @@ pub(crate) struct Metrics {
     pub(crate) refusals: Counter,
     pub(crate) deliveries: Counter,
     pub(crate) slow_subscribers: Counter,
+    pub(crate) tls_handshakes: Counter,
+    pub(crate) tls_resumptions: Counter,
+    pub(crate) tls_failures: Counter,
     pub(crate) broadcast_seconds: Counter<f64>,
 }
 
@@ -40,6 +43,19 @@ impl Metrics {
         registry.register("broadcast_seconds", "Time spent broadcasting", self.broadcast_seconds.clone());
         registry.register("missing_heights", "Final heights that are not stored", missing_count);
         registry.register("corrupt_records", "Stored heights found corrupt", corrupt_count);
+        if config.tls.is_some() {
+            registry.register("tls_handshakes", "Completed TLS handshakes", self.tls_handshakes.clone());
+            registry.register(
+                "tls_resumptions",
+                "Handshakes that resumed a session",
+                self.tls_resumptions.clone(),
+            );
+            registry.register(
+                "tls_failures",
+                "Handshakes that failed or timed out",
+                self.tls_failures.clone(),
+            );
+        }
         encode_metrics(&registry)
     }
 }

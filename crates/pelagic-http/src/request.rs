@@ -52,7 +52,11 @@ pub(crate) fn parse_integer(name: &str, value: &str) -> Result<u64, ApiError> {
 
 /// Returns the integer query parameter `name`, if the request has it.
 pub(crate) fn parse_query_integer(request: &Parts, name: &str) -> Result<Option<u64>, ApiError> {
-    let query = request.uri.query().unwrap_or_default();
+    find_query_integer(request.uri.query().unwrap_or_default(), name)
+}
+
+/// Returns the integer parameter `name`, if `query` has it.
+pub(crate) fn find_query_integer(query: &str, name: &str) -> Result<Option<u64>, ApiError> {
     let mut values = form_urlencoded::parse(query.as_bytes()).filter(|(key, _)| key == name);
     match (values.next(), values.next()) {
         (None, _) => Ok(None),

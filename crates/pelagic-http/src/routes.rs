@@ -19,10 +19,10 @@ use crate::certificates::{
 };
 use crate::headers::{IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND, TEXT};
 use crate::limits::ConnectionPermit;
-use crate::request::{BINARY_SUFFIX, Format, parse_integer, parse_query_integer, parse_resume_height};
+use crate::request::{BINARY_SUFFIX, Format, parse_integer, parse_query_integer};
 use crate::response::{ApiResponse, build_full_response};
 use crate::state::State;
-use crate::stream::{build_stream_response, resolve_start_height};
+use crate::stream::{StreamRequest, build_stream_response};
 
 const PROMETHEUS_TEXT: HeaderValue = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
 /// A range counts against the rate limit as one more request per this many certificates.
@@ -38,11 +38,7 @@ const UNREADY_STREAM_DURATION: Duration = Duration::from_secs(6);
 pub(crate) enum Outcome {
     Respond(ApiResponse),
     /// The connection becomes a stream.
-    Subscribe {
-        next_height: u64,
-        /// From this time on, the stream ends once the host is unready.
-        readiness_deadline: Option<Instant>,
-    },
+    Subscribe(StreamRequest),
 }
 
 pub(crate) async fn route_request(
@@ -94,7 +90,7 @@ fn is_certificate_path(path: &str) -> bool {
 fn can_be_outdated(result: &Result<Outcome, ApiError>) -> bool {
     match result {
         Ok(Outcome::Respond(response)) => response.headers()[CACHE_CONTROL] != IMMUTABLE,
-        Ok(Outcome::Subscribe { .. }) => true,
+        Ok(Outcome::Subscribe(_)) => true,
         Err(error) => error.get_status() == StatusCode::NOT_FOUND,
     }
 }
@@ -105,15 +101,14 @@ async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -
     let path = path.strip_suffix(BINARY_SUFFIX).filter(has_bytes).unwrap_or(path);
     let response = match path.strip_prefix("/v1/").map(|rest| rest.split_once('/').unwrap_or((rest, ""))) {
         Some(("certificates", "stream")) => {
-            let from = parse_resume_height(request)?.or(parse_query_integer(request, "from")?);
-            let next_height = resolve_start_height(&state.chain, from)?;
+            let readiness_deadline =
+                [(REQUIRE_READY, Duration::ZERO), (PREFER_READY, UNREADY_STREAM_DURATION)]
+                    .into_iter()
+                    .find(|(header, _)| request.headers.contains_key(*header))
+                    .map(|(_, delay)| Instant::now() + delay);
+            let stream_request = StreamRequest::parse(state, request, readiness_deadline)?;
             if request.method == Method::GET {
-                let readiness_deadline =
-                    [(REQUIRE_READY, Duration::ZERO), (PREFER_READY, UNREADY_STREAM_DURATION)]
-                        .into_iter()
-                        .find(|(header, _)| request.headers.contains_key(*header))
-                        .map(|(_, delay)| Instant::now() + delay);
-                return Ok(Outcome::Subscribe { next_height, readiness_deadline });
+                return Ok(Outcome::Subscribe(stream_request));
             }
             build_stream_response()
         }

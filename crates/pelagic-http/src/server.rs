@@ -12,7 +12,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::connection::accept_connections;
+use crate::listener::accept_connections;
 use crate::request_threads::RequestThreads;
 use crate::state::State;
 use crate::{Host, ServerConfig};
@@ -20,6 +20,9 @@ use crate::{Host, ServerConfig};
 /// Bounds the kernel memory of a client that does not read: this, plus one segment of 64 KiB. Unlike a
 /// fixed send buffer, it does not limit the rate of a distant client that does.
 const MAX_UNSENT_SIZE: u32 = 128 * 1024;
+/// How far threads that run TLS handshakes are below the broadcast threads. On a core that they share, a reconnect storm
+/// then gets a tenth of the time while a height is being broadcast.
+const HANDSHAKE_NICENESS_INCREMENT: u8 = 10;
 /// How long a dropped server waits for its threads, whose reads a hung disk may never end.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -51,7 +54,7 @@ impl Server {
     pub fn start(listener: TcpListener, config: ServerConfig, host: Arc<dyn Host>) -> io::Result<Self> {
         configure_listener(&listener, &config)?;
         let thread_count = config.thread_count.get();
-        let state = Arc::new(State::new(config, host));
+        let state = Arc::new(State::new(config, host)?);
         let mut server = Self { state, local_address: listener.local_addr()?, request_threads: Vec::new() };
         let runtimes = (0..thread_count)
             .map(|_| server.spawn_runtime_thread("http-request"))
@@ -86,16 +89,20 @@ impl Server {
 
     /// Sets whether the host has caught up. Until it has, `latest` and `/readyz` answer 503.
     pub fn set_ready(&self, is_ready: bool) {
-        self.state.chain.set_ready(is_ready);
+        if self.state.chain.set_ready(is_ready) {
+            self.state.broadcaster.notify_threads();
+        }
     }
 
     fn spawn_runtime_thread(&mut self, name: &str) -> io::Result<Handle> {
         let runtime = Builder::new_current_thread().enable_all().thread_name("http-sync").build()?;
         let handle = runtime.handle().clone();
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let niceness_increment = self.state.config.niceness_increment;
+        let config = &self.state.config;
+        let niceness_increment =
+            config.niceness_increment + config.tls.as_ref().map_or(0, |_| HANDSHAKE_NICENESS_INCREMENT);
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            // The broadcast and sync threads are spawned from this one, and inherit its priority.
+            // The sync threads are spawned from this one, and inherit its priority.
             apply_niceness(niceness_increment);
             let _ = runtime.block_on(stop_receiver);
         })?;
@@ -138,7 +145,7 @@ pub fn lower_thread_priority(niceness_increment: u8) -> io::Result<()> {
     Ok(setpriority_process(None, main_niceness + i32::from(niceness_increment))?)
 }
 
-fn apply_niceness(niceness_increment: u8) {
+pub(crate) fn apply_niceness(niceness_increment: u8) {
     if let Err(error) = lower_thread_priority(niceness_increment) {
         tracing::warn!(%error, niceness_increment, "cannot lower the priority of the client API");
     }

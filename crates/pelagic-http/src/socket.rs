@@ -1,4 +1,5 @@
-//! A socket that sends the bodies that have a file with `sendfile`, and completes hyper's own error responses.
+//! Adapts a [`Connection`] to hyper. It sends the bodies that have a file with `sendfile`, and completes hyper's own
+//! error responses.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -10,20 +11,39 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::body_files::{BodyFiles, MIN_SENDFILE_SIZE};
+use crate::connection::{AsyncConnection, Connection};
+use crate::state::State;
 
 /// The end of a response head, with the headers of every error.
 const ERROR_HEADERS: &str = "\r\naccess-control-allow-origin: *\r\ncache-control: no-store\r\n\r\n";
+/// The most plaintext that one write encrypts, which bounds the memory of a client that does not read.
+const MAX_TLS_WRITE_SIZE: usize = 64 * 1024;
 
 pub(crate) struct ResponseSocket<'a> {
-    socket: &'a mut TcpStream,
+    connection: AsyncConnection,
     files: &'a BodyFiles,
-    /// What remains to be sent of the result of [`complete_error_head`].
-    unsent_head: Option<Bytes>,
+    /// Decrypted bytes that hyper has not read yet.
+    plaintext: Bytes,
 }
 
 impl<'a> ResponseSocket<'a> {
-    pub(crate) fn new(socket: &'a mut TcpStream, files: &'a BodyFiles) -> Self {
-        Self { socket, files, unsent_head: None }
+    /// Registers `socket` with the current runtime, and runs the TLS handshake if the server has a certificate.
+    pub(crate) async fn accept(state: &'a State, socket: std::net::TcpStream) -> io::Result<Self> {
+        let mut connection = Connection::new(TcpStream::from_std(socket)?);
+        let plaintext = match &state.config.tls {
+            Some(acceptor) => {
+                acceptor
+                    .run_handshake(&mut connection, state.config.handshake_timeout, &state.metrics)
+                    .await?
+            }
+            None => Vec::new(),
+        };
+        Ok(Self { connection, files: &state.body_files, plaintext: plaintext.into() })
+    }
+
+    /// Removes the connection from the runtime.
+    pub(crate) fn into_connection(self) -> io::Result<Connection> {
+        self.connection.into_std()
     }
 }
 
@@ -37,13 +57,36 @@ fn complete_error_head(bytes: &[u8]) -> Option<Bytes> {
     (!head.contains("access-control-allow-origin")).then(|| [head, ERROR_HEADERS].concat().into())
 }
 
+/// Writes the start of `slices` to a socket without TLS.
+fn write_plain_slices(socket: &TcpStream, files: &BodyFiles, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+    let mut long_slices = slices.iter().enumerate().filter(|(_, slice)| slice.len() >= MIN_SENDFILE_SIZE);
+    let body = long_slices.find_map(|(index, slice)| Some((index, files.find_slice(slice)?)));
+    let send_slices = |slices, flags| {
+        sendmsg(socket, slices, &mut SendAncillaryBuffer::default(), flags | SendFlags::NOSIGNAL)
+    };
+    Ok(match body {
+        None => send_slices(slices, SendFlags::empty()),
+        Some((index, (file, mut offset))) if slices[..index].iter().all(|slice| slice.is_empty()) => {
+            rustix::fs::sendfile(socket, &file, Some(&mut offset), slices[index].len())
+        }
+        // The head shares a segment with the body.
+        Some((index, _)) => send_slices(&slices[..index], SendFlags::MORE),
+    }?)
+}
+
 impl AsyncRead for ResponseSocket<'_> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, buffer)
+        if self.plaintext.is_empty() {
+            self.plaintext = ready!(self.connection.poll_receive(context))?.into();
+        }
+        let size = self.plaintext.len().min(buffer.remaining());
+        buffer.put_slice(&self.plaintext[..size]);
+        self.plaintext.advance(size);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -57,38 +100,21 @@ impl AsyncWrite for ResponseSocket<'_> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        ready!(self.connection.poll_flush(context))?;
         if let Some(head) = slices.first().and_then(|slice| complete_error_head(slice)) {
-            let Self { socket, unsent_head, .. } = &mut *self;
-            let unsent_head = unsent_head.get_or_insert(head);
-            while !unsent_head.is_empty() {
-                let sent_size = ready!(Pin::new(&mut *socket).poll_write(context, unsent_head))?;
-                unsent_head.advance(sent_size);
-            }
-            return Poll::Ready(Ok(slices[0].len()));
+            return Poll::Ready(self.connection.send_bytes(&head).map(|()| slices[0].len()));
         }
-        let mut long_slices = slices.iter().enumerate().filter(|(_, slice)| slice.len() >= MIN_SENDFILE_SIZE);
-        let Some((index, (file, mut offset))) =
-            long_slices.find_map(|(index, slice)| Some((index, self.files.find_slice(slice)?)))
-        else {
-            return Pin::new(&mut self.socket).poll_write_vectored(context, slices);
-        };
-        let (socket, head) = (&*self.socket, &slices[..index]);
-        let mut send_bytes = || {
-            if head.iter().all(|slice| slice.is_empty()) {
-                rustix::fs::sendfile(socket, &file, Some(&mut offset), slices[index].len())
-            } else {
-                // The head shares a segment with the body.
-                sendmsg(
-                    socket,
-                    head,
-                    &mut SendAncillaryBuffer::default(),
-                    SendFlags::MORE | SendFlags::NOSIGNAL,
-                )
+        if self.connection.has_tls() {
+            let mut plaintext = Vec::new();
+            for slice in slices {
+                plaintext.extend_from_slice(&slice[..slice.len().min(MAX_TLS_WRITE_SIZE - plaintext.len())]);
             }
-        };
+            return Poll::Ready(self.connection.send_bytes(&plaintext).map(|()| plaintext.len()));
+        }
+        let socket = self.connection.get_socket();
         loop {
             ready!(socket.poll_write_ready(context))?;
-            match socket.try_io(Interest::WRITABLE, || Ok(send_bytes()?)) {
+            match socket.try_io(Interest::WRITABLE, || write_plain_slices(socket, self.files, slices)) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -99,11 +125,13 @@ impl AsyncWrite for ResponseSocket<'_> {
         true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.connection.poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        self.connection.queue_closure()?;
+        ready!(self.connection.poll_flush(context))?;
+        Poll::Ready(self.connection.close_output())
     }
 }

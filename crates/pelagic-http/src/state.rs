@@ -1,5 +1,6 @@
 //! The components that all of a server's threads share.
 
+use std::io;
 use std::sync::{Arc, Once};
 
 use crate::body_files::BodyFiles;
@@ -8,7 +9,7 @@ use crate::limits::Limiter;
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
 use crate::response_cache::ResponseCache;
-use crate::stream::Broadcaster;
+use crate::stream::{Broadcaster, StreamContext};
 use crate::{Host, ServerConfig};
 
 pub(crate) struct State {
@@ -19,26 +20,26 @@ pub(crate) struct State {
     pub(crate) response_cache: ResponseCache,
     pub(crate) body_files: Arc<BodyFiles>,
     pub(crate) limiter: Arc<Limiter>,
-    pub(crate) broadcaster: Arc<Broadcaster>,
+    pub(crate) broadcaster: Broadcaster,
     pub(crate) metrics: Arc<Metrics>,
     /// Starts with the first stream that requires a ready host.
     pub(crate) readiness_polling: Once,
 }
 
 impl State {
-    pub(crate) fn new(config: ServerConfig, host: Arc<dyn Host>) -> Self {
+    pub(crate) fn new(config: ServerConfig, host: Arc<dyn Host>) -> io::Result<Self> {
         let (chain, metrics) = (Arc::default(), Arc::default());
         let body_files = Arc::new(BodyFiles::new(config.body_file_directory.clone()));
         let page_cache = Arc::new(PageCache::new(config.range_cache_bytes));
-        Self {
+        Ok(Self {
             response_cache: ResponseCache::new(Arc::clone(&body_files)),
             limiter: Arc::new(Limiter::new(&config, Arc::clone(&metrics))),
-            broadcaster: Arc::new(Broadcaster::new(
-                config.clone(),
-                Arc::clone(&chain),
-                Arc::clone(&page_cache),
-                Arc::clone(&metrics),
-            )),
+            broadcaster: Broadcaster::start(StreamContext {
+                config: config.clone(),
+                chain: Arc::clone(&chain),
+                page_cache: Arc::clone(&page_cache),
+                metrics: Arc::clone(&metrics),
+            })?,
             config,
             host,
             chain,
@@ -46,6 +47,6 @@ impl State {
             body_files,
             metrics,
             readiness_polling: Once::new(),
-        }
+        })
     }
 }

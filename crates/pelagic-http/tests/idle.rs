@@ -25,7 +25,7 @@ fn publishing_without_clients_wakes_no_thread_and_syncs_nothing() {
             height += 1;
             origin.publish_certificates(&chain.build_unsigned_range(height..=height));
         }
-        before.len() == 2
+        before.len() == 3
             && before.iter().all(|thread| thread.contains("sleeping"))
             && before == describe_server_threads()
     });

@@ -5,14 +5,14 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 
 use pelagic_client::Endpoint;
-use pelagic_http::{IpNet, LOOPBACK_NETWORKS, ServerConfig};
+use pelagic_http::{IpNet, LOOPBACK_NETWORKS, ServerConfig, TlsAcceptor};
 
 use crate::RelayError;
 
 const MAX_DEFAULT_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 /// File descriptors kept for the history, the listener, cached bodies and refusals.
 const FIXED_DESCRIPTOR_COUNT: usize = 144;
-const DESCRIPTORS_PER_THREAD: usize = 4;
+const DESCRIPTORS_PER_THREAD: usize = 6;
 /// For the stream, and concurrent pages, polls and documents.
 const DESCRIPTORS_PER_UPSTREAM: usize = 16;
 const MAX_DESCRIPTOR_COUNT: u64 = 1 << 20;
@@ -34,6 +34,14 @@ pub struct RelayOptions {
     /// The address of the client API, such as 127.0.0.1:8080
     #[arg(long, value_name = "ADDRESS")]
     pub listen: SocketAddr,
+
+    /// Serve HTTPS with this PEM certificate chain, which is reloaded when it changes
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+
+    /// The PEM private key of --tls-certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
 
     /// The directory that holds the certificate history
     #[arg(long, value_name = "DIR")]
@@ -67,6 +75,8 @@ impl RelayOptions {
             upstreams,
             listen,
             data_directory,
+            tls_certificate: None,
+            tls_key: None,
             threads: None,
             max_connections: None,
             max_connections_per_address: None,
@@ -88,8 +98,11 @@ impl RelayOptions {
         if max_connections > capacity {
             return Err(RelayError::TooFewDescriptors { max_connections, descriptor_limit });
         }
+        let tls_paths = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
+        let tls = tls_paths.map(|(certificate_path, key_path)| TlsAcceptor::load(certificate_path, key_path));
         let defaults = ServerConfig::for_relay(thread_count);
         Ok(ServerConfig {
+            tls: tls.transpose().map_err(RelayError::Start)?,
             max_connections,
             max_connections_per_address: self
                 .max_connections_per_address

@@ -6,6 +6,7 @@ mod mock;
 mod nginx;
 mod origin;
 mod slow_link;
+mod tls;
 
 use std::time::{Duration, Instant};
 
@@ -18,6 +19,7 @@ pub use mock::{MockResponse, MockServer};
 pub use nginx::{ChildGuard, Nginx};
 pub use origin::{Origin, StaticHost, TestValidator};
 pub use slow_link::SlowLink;
+pub use tls::{TestCertificate, TlsStream, connect_tls};
 
 /// A generous bound on anything that a test waits for.
 pub const TIMEOUT: Duration = Duration::from_secs(30);

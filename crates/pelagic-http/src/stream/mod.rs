@@ -1,36 +1,79 @@
-//! Server-sent events.
+//! Streams of certificates, as server-sent events or WebSocket messages.
 //!
-//! A subscriber is always in one of two states, and its `next_height` moves between them (A3):
-//! - *catching up*: a task on a request thread sends it stored heights at its own pace;
-//! - *live*: a broadcast thread holds its bare socket, and writes each new height to it.
-//!
-//! A live subscriber has no task, buffer, timer or epoll registration. One whose socket is full goes
-//! back to catching up, where it is disconnected once it has read nothing for `write_timeout`.
+//! A broadcast thread owns each subscriber for its whole life. [`subscription`] decides which heights are due,
+//! [`Framing`] encodes them, and the [`Connection`] encrypts them. Each height is encoded once per framing and thread.
+//! A subscriber has no task or buffer of its own, unless its socket is full or it needs old heights.
 
 mod broadcast;
 mod catch_up;
+mod framing;
+mod recent_heights;
 mod subscriber;
+mod subscription;
+#[cfg_attr(not(feature = "https"), path = "websocket_absent.rs")]
+mod websocket;
+mod worker;
 
 use std::io;
-use std::sync::Arc;
 use std::time::Instant;
 
-pub(crate) use broadcast::Broadcaster;
 use hyper::header::HeaderValue;
+use hyper::http::request::Parts;
 use socket2::SockRef;
 
-use self::subscriber::{HEARTBEAT, Subscriber};
+pub(crate) use self::broadcast::{Broadcaster, StreamContext};
+use self::framing::Framing;
+use self::subscription::{Selection, Subscription};
+pub(crate) use self::websocket::write_binary_message;
 use crate::ApiError;
 use crate::chain_view::ChainView;
+use crate::connection::Connection;
 use crate::headers::{NO_STORE, encode_closing_head};
 use crate::limits::ConnectionPermit;
+use crate::request::parse_resume_height;
 use crate::response::{ApiResponse, build_full_response};
+use crate::state::State;
 
 /// Bounds the kernel memory that a subscriber holds by not reading. Linux doubles it.
 const SEND_BUFFER_SIZE: usize = 32 * 1024;
 
-/// Returns the first height of a stream: `from`, or by default the latest.
-pub(crate) fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Result<u64, ApiError> {
+/// An accepted request for a stream.
+pub(crate) struct StreamRequest {
+    framing: Framing,
+    response_head: Vec<u8>,
+    subscription: Subscription,
+    /// From this time on, the stream ends instead of carrying the heartbeat of an unready host.
+    pub(crate) readiness_deadline: Option<Instant>,
+}
+
+impl StreamRequest {
+    pub(crate) fn parse(
+        state: &State,
+        request: &Parts,
+        readiness_deadline: Option<Instant>,
+    ) -> Result<Self, ApiError> {
+        let (framing, response_head) = match websocket::answer_handshake(request)? {
+            Some(response_head) => (Framing::WebSocket, response_head),
+            None => (Framing::Events, encode_closing_head(&build_stream_response())),
+        };
+        let query = request.uri.query().unwrap_or_default();
+        let mut subscription =
+            Subscription::parse(query, parse_resume_height(request)?, state.config.heartbeat_interval)?;
+        let chain = &state.chain;
+        match &mut subscription.selection {
+            Selection::Gapless { from } => *from = Some(resolve_start_height(chain, *from)?),
+            Selection::Newest { .. } => chain.get_history().and_then(|_| chain.check_ready())?,
+            Selection::Standby if framing == Framing::Events => {
+                return Err(ApiError::invalid_parameter("standby requires a WebSocket handshake".into()));
+            }
+            Selection::Standby => {}
+        }
+        Ok(Self { framing, response_head, subscription, readiness_deadline })
+    }
+}
+
+/// Returns the first height of a gapless stream: `from`, or by default the latest.
+fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Result<u64, ApiError> {
     let history = chain.get_history()?;
     let final_height = chain.get_progress().final_height;
     let height = match from {
@@ -45,26 +88,21 @@ pub(crate) fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Resu
     Ok(height)
 }
 
-/// Returns the status and headers of a stream.
+/// Returns the status and headers of a stream of events.
 pub(crate) fn build_stream_response() -> ApiResponse {
     let mut response = build_full_response(HeaderValue::from_static("text/event-stream"), NO_STORE, "");
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     response
 }
 
-/// Turns `socket` into a stream that starts at `next_height`.
+/// Turns `connection` into the stream of `request`.
 pub(crate) fn start_stream(
-    broadcaster: Arc<Broadcaster>,
-    socket: tokio::net::TcpStream,
+    broadcaster: &Broadcaster,
+    connection: Connection,
     permit: ConnectionPermit,
-    next_height: u64,
-    readiness_deadline: Option<Instant>,
+    request: StreamRequest,
 ) -> io::Result<()> {
-    SockRef::from(&socket).set_send_buffer_size(SEND_BUFFER_SIZE)?;
-    let mut preamble = encode_closing_head(&build_stream_response());
-    // Proxies and some clients deliver the headers only with the first bytes of the body.
-    preamble.extend_from_slice(HEARTBEAT);
-    let subscriber = Subscriber { socket: socket.into_std()?, next_height, readiness_deadline, permit };
-    tokio::spawn(broadcaster.serve_subscriber(subscriber, preamble.into()));
+    SockRef::from(connection.get_socket()).set_send_buffer_size(SEND_BUFFER_SIZE)?;
+    broadcaster.add_subscriber(connection, permit, request);
     Ok(())
 }

@@ -1,0 +1,121 @@
+//! Accepts connections and serves HTTP/1.1 on them until they close or become streams.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use http_body_util::Either;
+use hyper::Request;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use crate::ApiError;
+use crate::excess_connections::ExcessConnections;
+use crate::limits::ConnectionPermit;
+use crate::request_threads::RequestThreads;
+use crate::routes::{Outcome, route_request};
+use crate::socket::ResponseSocket;
+use crate::state::State;
+use crate::stream::{StreamRequest, start_stream};
+
+/// Larger request headers get a 431.
+pub(crate) const MAX_HEADER_SIZE: usize = 32 * 1024;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns a builder of HTTP/1.1 connections that answer 431 and close when the request line and headers
+/// exceed `max_header_size` bytes. Panics if `max_header_size` is below 8 KiB.
+pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    // `max_buf_size` bounds the read and write buffers, but one read can exceed it.
+    builder.max_header_size(max_header_size).max_buf_size(max_header_size);
+    builder
+}
+
+/// Accepts connections and spreads them over `threads`. Its own thread reads no file, so it can report a hung disk.
+pub(crate) async fn accept_connections(
+    listener: TcpListener,
+    state: Arc<State>,
+    mut threads: RequestThreads,
+) {
+    let mut excess_connections = ExcessConnections::default();
+    loop {
+        let (socket, address) = match listener.accept().await {
+            Ok(connection) => connection,
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => continue,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        // The socket moves to another runtime's reactor.
+        let (Ok(socket), address) = (socket.into_std(), address.ip()) else { continue };
+        let admission = (threads.select_runtime().await.ok_or_else(ApiError::disk_stalled))
+            .and_then(|runtime| Ok((runtime, state.limiter.admit_connection(address)?)));
+        match admission {
+            Ok((runtime, permit)) => {
+                drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit)))
+            }
+            Err(error) => excess_connections.add_connection(&state, socket, address, error).await,
+        }
+    }
+}
+
+async fn serve_connection(state: Arc<State>, socket: TcpStream, permit: ConnectionPermit) -> io::Result<()> {
+    let mut socket = ResponseSocket::accept(&state, socket).await?;
+    if let Some(request) = serve_requests(&state, &mut socket, &permit).await {
+        if request.readiness_deadline.is_some() {
+            state.readiness_polling.call_once(|| drop(tokio::spawn(poll_readiness(Arc::clone(&state)))));
+        }
+        start_stream(&state.broadcaster, socket.into_connection()?, permit, request)?;
+    }
+    Ok(())
+}
+
+/// Tells the broadcast threads, which cannot ask the host, whether it is ready.
+async fn poll_readiness(state: Arc<State>) {
+    loop {
+        state.chain.is_host_unready.store(state.host.check_readiness().await.is_err(), Ordering::Relaxed);
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
+}
+
+/// Serves requests until the connection closes or asks for a stream.
+///
+/// Returning drops hyper's connection state, whose buffers alone exceed a subscriber's memory budget.
+async fn serve_requests(
+    state: &State,
+    socket: &mut ResponseSocket<'_>,
+    permit: &ConnectionPermit,
+) -> Option<StreamRequest> {
+    let (start_sender, mut start_receiver) = mpsc::channel(1);
+    let start_sender = &start_sender;
+    let service = service_fn(|request: Request<Incoming>| async move {
+        state.metrics.requests.inc();
+        Ok::<_, Infallible>(match route_request(state, permit, &request.into_parts().0).await {
+            Ok(Outcome::Respond(response)) => response,
+            Ok(Outcome::Subscribe(request)) => {
+                let _ = start_sender.try_send(request);
+                std::future::pending().await
+            }
+            Err(error) => error.into_response().map(Either::Left),
+        })
+    });
+    let connection = create_connection_builder(MAX_HEADER_SIZE)
+        .timer(TokioTimer::new())
+        .header_read_timeout(state.config.header_timeout)
+        .serve_connection(TokioIo::new(socket), service);
+    tokio::select! {
+        biased;
+        _ = connection => None,
+        start = start_receiver.recv() => start,
+    }
+}
