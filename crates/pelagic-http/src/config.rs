@@ -15,6 +15,16 @@ pub const LOOPBACK_NETWORKS: [IpNet; 2] = [
     IpNet::new_assert(IpAddr::V6(Ipv6Addr::LOCALHOST), 128),
 ];
 
+/// The loopback networks, and the private ones of RFC 1918 and RFC 4193.
+const PRIVATE_NETWORKS: [IpNet; 6] = [
+    LOOPBACK_NETWORKS[0],
+    LOOPBACK_NETWORKS[1],
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(10, 0, 0, 0)), 8),
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(172, 16, 0, 0)), 12),
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(192, 168, 0, 0)), 16),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::new(0xfc00, 0, 0, 0, 0, 0, 0, 0)), 7),
+];
+
 /// The settings of a [`Server`](crate::Server).
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
@@ -32,6 +42,8 @@ pub struct ServerConfig {
     pub requests_per_second_per_address: NonZeroU32,
     /// Networks without per-address limits, such as that of a reverse proxy with its own limits.
     pub exempt_networks: Vec<IpNet>,
+    /// Networks that may read the health of each member, unless a proxy forwards their request.
+    pub operator_networks: Vec<IpNet>,
     /// The memory for encoded pages of range responses.
     pub range_cache_bytes: usize,
     /// Where up to 32 popular range responses are kept as unlinked files, which Linux sends faster.
@@ -54,6 +66,7 @@ impl ServerConfig {
         Self {
             niceness_increment: 5,
             max_connections: 1024,
+            operator_networks: PRIVATE_NETWORKS.to_vec(),
             range_cache_bytes: 0,
             ..Self::for_relay(NonZeroUsize::MIN)
         }
@@ -69,6 +82,8 @@ impl ServerConfig {
             max_connections_per_address: 256,
             requests_per_second_per_address: const { NonZeroU32::new(500).unwrap() },
             exempt_networks: LOOPBACK_NETWORKS.to_vec(),
+            // Behind a proxy or balancer, the public has a private or loopback address.
+            operator_networks: Vec::new(),
             range_cache_bytes: 32 << 20,
             body_file_directory: None,
             min_height_timeout: Duration::from_secs(2),

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use http_body_util::Either;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -20,7 +19,7 @@ use tokio::time::timeout;
 use crate::ApiError;
 use crate::limits::compute_address_key;
 use crate::listener::{MAX_HEADER_SIZE, create_connection_builder};
-use crate::routes::{requires_readiness, route_operational, serve_status};
+use crate::routes::{build_error_response, requires_readiness, route_operational, serve_status};
 use crate::socket::ResponseSocket;
 use crate::state::State;
 
@@ -122,7 +121,7 @@ async fn serve_connection(
             }
             _ => Err(refusal.clone()),
         };
-        Ok::<_, Infallible>(result.unwrap_or_else(|error| error.into_response().map(Either::Left)))
+        Ok::<_, Infallible>(result.unwrap_or_else(|error| build_error_response(request.headers(), request.uri().path(), error)))
     });
     let mut socket = tokio::select! {
         biased;

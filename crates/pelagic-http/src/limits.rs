@@ -30,6 +30,7 @@ pub(crate) struct ConnectionPermit {
     limiter: Arc<Limiter>,
     /// `None` for an exempt address.
     budget: Option<Arc<RequestBudget>>,
+    is_operator: bool,
 }
 
 impl Limiter {
@@ -55,7 +56,8 @@ impl Limiter {
             return Err(self.count_refusal(StatusCode::TOO_MANY_REQUESTS, "too_many_connections", message));
         }
         self.metrics.connections.inc();
-        Ok(ConnectionPermit { limiter: Arc::clone(self), budget })
+        let is_operator = self.config.operator_networks.iter().any(|network| network.contains(&address));
+        Ok(ConnectionPermit { limiter: Arc::clone(self), budget, is_operator })
     }
 
     fn get_budget(&self, address: IpAddr) -> Arc<RequestBudget> {
@@ -90,6 +92,11 @@ pub(crate) fn compute_address_key(address: IpAddr) -> IpAddr {
 }
 
 impl ConnectionPermit {
+    /// Returns whether the connection comes from one of `operator_networks`.
+    pub(crate) fn is_operator(&self) -> bool {
+        self.is_operator
+    }
+
     /// Charges one request to the connection's address, unless it is over its rate.
     pub(crate) fn admit_request(&self) -> Result<(), ApiError> {
         if let Some(budget) = &self.budget
@@ -141,6 +148,14 @@ mod tests {
         assert!(admit_address(&limiter, "2001:db8::2").is_none());
         assert!(admit_address(&limiter, "::ffff:192.0.2.1").is_none());
         assert!(admit_address(&limiter, "::ffff:192.0.2.2").is_some());
+    }
+
+    #[test]
+    fn node_takes_only_private_addresses_for_operators() {
+        let limiter = create_limiter();
+        let is_operator = |address: &str| admit_address(&limiter, address).unwrap().is_operator();
+        assert!(["127.0.0.1", "::1", "::ffff:10.1.2.3", "172.31.0.1", "192.168.0.1", "fd00::1"].into_iter().all(is_operator));
+        assert!(!["192.0.2.1", "172.32.0.1", "2001:db8::1"].into_iter().any(is_operator));
     }
 
     #[test]

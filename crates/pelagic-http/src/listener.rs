@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use http_body_util::Either;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -20,7 +19,7 @@ use crate::ApiError;
 use crate::excess_connections::ExcessConnections;
 use crate::limits::ConnectionPermit;
 use crate::request_threads::RequestThreads;
-use crate::routes::{Outcome, route_request};
+use crate::routes::{Outcome, build_error_response, route_request};
 use crate::socket::ResponseSocket;
 use crate::state::State;
 use crate::stream::{StreamRequest, start_stream};
@@ -100,13 +99,14 @@ async fn serve_requests(
     let start_sender = &start_sender;
     let service = service_fn(|request: Request<Incoming>| async move {
         state.metrics.requests.inc();
-        Ok::<_, Infallible>(match route_request(state, permit, &request.into_parts().0).await {
+        let request = request.into_parts().0;
+        Ok::<_, Infallible>(match route_request(state, permit, &request).await {
             Ok(Outcome::Respond(response)) => response,
             Ok(Outcome::Subscribe(request)) => {
                 let _ = start_sender.try_send(request);
                 std::future::pending().await
             }
-            Err(error) => error.into_response().map(Either::Left),
+            Err(error) => build_error_response(&request.headers, request.uri.path(), error),
         })
     });
     let connection = create_connection_builder(MAX_HEADER_SIZE)

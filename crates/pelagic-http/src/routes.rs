@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use hyper::header::{
+use http_body_util::Either;
+use hyper::header::{ACCEPT, ORIGIN,
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, CACHE_CONTROL,
     HeaderValue,
 };
 use hyper::http::request::Parts;
-use hyper::{Method, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode};
 use pelagic_progress::ProgressRequest;
 use serde_json::json;
 
@@ -33,6 +34,8 @@ const REQUIRE_READY: &str = "pelagic-require-ready";
 const PREFER_READY: &str = "pelagic-prefer-ready";
 /// How long such a stream lasts. The clients reopen an idle one sooner, and so see no error.
 const UNREADY_STREAM_DURATION: Duration = Duration::from_secs(6);
+/// A request with one of these comes from a proxy, whose address says nothing about its client.
+const PROXY_HEADERS: [&str; 6] = ["forwarded", "via", "x-forwarded-for", "x-real-ip", REQUIRE_READY, PREFER_READY];
 
 #[allow(clippy::large_enum_variant, reason = "the value is returned, not stored")]
 pub(crate) enum Outcome {
@@ -76,8 +79,39 @@ async fn require_readiness(state: &State) -> Result<(), ApiError> {
     readiness.map_err(|error| error.replace_status(StatusCode::BAD_GATEWAY))
 }
 
+/// The health of each member tells an attacker which few to disable.
+fn require_operator(permit: &ConnectionPermit, request: &Parts) -> Result<(), ApiError> {
+    // Any web page could otherwise read it through the browser of an operator.
+    let is_cross_origin = request.headers.contains_key(ORIGIN);
+    if permit.is_operator() && !is_cross_origin && !PROXY_HEADERS.iter().any(|name| request.headers.contains_key(*name)) {
+        return Ok(());
+    }
+    let message = "the health of members is not public; ask a validator from its own host or one of its \
+                   operator_networks, without a proxy";
+    Err(ApiError::new(StatusCode::FORBIDDEN, "operators_only", message))
+}
+
+/// Returns the response to a request with `headers` that failed with `error`.
+///
+/// A browser's `EventSource` ends for good after any status but 200. When it reconnects, a transient error is
+/// therefore a stream that ends at once.
+pub(crate) fn build_error_response(headers: &HeaderMap, path: &str, error: ApiError) -> ApiResponse {
+    let status = error.get_status();
+    let is_reconnection = path == "/v1/certificates/stream"
+        && headers.contains_key("last-event-id")
+        && headers.get(ACCEPT).is_some_and(|media_type| media_type == "text/event-stream");
+    if !is_reconnection || !(status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS) {
+        error.into_response().map(Either::Left)
+    } else if headers.contains_key(REQUIRE_READY) {
+        // The balancer tries its other servers, and then repeats the request without the header.
+        error.replace_status(StatusCode::BAD_GATEWAY).into_response().map(Either::Left)
+    } else {
+        build_stream_response(format!(": {}\n\n", error.encode_body()))
+    }
+}
+
 /// Returns whether a balancer expects a 502 if the server cannot give a current answer for `path`.
-pub(crate) fn requires_readiness(headers: &hyper::HeaderMap, path: &str) -> bool {
+pub(crate) fn requires_readiness(headers: &HeaderMap, path: &str) -> bool {
     headers.contains_key(REQUIRE_READY)
         && (is_certificate_path(path) || path.starts_with("/v1/epochs/") || path == "/v1/history")
 }
@@ -110,7 +144,7 @@ async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -
             if request.method == Method::GET {
                 return Ok(Outcome::Subscribe(stream_request));
             }
-            build_stream_response()
+            build_stream_response(String::new())
         }
         Some((resource, identifier)) => route_resource(state, permit, request, resource, identifier).await?,
         None => route_operational(state, path).await?,
@@ -162,6 +196,7 @@ async fn route_resource(
         ("history", "") => serve_stored_ranges(state),
         ("status", "") => Ok(serve_status(state).await),
         ("members", "") => {
+            require_operator(permit, request)?;
             Ok(build_full_response(JSON, NO_STORE, state.host.get_members().await?.to_string()))
         }
         ("evidence", "") => {

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use pelagic_http::{ApiError, Host, async_trait};
 use pelagic_test_support::*;
+use rustls::crypto::aws_lc_rs::ALL_CIPHER_SUITES;
 use serde_json::Value;
+use tungstenite::WebSocket;
 
 /// A relay that has caught up, and can lose its upstreams.
 #[derive(Default)]
@@ -74,6 +76,15 @@ impl Proxy {
     fn fetch_path(&self, path: &str) -> CurlResponse {
         self.fetch_as(path, "application/json")
     }
+}
+
+/// Opens a WebSocket through `nginx`, and reads its first message.
+fn open_websocket(nginx: &Nginx, query: &str) -> WebSocket<TlsStream> {
+    let config = create_client_config(&nginx.certificate_path, ALL_CIPHER_SUITES);
+    let stream = connect_tls(nginx.url.trim_start_matches("https://").parse().unwrap(), &config);
+    let mut socket = tungstenite::client(format!("wss://localhost/v1/certificates/stream?{query}"), stream).unwrap().0;
+    assert_eq!(socket.read().unwrap().into_data()[0], 129);
+    socket
 }
 
 fn start_cut_off_relay(chain: &TestChain) -> (Origin, Arc<RelayHost>) {
@@ -407,4 +418,63 @@ fn every_response_allows_any_origin_once() {
             String::from_utf8(nginx.build_curl_command(path).arg("--head").output().unwrap().stdout).unwrap();
         assert_eq!(head.matches("access-control-allow-origin: *").count(), 1, "{path}: {head}");
     }
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn passes_websockets_and_streams_that_stay_silent() {
+    let (chain, origin, nginx) = start_servers();
+    let mut standby = open_websocket(&nginx.0, "standby=1");
+    let mut command = nginx.build_curl_command("/v1/certificates/stream?min_interval_ms=0&heartbeat_ms=60000");
+    let mut curl = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut lines = BufReader::new(curl.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line == "id: 9"));
+    // Longer than the read timeout of other streams.
+    std::thread::sleep(Duration::from_secs(4));
+    origin.publish_synced_certificates(&chain.sign_range(10..=10));
+    assert!(lines.any(|line| line == "id: 10"));
+    standby.send("from=10".into()).unwrap();
+    assert_eq!(standby.read().unwrap().into_data()[0], 129);
+    assert_eq!(standby.read().unwrap().into_data(), chain.sign_height(10).encode());
+
+    let (cut_off_relay, _) = start_cut_off_relay(&chain);
+    let nginx = Nginx::start(&[&cut_off_relay.url]);
+    assert_eq!(open_websocket(&nginx, "from=2").read().unwrap().into_data(), chain.sign_height(2).encode());
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn answers_a_reconnecting_event_source_with_200_whatever_fails() {
+    let (chain, origin, nginx) = start_servers();
+    let reconnect = |query: &str, last_height: u64| {
+        let mut command = nginx.build_curl_command(&format!("/v1/certificates/stream{query}"));
+        command.args(["--header", "Accept: text/event-stream", "--header", &format!("Last-Event-ID: {last_height}")]);
+        let output = command.args(["--write-out", "%{stderr}%{http_code} %{content_type}"]).output().unwrap();
+        assert_eq!(output.stderr, b"200 text/event-stream", "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    origin.publish_synced_certificates(&chain.sign_range(20..=20));
+    assert!(reconnect("", 12).contains("history_unavailable"));
+    drop(origin);
+    for query in ["", "?min_interval_ms=1000"] {
+        assert_eq!(reconnect(query, 9), ": no relay accepts the stream now\n\n");
+    }
+    assert_eq!(nginx.fetch_as("/v1/certificates/stream?from=9", "text/event-stream").status, 503);
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn reload_ends_the_worker_of_an_open_stream() {
+    let (_, _origin, nginx) = start_servers();
+    let _socket = open_websocket(&nginx.0, "from=1");
+    let old_worker = nginx.0.list_workers().pop().unwrap();
+    nginx.0.reload_config();
+    wait_until(|| matches!(&nginx.0.list_workers()[..], [worker] if *worker != old_worker));
+}
+
+#[test]
+#[ignore = "needs nginx, openssl and curl"]
+fn hides_health_of_members_although_it_connects_from_an_operator_network() {
+    let (_, _origin, nginx) = start_servers();
+    assert_eq!(nginx.fetch_path("/v1/members").status, 403);
 }

@@ -143,3 +143,22 @@ fn closes_streams_when_dropped() {
     drop(origin);
     assert_eq!(stream.read_height(), None);
 }
+
+#[test]
+fn reconnecting_event_source_gets_an_empty_stream_for_a_transient_error() {
+    let chain = TestChain::new(1, 4);
+    let origin = Origin::start(&chain.anchor);
+    origin.publish_certificates(&chain.build_unsigned_range(5..=6));
+    let full_origin = Origin::start_with(&chain.anchor, |config| config.max_connections = 0);
+    let headers = [("Accept", "text/event-stream"), ("Last-Event-ID", "2"), ("Pelagic-Require-Ready", "1")];
+    for (origin, code) in [(&origin, "history_unavailable"), (&full_origin, "too_many_connections")] {
+        let url = format!("{}/v1/certificates/stream", origin.url);
+        let mut stream = EventReader::open(&url, &headers[..2]);
+        assert!(stream.read_line().is_some_and(|line| line.starts_with(": ") && line.contains(code)));
+        assert_eq!(stream.read_height(), None);
+        fetch_response("GET", &url, &headers).assert_error(502, code);
+        fetch_response("GET", &format!("{url}?from=3"), &headers[..1]).assert_error(503, code);
+    }
+    let url = format!("{}/v1/certificates/stream?heartbeat_ms=0", origin.url);
+    fetch_response("GET", &url, &headers[..2]).assert_error(400, "invalid_parameter");
+}

@@ -27,7 +27,7 @@ impl Fixture {
             configure(config);
         });
         origin.publish_certificates(&chain.build_unsigned_range(1..=1000));
-        let client_config = certificate.create_client_config(ALL_CIPHER_SUITES);
+        let client_config = create_client_config(&certificate.certificate_path, ALL_CIPHER_SUITES);
         Self { chain, origin, certificate, client_config }
     }
 
@@ -75,7 +75,7 @@ fn serves_responses_and_streams_and_resumes_with_every_cipher_suite() {
         .filter(|suite| suite.usable_for_signature_algorithm(SignatureAlgorithm::ECDSA));
     assert_eq!(suites.clone().count(), 6);
     for &suite in suites {
-        fixture.client_config = fixture.certificate.create_client_config(&[suite]);
+        fixture.client_config = create_client_config(&fixture.certificate.certificate_path, &[suite]);
         let mut stream = fixture.connect_tls();
         let response = fetch_path(&mut stream, path).unwrap_or_else(|error| panic!("{suite:?}: {error}"));
         assert!(response.ends_with(&expected_body), "{suite:?}");
@@ -120,7 +120,7 @@ fn reloads_certificate_without_dropping_subscribers() {
     let mut socket = fixture.open_websocket();
     let renewed = TestCertificate::generate();
     let accepts_new_client = |fixture: &Fixture, certificate: &TestCertificate| {
-        let config = certificate.create_client_config(ALL_CIPHER_SUITES);
+        let config = create_client_config(&certificate.certificate_path, ALL_CIPHER_SUITES);
         fetch_path(&mut connect_tls(fixture.origin.server.get_local_address(), &config), "/healthz").is_ok()
     };
     fs::copy(&renewed.certificate_path, &fixture.certificate.certificate_path).unwrap();
@@ -173,7 +173,7 @@ fn refuses_plain_http_and_slow_or_malformed_handshakes() {
         rustls::AlertDescription::DecodeError
     );
     let config =
-        fixture.certificate.create_client_config(&[cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256]);
+        create_client_config(&fixture.certificate.certificate_path, &[cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256]);
     let error =
         fetch_path(&mut connect_tls(fixture.origin.server.get_local_address(), &config), "/").unwrap_err();
     assert!(error.to_string().contains("HandshakeFailure"), "{error}");

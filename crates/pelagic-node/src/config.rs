@@ -35,6 +35,8 @@ pub struct NodeConfig {
     pub peer_listen: SocketAddr,
     /// The address of the client API.
     pub client_listen: SocketAddr,
+    /// The networks that may read each member's health. By default they are the loopback and private ones.
+    pub operator_networks: Option<Vec<pelagic_http::IpNet>>,
     /// The address of the chain API.
     pub chain_listen: SocketAddr,
     /// `host:port` addresses of validators to dial at start, besides those of the genesis file.
@@ -81,6 +83,7 @@ impl Default for NodeConfig {
             data_directory: "data".into(),
             peer_listen: (Ipv6Addr::UNSPECIFIED, 7400).into(),
             client_listen: (Ipv4Addr::LOCALHOST, 7401).into(),
+            operator_networks: None,
             chain_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
             seeds: Vec::new(),
             relays: Vec::new(),

@@ -66,6 +66,10 @@ pub struct RelayOptions {
     /// A network without per-address limits, such as a reverse proxy's; repeats, and replaces the default
     #[arg(long = "exempt-network", value_name = "CIDR", default_values_t = LOOPBACK_NETWORKS)]
     pub exempt_networks: Vec<IpNet>,
+
+    /// A network that may read each member's health at /v1/members; repeats [default: none]
+    #[arg(long = "operator-network", value_name = "CIDR")]
+    pub operator_networks: Vec<IpNet>,
 }
 
 impl RelayOptions {
@@ -82,6 +86,7 @@ impl RelayOptions {
             max_connections_per_address: None,
             requests_per_second_per_address: None,
             exempt_networks: LOOPBACK_NETWORKS.to_vec(),
+            operator_networks: Vec::new(),
         }
     }
 
@@ -111,6 +116,7 @@ impl RelayOptions {
                 .requests_per_second_per_address
                 .unwrap_or(defaults.requests_per_second_per_address),
             exempt_networks: self.exempt_networks.clone(),
+            operator_networks: self.operator_networks.clone(),
             body_file_directory: Some(self.data_directory.clone()),
             ..defaults
         })

@@ -19,7 +19,7 @@ pub use mock::{MockResponse, MockServer};
 pub use nginx::{ChildGuard, Nginx};
 pub use origin::{Origin, StaticHost, TestValidator};
 pub use slow_link::SlowLink;
-pub use tls::{TestCertificate, TlsStream, connect_tls};
+pub use tls::{TestCertificate, TlsStream, connect_tls, create_client_config};
 
 /// A generous bound on anything that a test waits for.
 pub const TIMEOUT: Duration = Duration::from_secs(30);

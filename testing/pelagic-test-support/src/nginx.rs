@@ -5,10 +5,12 @@ use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::wait_until;
 
+const SHIPPED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx");
 const SERVER_LINE: &str = "server 127.0.0.1:8080 max_fails=0;";
 
 /// A child process that is killed when dropped.
@@ -27,7 +29,7 @@ pub struct Nginx {
     pub url: String,
     /// Its self-signed certificate, for `127.0.0.1`.
     pub certificate_path: PathBuf,
-    _process: ChildGuard,
+    process: ChildGuard,
     _directory: TempDir,
 }
 
@@ -46,7 +48,7 @@ impl Nginx {
         let format_server =
             |url: &&str| SERVER_LINE.replace("127.0.0.1:8080", url.trim_start_matches("http://"));
         let site =
-            fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx/pelagic.conf"))
+            fs::read_to_string(format!("{SHIPPED_DIRECTORY}/pelagic.conf"))
                 .unwrap()
                 .replace(SERVER_LINE, &upstream_urls.iter().map(format_server).collect::<String>())
                 // The test machine may have no IPv6 address.
@@ -56,15 +58,39 @@ impl Nginx {
                 .replace("/etc/ssl/pelagic", path);
         let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|name| format!("{name}_temp_path {name};"));
+        // A master process that runs as root would give its worker a user that cannot write `directory`.
+        let user = if rustix::process::geteuid().is_root() { "root" } else { "nobody" };
         let config = format!(
-            "daemon off; master_process off; pid nginx.pid; events {{}} http {{ access_log off; {} {site} }}",
+            "daemon off; user {user}; pid nginx.pid; include {SHIPPED_DIRECTORY}/pelagic-main.conf; events {{}} \
+             http {{ access_log off; {} {site} }}",
             temporary_paths.concat()
         );
         fs::write(directory.path().join("nginx.conf"), config).unwrap();
         let process = Command::new("nginx").args(["-p", path, "-c", "nginx.conf", "-e", "stderr"]).spawn();
-        let _process = ChildGuard(process.expect("nginx is installed"));
+        let process = ChildGuard(process.expect("nginx is installed"));
         wait_until(|| TcpStream::connect(("127.0.0.1", port)).is_ok());
         let certificate_path = directory.path().join("certificate.pem");
-        Self { url: format!("https://127.0.0.1:{port}"), certificate_path, _process, _directory: directory }
+        Self { url: format!("https://127.0.0.1:{port}"), certificate_path, process, _directory: directory }
+    }
+
+    /// Replaces the worker process, as `nginx -s reload` does.
+    pub fn reload_config(&self) {
+        kill_process(Pid::from_child(&self.process.0), Signal::HUP).unwrap();
+    }
+
+    /// Returns the process ids of the workers.
+    pub fn list_workers(&self) -> Vec<String> {
+        let output = Command::new("ps").args(["-o", "pid=,args=", "--ppid", &self.process.0.id().to_string()]).output();
+        let listing = String::from_utf8(output.expect("ps is installed").stdout).unwrap();
+        let workers = listing.lines().filter(|line| line.contains("worker process"));
+        workers.filter_map(|line| Some(line.split_whitespace().next()?.to_owned())).collect()
+    }
+}
+
+impl Drop for Nginx {
+    fn drop(&mut self) {
+        // Unlike SIGKILL, this ends the workers too.
+        let _ = kill_process(Pid::from_child(&self.process.0), Signal::TERM);
+        let _ = self.process.0.wait();
     }
 }

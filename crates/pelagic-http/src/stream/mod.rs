@@ -54,7 +54,7 @@ impl StreamRequest {
     ) -> Result<Self, ApiError> {
         let (framing, response_head) = match websocket::answer_handshake(request)? {
             Some(response_head) => (Framing::WebSocket, response_head),
-            None => (Framing::Events, encode_closing_head(&build_stream_response())),
+            None => (Framing::Events, encode_closing_head(&build_stream_response(String::new()))),
         };
         let query = request.uri.query().unwrap_or_default();
         let mut subscription =
@@ -88,9 +88,9 @@ fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Result<u64, Api
     Ok(height)
 }
 
-/// Returns the status and headers of a stream of events.
-pub(crate) fn build_stream_response() -> ApiResponse {
-    let mut response = build_full_response(HeaderValue::from_static("text/event-stream"), NO_STORE, "");
+/// Returns a stream of events that ends after `body`.
+pub(crate) fn build_stream_response(body: String) -> ApiResponse {
+    let mut response = build_full_response(HeaderValue::from_static("text/event-stream"), NO_STORE, body);
     response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     response
 }

@@ -56,7 +56,8 @@ impl RunningRelay {
 
 fn build_options(directory: &Path, upstream_urls: &[&str]) -> RelayOptions {
     let upstreams = upstream_urls.iter().map(|url| url.parse().unwrap()).collect();
-    RelayOptions::new(upstreams, ([127, 0, 0, 1], 0).into(), directory.to_owned())
+    let options = RelayOptions::new(upstreams, ([127, 0, 0, 1], 0).into(), directory.to_owned());
+    RelayOptions { operator_networks: pelagic_http::LOOPBACK_NETWORKS.to_vec(), ..options }
 }
 
 /// Starts a validator whose committee's chain ends at `last_height`.
