@@ -121,7 +121,10 @@ async fn serve_connection(
             }
             _ => Err(refusal.clone()),
         };
-        Ok::<_, Infallible>(result.unwrap_or_else(|error| build_error_response(request.headers(), request.uri().path(), error)))
+        Ok::<_, Infallible>(
+            result
+                .unwrap_or_else(|error| build_error_response(request.headers(), request.uri().path(), error)),
+        )
     });
     let mut socket = tokio::select! {
         biased;

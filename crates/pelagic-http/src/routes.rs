@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use http_body_util::Either;
-use hyper::header::{ACCEPT, ORIGIN,
-    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, CACHE_CONTROL,
-    HeaderValue,
+use hyper::header::{
+    ACCEPT, ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE,
+    CACHE_CONTROL, HeaderValue, ORIGIN,
 };
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
@@ -35,7 +35,8 @@ const PREFER_READY: &str = "pelagic-prefer-ready";
 /// How long such a stream lasts. The clients reopen an idle one sooner, and so see no error.
 const UNREADY_STREAM_DURATION: Duration = Duration::from_secs(6);
 /// A request with one of these comes from a proxy, whose address says nothing about its client.
-const PROXY_HEADERS: [&str; 6] = ["forwarded", "via", "x-forwarded-for", "x-real-ip", REQUIRE_READY, PREFER_READY];
+const PROXY_HEADERS: [&str; 6] =
+    ["forwarded", "via", "x-forwarded-for", "x-real-ip", REQUIRE_READY, PREFER_READY];
 
 #[allow(clippy::large_enum_variant, reason = "the value is returned, not stored")]
 pub(crate) enum Outcome {
@@ -83,7 +84,10 @@ async fn require_readiness(state: &State) -> Result<(), ApiError> {
 fn require_operator(permit: &ConnectionPermit, request: &Parts) -> Result<(), ApiError> {
     // Any web page could otherwise read it through the browser of an operator.
     let is_cross_origin = request.headers.contains_key(ORIGIN);
-    if permit.is_operator() && !is_cross_origin && !PROXY_HEADERS.iter().any(|name| request.headers.contains_key(*name)) {
+    if permit.is_operator()
+        && !is_cross_origin
+        && !PROXY_HEADERS.iter().any(|name| request.headers.contains_key(*name))
+    {
         return Ok(());
     }
     let message = "the health of members is not public; ask a validator from its own host or one of its \

@@ -50,11 +50,22 @@ fn start_server(host: impl Host) -> (Server, String) {
 #[test]
 fn shows_health_of_members_only_to_an_operator() {
     let (_node, url) = start_server(FailingHost);
-    for name in ["Forwarded", "Via", "X-Forwarded-For", "X-Real-IP", "Pelagic-Require-Ready", "Pelagic-Prefer-Ready", "Origin"] {
-        fetch_response("GET", &format!("{url}/v1/members"), &[(name, "1")]).assert_error(403, "operators_only");
+    for name in [
+        "Forwarded",
+        "Via",
+        "X-Forwarded-For",
+        "X-Real-IP",
+        "Pelagic-Require-Ready",
+        "Pelagic-Prefer-Ready",
+        "Origin",
+    ] {
+        fetch_response("GET", &format!("{url}/v1/members"), &[(name, "1")])
+            .assert_error(403, "operators_only");
     }
     let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-    let relay = Server::start(listener, ServerConfig::for_relay(std::num::NonZeroUsize::MIN), Arc::new(FailingHost)).unwrap();
+    let relay =
+        Server::start(listener, ServerConfig::for_relay(std::num::NonZeroUsize::MIN), Arc::new(FailingHost))
+            .unwrap();
     fetch_url(format!("http://{}/v1/members", relay.get_local_address())).assert_error(403, "operators_only");
 }
 

@@ -82,7 +82,8 @@ impl Proxy {
 fn open_websocket(nginx: &Nginx, query: &str) -> WebSocket<TlsStream> {
     let config = create_client_config(&nginx.certificate_path, ALL_CIPHER_SUITES);
     let stream = connect_tls(nginx.url.trim_start_matches("https://").parse().unwrap(), &config);
-    let mut socket = tungstenite::client(format!("wss://localhost/v1/certificates/stream?{query}"), stream).unwrap().0;
+    let mut socket =
+        tungstenite::client(format!("wss://localhost/v1/certificates/stream?{query}"), stream).unwrap().0;
     assert_eq!(socket.read().unwrap().into_data()[0], 129);
     socket
 }
@@ -425,7 +426,8 @@ fn every_response_allows_any_origin_once() {
 fn passes_websockets_and_streams_that_stay_silent() {
     let (chain, origin, nginx) = start_servers();
     let mut standby = open_websocket(&nginx.0, "standby=1");
-    let mut command = nginx.build_curl_command("/v1/certificates/stream?min_interval_ms=0&heartbeat_ms=60000");
+    let mut command =
+        nginx.build_curl_command("/v1/certificates/stream?min_interval_ms=0&heartbeat_ms=60000");
     let mut curl = ChildGuard(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(curl.0.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(lines.any(|line| line == "id: 9"));
@@ -448,7 +450,12 @@ fn answers_a_reconnecting_event_source_with_200_whatever_fails() {
     let (chain, origin, nginx) = start_servers();
     let reconnect = |query: &str, last_height: u64| {
         let mut command = nginx.build_curl_command(&format!("/v1/certificates/stream{query}"));
-        command.args(["--header", "Accept: text/event-stream", "--header", &format!("Last-Event-ID: {last_height}")]);
+        command.args([
+            "--header",
+            "Accept: text/event-stream",
+            "--header",
+            &format!("Last-Event-ID: {last_height}"),
+        ]);
         let output = command.args(["--write-out", "%{stderr}%{http_code} %{content_type}"]).output().unwrap();
         assert_eq!(output.stderr, b"200 text/event-stream", "{output:?}");
         String::from_utf8(output.stdout).unwrap()

@@ -172,8 +172,10 @@ fn refuses_plain_http_and_slow_or_malformed_handshakes() {
         read_alert(b"\x16\x03\x01\x00\x05\x01\x00\x00\x01\x00"),
         rustls::AlertDescription::DecodeError
     );
-    let config =
-        create_client_config(&fixture.certificate.certificate_path, &[cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256]);
+    let config = create_client_config(
+        &fixture.certificate.certificate_path,
+        &[cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256],
+    );
     let error =
         fetch_path(&mut connect_tls(fixture.origin.server.get_local_address(), &config), "/").unwrap_err();
     assert!(error.to_string().contains("HandshakeFailure"), "{error}");

@@ -47,15 +47,14 @@ impl Nginx {
         let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
         let format_server =
             |url: &&str| SERVER_LINE.replace("127.0.0.1:8080", url.trim_start_matches("http://"));
-        let site =
-            fs::read_to_string(format!("{SHIPPED_DIRECTORY}/pelagic.conf"))
-                .unwrap()
-                .replace(SERVER_LINE, &upstream_urls.iter().map(format_server).collect::<String>())
-                // The test machine may have no IPv6 address.
-                .replace("listen [::]:443", &format!("listen unix:{path}/socket"))
-                .replace("listen 443", &format!("listen 127.0.0.1:{port}"))
-                .replace("/var/lib/nginx", path)
-                .replace("/etc/ssl/pelagic", path);
+        let site = fs::read_to_string(format!("{SHIPPED_DIRECTORY}/pelagic.conf"))
+            .unwrap()
+            .replace(SERVER_LINE, &upstream_urls.iter().map(format_server).collect::<String>())
+            // The test machine may have no IPv6 address.
+            .replace("listen [::]:443", &format!("listen unix:{path}/socket"))
+            .replace("listen 443", &format!("listen 127.0.0.1:{port}"))
+            .replace("/var/lib/nginx", path)
+            .replace("/etc/ssl/pelagic", path);
         let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|name| format!("{name}_temp_path {name};"));
         // A master process that runs as root would give its worker a user that cannot write `directory`.
@@ -80,7 +79,9 @@ impl Nginx {
 
     /// Returns the process ids of the workers.
     pub fn list_workers(&self) -> Vec<String> {
-        let output = Command::new("ps").args(["-o", "pid=,args=", "--ppid", &self.process.0.id().to_string()]).output();
+        let output = Command::new("ps")
+            .args(["-o", "pid=,args=", "--ppid", &self.process.0.id().to_string()])
+            .output();
         let listing = String::from_utf8(output.expect("ps is installed").stdout).unwrap();
         let workers = listing.lines().filter(|line| line.contains("worker process"));
         workers.filter_map(|line| Some(line.split_whitespace().next()?.to_owned())).collect()

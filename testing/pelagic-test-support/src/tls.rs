@@ -47,12 +47,12 @@ impl TestCertificate {
 
 /// Returns the settings of a client that trusts only the certificate at `root_path`, and offers only `cipher_suites`.
 pub fn create_client_config(root_path: &Path, cipher_suites: &[SupportedCipherSuite]) -> Arc<ClientConfig> {
-        let mut roots = RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(root_path).unwrap()).unwrap();
-        let provider = CryptoProvider { cipher_suites: cipher_suites.to_vec(), ..default_provider() };
-        let versions = Vec::from_iter(cipher_suites.iter().map(SupportedCipherSuite::version));
-        let builder = ClientConfig::builder_with_provider(provider.into()).with_protocol_versions(&versions);
-        builder.unwrap().with_root_certificates(roots).with_no_client_auth().into()
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(root_path).unwrap()).unwrap();
+    let provider = CryptoProvider { cipher_suites: cipher_suites.to_vec(), ..default_provider() };
+    let versions = Vec::from_iter(cipher_suites.iter().map(SupportedCipherSuite::version));
+    let builder = ClientConfig::builder_with_provider(provider.into()).with_protocol_versions(&versions);
+    builder.unwrap().with_root_certificates(roots).with_no_client_auth().into()
 }
 
 /// Connects to `address`. The first read or write runs the handshake.

@@ -25,6 +25,8 @@ pub enum Command {
     },
     /// Start a devnet and a relay tree on this machine, and run `clients` against it
     Tree(benchmarks::tree::TreeOptions),
+    /// Compare a relay's fan-out and handshakes over TLS with uWebSockets and a bare `send` loop
+    Fanout(benchmarks::fanout::FanoutOptions),
     /// Compare a relay's read rate with nginx serving the same bytes as static files
     Reads(benchmarks::reads::ReadsOptions),
     /// Measure how far stale, slow, silent and forging endpoints delay the Rust client
@@ -36,6 +38,9 @@ pub enum Command {
     /// One process of `clients`: reads its plan from stdin and writes its report to stdout
     #[command(hide = true)]
     Worker,
+    /// The roofline server of `fanout`
+    #[command(hide = true)]
+    BareWriter { port: u16, source_url: String },
 }
 
 pub fn run_command(command: Command) -> Result<()> {
@@ -43,6 +48,8 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Clients(options) => clients::run_command(&options),
         Command::Merge { reports } => merge_reports(&reports),
         Command::Tree(options) => benchmarks::tree::run_benchmark(&options),
+        Command::Fanout(options) => benchmarks::fanout::run_benchmark(&options),
+        Command::BareWriter { port, source_url } => benchmarks::bare_writer::run_server(port, &source_url),
         Command::Reads(options) => benchmarks::reads::run_benchmark(&options),
         Command::Endpoints => benchmarks::endpoints::run_benchmark(),
         Command::Backfill(options) => benchmarks::backfill::run_benchmark(&options),

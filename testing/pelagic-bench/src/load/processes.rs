@@ -1,12 +1,18 @@
 //! Child processes, and their resource use.
 
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use pelagic_client::Endpoint;
 pub use pelagic_devnet::process::ChildProcess;
+use pelagic_test_support::{TestCertificate, connect_tls, create_client_config};
+use rustls::ClientConfig;
+use rustls::crypto::aws_lc_rs::ALL_CIPHER_SUITES;
 
 const START_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -32,23 +38,64 @@ pub fn start_server<T>(
 pub struct RelayProcess {
     pub process: ChildProcess,
     pub url: String,
+    address: SocketAddr,
+    tls_config: Option<Arc<ClientConfig>>,
 }
 
 impl RelayProcess {
     /// Runs `command`, which ends with `pelagic relay` and any options, on a loopback `port`.
     pub fn start(
-        mut command: Command,
+        command: Command,
         anchor_path: &Path,
         data_directory: &Path,
         port: u16,
         upstream_urls: &[String],
     ) -> Result<Self> {
+        Self::start_with_tls(command, anchor_path, data_directory, port, upstream_urls, None)
+    }
+
+    /// Like [`Self::start`], with TLS if there is a `certificate`.
+    pub fn start_with_tls(
+        mut command: Command,
+        anchor_path: &Path,
+        data_directory: &Path,
+        port: u16,
+        upstream_urls: &[String],
+        certificate: Option<&TestCertificate>,
+    ) -> Result<Self> {
+        let address = SocketAddr::from(([127, 0, 0, 1], port));
         command.arg("--anchor").arg(anchor_path).arg("--data-directory").arg(data_directory);
-        command.args(["--listen", &format!("127.0.0.1:{port}")]);
+        command.args(["--listen", &address.to_string()]);
         command.args(upstream_urls.iter().flat_map(|url| ["--upstream", url]));
-        let (log_path, url) = (data_directory.with_extension("log"), format!("http://127.0.0.1:{port}"));
-        let (process, _) = start_server(&mut command, &log_path, || fetch_json(&url, "/v1/info").ok())?;
-        Ok(Self { process, url })
+        let tls_config = certificate.map(|TestCertificate { certificate_path, key_path, .. }| {
+            command.arg("--tls-certificate").arg(certificate_path).arg("--tls-key").arg(key_path);
+            create_client_config(certificate_path, ALL_CIPHER_SUITES)
+        });
+        let url = format!("{}://{address}", if tls_config.is_some() { "https" } else { "http" });
+        let log_path = data_directory.with_extension("log");
+        let (process, _) = start_server(&mut command, &log_path, || TcpStream::connect(address).ok())?;
+        let relay = Self { process, url, address, tls_config };
+        relay.wait_for_path("/v1/info").map(|()| relay)
+    }
+
+    pub fn fetch_metric(&self, name: &str) -> Result<f64> {
+        let text = self.fetch_text("/metrics")?;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        Ok(value.with_context(|| format!("metric {name} is absent"))?.parse()?)
+    }
+
+    /// Returns the head and body of a successful response.
+    fn fetch_text(&self, path: &str) -> Result<String> {
+        fn exchange_request(mut stream: impl Read + Write, path: &str) -> std::io::Result<String> {
+            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+            std::io::read_to_string(stream)
+        }
+        let response = match &self.tls_config {
+            Some(config) => exchange_request(connect_tls(self.address, config), path),
+            None => exchange_request(TcpStream::connect(self.address)?, path),
+        }?;
+        anyhow::ensure!(response.get(9..12) == Some("200"), "{}{path} answered {response}", self.url);
+        Ok(response)
     }
 
     /// Waits until the relay has caught up, which takes a new one at least 10 s.
@@ -59,7 +106,7 @@ impl RelayProcess {
     pub fn wait_for_path(&self, path: &str) -> Result<()> {
         let start = Instant::now();
         loop {
-            match fetch_json(&self.url, path) {
+            match self.fetch_text(path) {
                 Err(_) if start.elapsed() < START_TIMEOUT => std::thread::sleep(Duration::from_millis(50)),
                 result => return result.map(drop),
             }

@@ -11,10 +11,21 @@ use crate::load::histogram::Histogram;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {
     pub subscriber_count: u64,
-    /// The subscriber count times the number of heights that were due in the window.
+    pub newest_only_count: u64,
+    /// Subscribers that got no height from after the window.
+    pub unfinished_count: u64,
+    /// The count of gapless subscribers times the number of heights that were due in the window.
     pub expected_delivery_count: u64,
-    /// From the round's due time.
+    /// From the round's due time, for gapless subscribers that have lost no stream.
     pub delivery_latency: Histogram,
+    /// The same for those that have.
+    pub resumed_latency: Histogram,
+    /// The same for newest-only subscribers.
+    pub newest_only_age: Histogram,
+    /// Between two certificates of a newest-only stream.
+    pub newest_only_interval: Histogram,
+    /// From the last certificate of a lost stream to the first of the next.
+    pub interruption: Histogram,
     /// From the arrival of the same height on the reference stream.
     pub added_latency: Histogram,
     /// These three run from each request's scheduled time.
@@ -30,8 +41,14 @@ pub struct Report {
 impl Report {
     pub fn merge(&mut self, other: Self) {
         self.subscriber_count += other.subscriber_count;
+        self.newest_only_count += other.newest_only_count;
+        self.unfinished_count += other.unfinished_count;
         self.expected_delivery_count += other.expected_delivery_count;
         self.delivery_latency.add_samples(&other.delivery_latency, 0);
+        self.resumed_latency.add_samples(&other.resumed_latency, 0);
+        self.newest_only_age.add_samples(&other.newest_only_age, 0);
+        self.newest_only_interval.add_samples(&other.newest_only_interval, 0);
+        self.interruption.add_samples(&other.interruption, 0);
         self.added_latency.add_samples(&other.added_latency, 0);
         self.poll_latency.add_samples(&other.poll_latency, 0);
         self.range_latency.add_samples(&other.range_latency, 0);
@@ -47,17 +64,23 @@ impl Report {
         ensure!(self.violations.is_empty(), "a server sent a wrong answer");
         let missed_count = self.count_missed_deliveries();
         ensure!(missed_count == 0, "subscribers missed {missed_count} heights");
+        ensure!(self.unfinished_count == 0, "{} subscribers did not reach the end", self.unfinished_count);
         Ok(())
     }
 
     fn count_missed_deliveries(&self) -> u64 {
-        self.expected_delivery_count.abs_diff(self.delivery_latency.count_samples())
+        self.expected_delivery_count
+            .abs_diff(self.delivery_latency.count_samples() + self.resumed_latency.count_samples())
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "subscribers: {}", self.subscriber_count)?;
+        writeln!(
+            formatter,
+            "subscribers: {}, of which {} newest-only",
+            self.subscriber_count, self.newest_only_count
+        )?;
         writeln!(
             formatter,
             "missed heights: {} of {}",
@@ -67,6 +90,10 @@ impl fmt::Display for Report {
         let histograms = [
             ("delivery after due time", &self.delivery_latency),
             ("added by relays", &self.added_latency),
+            ("newest-only, after due time", &self.newest_only_age),
+            ("newest-only, between deliveries", &self.newest_only_interval),
+            ("interruptions by a lost stream", &self.interruption),
+            ("delivery after a lost stream", &self.resumed_latency),
             ("polls", &self.poll_latency),
             ("ranges", &self.range_latency),
             ("reconnections", &self.reconnect_latency),

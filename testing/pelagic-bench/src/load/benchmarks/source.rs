@@ -25,10 +25,16 @@ pub struct Source {
 
 impl Source {
     /// Starts a devnet, and waits until its first node serves a certificate.
-    pub fn start_devnet(directory: &Path, validator_count: u16, base_port: u16) -> Result<Self> {
+    pub fn start_devnet(
+        directory: &Path,
+        validator_count: u16,
+        base_port: u16,
+        round_interval_ms: i64,
+    ) -> Result<Self> {
         let mut command = Command::new(find_pelagic_binary()?);
         command.arg("devnet").arg("--directory").arg(directory).args(["--epoch-length", "43200"]);
         command.args(["--validators", &validator_count.to_string(), "--base-port", &base_port.to_string()]);
+        command.args(["--round-interval-ms", &round_interval_ms.to_string()]);
         let log_path = directory.with_extension("log");
         let (devnet, (url, description)) = start_server(&mut command, &log_path, || {
             let description: Value =
@@ -49,9 +55,14 @@ impl Source {
         })
     }
 
-    /// Starts a server with 2,000 heights, which signs another every 500 ms.
-    pub fn start_synthetic() -> Self {
-        let (initial_height, round_interval_ms) = (2000, 500);
+    /// Returns the due time of the first round at or after `time_ms`. The server is idle then.
+    pub fn find_round_start_ms(&self, time_ms: i64) -> i64 {
+        time_ms + (self.genesis_time_ms - time_ms).rem_euclid(self.round_interval_ms)
+    }
+
+    /// Starts a server with 2,000 heights, which signs another in nearly every round.
+    pub fn start_synthetic(round_interval_ms: i64) -> Self {
+        let initial_height = 2000;
         let chain = TestChain::new(1, 400);
         let (origin, _) = Origin::start_validator(&chain);
         origin.publish_certificates(&chain.sign_range(1..=initial_height));

@@ -1,8 +1,10 @@
 //! Open-loop client load, spread over as many processes as the file descriptor limit requires.
 
+mod connections;
 mod context;
 mod plan;
 mod readers;
+mod stream;
 mod subscriber;
 mod worker;
 
@@ -11,6 +13,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+pub use connections::measure_connections;
 use pelagic_certificate::TrustAnchor;
 pub use plan::{Plan, Workload, compute_time_until, get_unix_microseconds};
 pub use worker::run_worker;
@@ -23,7 +26,7 @@ pub struct ClientsOptions {
     /// The trust anchor file
     #[arg(long)]
     anchor: PathBuf,
-    /// A server to load; repeats, and clients are spread evenly
+    /// A server to load; repeats, and clients are spread evenly. For https, set SSL_CERT_FILE to a private root
     #[arg(long = "url", required = true)]
     urls: Vec<String>,
     /// The server whose stream defines the expected heights and the added latency [default: the first --url]
@@ -61,6 +64,7 @@ pub fn run_command(options: &ClientsOptions) -> Result<()> {
     let plan = Plan {
         anchor: TrustAnchor::parse(&anchor)?,
         urls: options.urls.clone(),
+        root_certificate_path: None,
         reference_url: reference_url.clone(),
         source_addresses: options.source_addresses.clone(),
         genesis_time_ms: get_setting(options.genesis_time_ms, "genesis_time_ms")?,
@@ -84,6 +88,7 @@ pub fn run_plan(plan: &Plan) -> Result<Report> {
     let mut workers = Vec::new();
     for index in 0..process_count {
         let mut command = Command::new(std::env::current_exe()?);
+        command.envs(plan.root_certificate_path.iter().map(|path| ("SSL_CERT_FILE", path)));
         let mut worker = command.arg("worker").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         serde_json::to_writer(
             worker.stdin.take().expect("stdin is piped"),

@@ -3,10 +3,13 @@
 use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use pelagic_certificate::TrustAnchor;
 use serde::{Deserialize, Serialize};
+
+use super::stream::Framing;
 
 /// The totals for one machine.
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
@@ -14,6 +17,15 @@ pub struct Workload {
     /// Stream connections that stay open
     #[arg(long, default_value_t = 200_000)]
     pub subscribers: u64,
+    /// The share of streams that are WebSockets; the others carry events
+    #[arg(long, default_value_t = 0.0)]
+    pub websocket_percent: f64,
+    /// The share of subscribers that take only the newest height; the others take every height
+    #[arg(long, default_value_t = 0.0)]
+    pub newest_only_percent: f64,
+    /// The interval of a newest-only subscriber
+    #[arg(long, default_value_t = 1000)]
+    pub min_interval_ms: u64,
     /// Requests for the latest certificate or one height; a few heights get most of them
     #[arg(long, default_value_t = 20_000)]
     pub polls_per_second: u64,
@@ -35,6 +47,10 @@ pub struct Workload {
 }
 
 impl Workload {
+    pub(super) fn choose_framing(&self) -> Framing {
+        if fastrand::f64() * 100.0 < self.websocket_percent { Framing::WebSocket } else { Framing::Events }
+    }
+
     pub fn compute_start_time_ms(&self) -> i64 {
         get_unix_microseconds() / 1000 + i64::from(self.warm_up_s) * 1000
     }
@@ -44,6 +60,8 @@ impl Workload {
 pub struct Plan {
     pub anchor: TrustAnchor,
     pub urls: Vec<String>,
+    /// The root of the `https` URLs, instead of `SSL_CERT_FILE` or those of the system.
+    pub root_certificate_path: Option<PathBuf>,
     pub reference_url: String,
     pub source_addresses: Vec<IpAddr>,
     pub genesis_time_ms: i64,

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::context::{Context, Failure};
 use super::plan::{compute_time_until, get_unix_microseconds};
-use super::subscriber::read_stream;
+use super::subscriber::replay_heights;
 
 /// Each connection has its own schedule, so a slow answer counts against the requests behind it.
 const REQUESTS_PER_SECOND_PER_READER: u64 = 10;
@@ -101,8 +101,8 @@ async fn send_request(context: &Context, kind: RequestKind, index: usize) -> Res
             }
         }
         RequestKind::Reconnection => {
-            let mut from = height.max(latest_height.saturating_sub(MAX_REPLAYED_HEIGHTS));
-            read_stream(context, index, &mut from, |position| position.height >= latest_height).await?;
+            let from = height.max(latest_height.saturating_sub(MAX_REPLAYED_HEIGHTS));
+            replay_heights(context, index, from, latest_height).await?;
         }
     }
     Ok(())

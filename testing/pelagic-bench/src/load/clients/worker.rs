@@ -9,11 +9,11 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
-use super::Plan;
 use super::context::Context;
 use super::plan::compute_time_until;
 use super::readers::run_readers;
 use super::subscriber::run_subscriber;
+use super::{Plan, Workload};
 use crate::load::histogram::Histogram;
 use crate::load::processes::{create_runtime, fetch_json};
 use crate::load::report::Report;
@@ -35,7 +35,12 @@ pub fn run_worker() -> Result<()> {
     let height = latest["height"].as_u64().context("the latest certificate has no height")?;
     let mut reference_plan =
         Plan { urls: vec![plan.reference_url.clone()], source_addresses: Vec::new(), ..plan.clone() };
-    reference_plan.workload.subscribers = 1;
+    reference_plan.workload = Workload {
+        subscribers: 1,
+        websocket_percent: 0.0,
+        newest_only_percent: 0.0,
+        ..plan.workload.clone()
+    };
     let [subscribers, readers, reference] = std::thread::scope(|scope| {
         let threads = [
             scope.spawn(|| run_thread(&plan, height, create_polling_runtime()?, run_subscribers)),
@@ -47,9 +52,9 @@ pub fn run_worker() -> Result<()> {
     let (subscribers, readers, reference) = (subscribers?, readers?, reference?);
     ensure!(reference.has_finished && !reference.deliveries.is_empty(), "the reference stream stalled");
 
-    let subscriber_count = plan.workload.subscribers;
-    let expected_delivery_count = subscriber_count * reference.deliveries.len() as u64;
-    let mut report = Report { subscriber_count, expected_delivery_count, ..subscribers.report };
+    let mut report = subscribers.report;
+    report.expected_delivery_count =
+        (report.subscriber_count - report.newest_only_count) * reference.deliveries.len() as u64;
     for (height, reference_latency) in &reference.deliveries {
         if let Some(latencies) = subscribers.deliveries.get(height) {
             report.delivery_latency.add_samples(latencies, 0);
@@ -60,7 +65,7 @@ pub fn run_worker() -> Result<()> {
         report.errors.insert("readers fell behind their schedule".into(), 1);
     }
     report.merge(readers.report);
-    report.merge(reference.report);
+    report.merge(Report { subscriber_count: 0, ..reference.report });
     println!("{}", serde_json::to_string(&report)?);
     Ok(())
 }
@@ -72,7 +77,9 @@ fn run_thread(
     run_clients: impl AsyncFnOnce(Rc<Context>),
 ) -> Result<ThreadResult> {
     let context = Rc::new(Context::new(plan.clone(), latest_height)?);
-    let duration = compute_time_until(plan.get_window().end) + GRACE_PERIOD;
+    let duration = compute_time_until(plan.get_window().end)
+        + Duration::from_millis(plan.workload.min_interval_ms)
+        + GRACE_PERIOD;
     let clients = async { timeout(duration, run_clients(Rc::clone(&context))).await };
     let has_finished = LocalSet::new().block_on(&runtime, clients).is_ok();
     Ok(ThreadResult { report: context.report.take(), deliveries: context.deliveries.take(), has_finished })
@@ -99,7 +106,7 @@ async fn run_subscribers(context: Rc<Context>) {
         let context = Rc::clone(&context);
         subscribers.spawn_local(async move {
             sleep(ramp_duration.mul_f64(index as f64 / subscriber_count as f64)).await;
-            run_subscriber(&context, index, context.latest_height.get()).await;
+            run_subscriber(&context, index).await;
         });
     }
     subscribers.join_all().await;
