@@ -47,6 +47,9 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The life cycle of identities and keys](design/identity-life-cycle.md), which supersedes the other entries on identities
 - [Replay of an identity on another chain](design/identity-replay.md)
 - [Making a restored data directory harmless](design/restored-secrets.md)
+- [Wrapping keys outside the disk](design/wrapping-keys.md)
+- [Where overwriting erases a secret](design/erasable-storage.md)
+- [Keeping secrets out of swap](design/secrets-in-memory.md)
 - [Signed identities and the identity table](design/signed-identities.md)
 - [Identities that name no chain or no staker](design/unbound-identities.md)
 

@@ -54,6 +54,16 @@ pub struct NodeConfig {
     /// (`journal/design/erasable-storage.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_volatile_storage: bool,
+    /// A program and its arguments, which keeps one wrapping key per secret outside the disk. A copy of the disk then
+    /// yields no erased share. It is off because the shares no longer move with `data_directory`, and `f + 1` such losses
+    /// before a refresh lose the group key. Turn it on if the host has a physical TPM, or its disk may be archived
+    /// (`journal/design/wrapping-keys.md`).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub wrapping_key_command: Vec<String>,
+    /// Whether to convert wrapped secrets back, and store new ones in plain. Turn it on to stop using
+    /// `wrapping_key_command`, or to move the shares to another host (`journal/design/wrapping-keys.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unwrap_secrets: bool,
     /// The node switches to `upgrade_binary` once this height is final.
     pub upgrade_height: Option<u64>,
     /// A `pelagic` binary with a higher wire version.
@@ -91,6 +101,8 @@ impl Default for NodeConfig {
             max_block_interval_ms: None,
             max_round_trip_ms: None,
             allow_volatile_storage: false,
+            wrapping_key_command: Vec::new(),
+            unwrap_secrets: false,
             upgrade_height: None,
             upgrade_binary: None,
             peer_addresses: BTreeMap::new(),
@@ -118,6 +130,10 @@ impl NodeConfig {
                     let reason = match key.split('.').next() {
                         Some("relays") => "`relays`: expected an array of URLs".into(),
                         Some("seeds") => "`seeds`: expected an array of host:port addresses".into(),
+                        Some("wrapping_key_command") => {
+                            "`wrapping_key_command`: expected an array of the program and its arguments"
+                                .into()
+                        }
                         Some("peer_addresses") => {
                             "`peer_addresses`: expected a table of TRANSPORT_KEY = \"host:port\"".into()
                         }
@@ -138,6 +154,11 @@ impl NodeConfig {
         .chain(&mut config.upgrade_binary)
         {
             *relative_path = directory.join(&*relative_path);
+        }
+        // A name without a slash is looked up in `PATH`.
+        if let Some(program) = config.wrapping_key_command.first_mut().filter(|program| program.contains('/'))
+        {
+            *program = directory.join(&*program).to_string_lossy().into();
         }
         config.source_file = Some(path.to_owned());
         config.validate().map_err(|reason| FileError::invalid(path, reason))?;
@@ -191,6 +212,9 @@ impl NodeConfig {
         }
         if self.upgrade_height.is_some() != self.upgrade_binary.is_some() {
             return Err("`upgrade_height` and `upgrade_binary` must be set together".into());
+        }
+        if self.unwrap_secrets && self.wrapping_key_command.is_empty() {
+            return Err("`unwrap_secrets` needs `wrapping_key_command`".into());
         }
         self.parse_relays()?;
         for (key, path) in [("identity_file", &self.identity_file), ("anchor_file", &self.anchor_file)] {

@@ -52,6 +52,12 @@ pub enum NodeError {
         "this host has swap, which would keep erased shares, and this process cannot lock its memory; raise its hard limit on locked memory (`ulimit -Hl unlimited`, systemd's LimitMEMLOCK=infinity, Docker's `--ulimit memlock=-1`), set its cgroup's memory.swap.max to 0, or run `swapoff --all`. Only for a network whose group key may leak, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1"
     )]
     SwappableMemory,
+    #[error(
+        "the list of erased secrets, which protects against a restored data_directory, needs a writable and persistent directory, but {} (of identity_file) and {} (the parent of data_directory) are read-only or volatile; make data_directory a subdirectory of a volume",
+        directories[0].display(),
+        directories[1].display()
+    )]
+    NoErasureRecord { directories: [PathBuf; 2] },
     #[error("cannot listen on `{key}` {address}: {cause}")]
     Listen { key: &'static str, address: SocketAddr, cause: io::Error },
     #[error(

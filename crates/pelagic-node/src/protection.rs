@@ -1,6 +1,7 @@
 //! Keeps secrets from other users, from storage that loses or retains them, from swap, and from backups.
 
 mod file_systems;
+mod key_command;
 mod memory;
 mod permissions;
 
@@ -9,7 +10,12 @@ use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::path::{Path, PathBuf};
 
+use pelagic_storage::{DataDirectory, Owner, RecordLocation, Wrapping, WrappingKeys};
+use rustix::fs::{Access, access};
+
+use self::file_systems::find_volatile_file_system;
 pub(crate) use self::file_systems::{refuse_unerasable_storage, refuse_volatile_storage};
+use self::key_command::KeyCommand;
 pub use self::memory::{disable_core_dumps, prevent_swapping};
 use self::permissions::restrict_access;
 use crate::files::{
@@ -61,8 +67,47 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
              validator's blocks and rosters, so keep that network private"
         );
     }
+    // An upgrade must fail before it converts the data directory.
+    list_record_locations(config)?;
     sync_operator_files(config)?;
     Ok(update_origin(&config.data_directory)?)
+}
+
+/// Prepares the secrets of `directory` for use: erases the restored ones, and wraps or unwraps the others.
+pub(crate) fn open_secrets(
+    config: &NodeConfig,
+    directory: &DataDirectory,
+    owner: Owner,
+) -> Result<(), NodeError> {
+    let command = KeyCommand::new(&config.wrapping_key_command);
+    let wrapping =
+        match command.map(|command| WrappingKeys::read_from(Box::new(command), owner)).transpose()? {
+            None => Wrapping::Disabled,
+            Some(keys) if config.unwrap_secrets => Wrapping::Unwrapping(keys),
+            Some(keys) => Wrapping::Enabled(keys),
+        };
+    Ok(directory.open_secrets(list_record_locations(config)?, wrapping)?)
+}
+
+/// Returns where the list of erased secrets may be: beside `identity_file`, and beside `data_directory`. Fails unless one
+/// of them can keep it.
+fn list_record_locations(config: &NodeConfig) -> Result<Vec<RecordLocation>, NodeError> {
+    let data_directory =
+        std::path::absolute(&config.data_directory).add_context("resolve", &config.data_directory)?;
+    // Collecting the components drops a trailing slash.
+    let prefixes = [config.identity_file.with_extension(""), data_directory.components().collect()];
+    let mut locations = Vec::new();
+    for prefix in &prefixes {
+        let directory = get_parent_directory(prefix);
+        let is_writable = access(directory, Access::WRITE_OK).is_ok()
+            && (config.is_disposable() || find_volatile_file_system(directory)?.is_none());
+        locations.push(RecordLocation { prefix: prefix.clone(), is_writable });
+    }
+    if !locations.iter().any(|location| location.is_writable) {
+        let directories = prefixes.map(|prefix| get_parent_directory(&prefix).to_owned());
+        return Err(NodeError::NoErasureRecord { directories });
+    }
+    Ok(locations)
 }
 
 /// Makes the files durable that the next start needs, because the operator's tools do not sync them.

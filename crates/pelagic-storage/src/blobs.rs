@@ -162,7 +162,7 @@ fn append_checksum<'a>(
     })
 }
 
-fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
+pub(crate) fn compute_checksum(name: &str, content: &[u8]) -> [u8; 4] {
     let mut hasher = create_hasher(name);
     hasher.update(content);
     hasher.finalize().to_le_bytes()

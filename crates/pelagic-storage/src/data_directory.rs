@@ -14,11 +14,12 @@ use zeroize::Zeroizing;
 use crate::StorageError;
 use crate::anchors::{self, select_anchor_on};
 use crate::blobs::BlobDirectory;
+use crate::erasure_record::RecordLocation;
 use crate::files::{DirectoryLock, Disk, FileError, monitor_access};
 use crate::format::{self, Format, Owner, get_format_path};
 use crate::initial_key;
 use crate::journal::Journal;
-use crate::secrets::{SecretDirectory, complete_legacy_erasure, erase_temporary_file};
+use crate::secrets::{SecretDirectory, Wrapping, complete_legacy_erasure, recover_temporary_file};
 
 /// A locked data directory.
 pub struct DataDirectory {
@@ -84,9 +85,23 @@ impl DataDirectory {
         &self.path
     }
 
-    /// Erases the secrets that a restored backup has brought back; see [`erasure_record`].
-    pub fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
-        self.secrets.erase_restored_secrets(identity_path)
+    /// Erases the secrets that a restored backup has brought back, and converts the others for `wrapping`. From then on,
+    /// each erasure is recorded at the first writable one of `locations`, which must exist.
+    pub fn open_secrets(&self, locations: Vec<RecordLocation>, wrapping: Wrapping) -> Result<(), FileError> {
+        self.secrets.open_secrets(locations, wrapping)
+    }
+
+    /// Takes over a secret file from outside the directory, and erases it unless it is read-only. It follows
+    /// [`Self::open_secrets`].
+    ///
+    /// `store_secrets` is told whether the file is erasable. Once it has succeeded, the erasure record keeps it from running
+    /// for that content again, even after the loss of this directory.
+    pub fn import_file<E: From<FileError>>(
+        &self,
+        path: &Path,
+        store_secrets: impl FnOnce(bool) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.secrets.import_file(path, store_secrets)
     }
 
     /// Opens the journal for writing, and returns its records.
@@ -159,7 +174,7 @@ impl DataDirectory {
         self.disk.sync_directory(&self.path)?;
         self.blobs.recover_directory(Disk::delete_file)?;
         self.rosters.recover_directory(Disk::delete_file)?;
-        self.secrets.files.recover_directory(erase_temporary_file)
+        self.secrets.files.recover_directory(recover_temporary_file)
     }
 }
 

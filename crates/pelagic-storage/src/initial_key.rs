@@ -17,14 +17,14 @@ use pelagic_types::store::SecretStore;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::StorageError;
 use crate::blobs::BlobDirectory;
 use crate::files::{
     Disk, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, create_secret_file, get_parent_directory,
     read_secret_json_file, read_text_file,
 };
 use crate::format::Format;
-use crate::secrets::{erase_file, erase_temporary_file};
+use crate::secrets::erase_temporary_file;
+use crate::{DataDirectory, StorageError};
 
 const FILE_STEM: &str = "initial-key";
 const VERSION: u32 = 2;
@@ -109,17 +109,17 @@ fn list_logs(blobs: &BlobDirectory) -> Result<BTreeMap<u64, String>, FileError> 
     Ok(names.filter_map(|name| Some((LogFile::parse_blob_name(&name)?.get_epoch()?, name))).collect())
 }
 
-/// Moves the initial keys beside `identity_path` into `store`.
-pub fn import_initial_keys(identity_path: &Path, store: &dyn SecretStore) -> Result<(), StorageError> {
+/// Moves the initial keys beside `identity_path` into `directory`.
+pub fn import_initial_keys(identity_path: &Path, directory: &DataDirectory) -> Result<(), StorageError> {
     for path in list_files(identity_path, &format!(".json{TEMPORARY_SUFFIX}"))? {
         erase_temporary_file(&Disk::REAL, &path)?;
     }
     for path in list_key_files(identity_path)? {
-        if let Some((key, validity)) = read_key(&path)? {
+        directory.import_file(&path, |_| {
+            let Some((key, validity)) = read_key(&path)? else { return Ok(()) };
             let name = SecretName::from_initial_key(&key, validity).to_string();
-            store.write_secret(&name, &*key.to_bytes()).map_err(StorageError::Store)?;
-        }
-        erase_file(&Disk::REAL, &path)?;
+            directory.write_secret(&name, &*key.to_bytes()).map_err(StorageError::Store)
+        })?;
     }
     Ok(())
 }

@@ -28,9 +28,11 @@ mod upgrade_record;
 pub use anchors::select_anchor;
 pub use blobs::BlobDirectory;
 pub use data_directory::DataDirectory;
+pub use erasure_record::RecordLocation;
 pub use error::StorageError;
 pub use format::Owner;
 pub use journal::{Journal, PositionSync};
+pub use secrets::{KeyVault, Wrapping, WrappingKey, WrappingKeys};
 pub use stopped_node::StoppedNode;
 pub use upgrade_record::UpgradeRecord;
 

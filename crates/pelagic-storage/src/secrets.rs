@@ -1,181 +1,192 @@
 //! The directory of secrets, and their erasure.
 //!
-//! A secret gets a temporary name before it is overwritten. So zeros under its own name are corruption, and not an
-//! interrupted erasure.
+//! # Invariants
+//! - The erasure record lists a secret before its erasure starts, so the next start completes that erasure.
+//! - No repair follows an erasure: one lock serializes all access.
+
+mod overwriting;
+mod secret_files;
+#[cfg(test)]
+mod tests;
+mod wrapping;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use subtle::ConstantTimeEq;
+use pelagic_types::secret_name::SecretName;
+use rustix::fs::{Access, access};
 use zeroize::Zeroizing;
 
-use crate::blobs::{BlobDirectory, read_file};
-use crate::erasure_record::ErasureRecord;
-use crate::files::{
-    BLOCK_SIZE, Disk, DiskFile, FileError, OpenOptions, TEMPORARY_SUFFIX, allow_missing, append_suffix,
+pub(crate) use self::overwriting::{
+    complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file,
 };
+use self::secret_files::SecretFiles;
+pub use self::secret_files::Wrapping;
+pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
+use crate::blobs::{BlobDirectory, read_file};
+use crate::erasure_record::{ErasureRecord, RecordLocation};
+use crate::files::{Disk, FileError, get_parent_directory};
+
+/// The name under which the erasure record lists a file of [`SecretDirectory::import_file`].
+const IMPORTED_FILE: &str = "imported file";
 
 type Secret = Zeroizing<Vec<u8>>;
 
 pub(crate) struct SecretDirectory {
     pub(crate) files: BlobDirectory,
-    /// The content of each file, from which [`Self::repair_secrets`] restores it. The lock serializes all access, so
-    /// that no repair follows an erasure.
-    copies: Mutex<BTreeMap<String, Secret>>,
-    /// Absent until [`Self::erase_restored_secrets`].
+    state: Mutex<State>,
+    /// Absent until [`Self::open_secrets`].
     erasures: Mutex<Option<ErasureRecord>>,
+}
+
+struct State {
+    files: SecretFiles,
+    /// The content of each secret, from which [`SecretDirectory::repair_secrets`] restores it.
+    copies: BTreeMap<String, Secret>,
 }
 
 impl SecretDirectory {
     pub(crate) fn new(disk: &Disk, directory: PathBuf) -> Self {
+        let files =
+            SecretFiles { blobs: BlobDirectory::new(disk, directory.clone()), wrapping: Wrapping::Disabled };
         Self {
             files: BlobDirectory::new(disk, directory),
-            copies: Mutex::default(),
+            state: Mutex::new(State { files, copies: BTreeMap::new() }),
             erasures: Mutex::default(),
         }
     }
 
-    /// Erases each secret that the record beside `identity_path` lists, and adds every later erasure to that record.
-    pub(crate) fn erase_restored_secrets(&self, identity_path: &Path) -> Result<(), FileError> {
-        let erasures = ErasureRecord::read_from(self.files.get_disk(), identity_path)?;
-        for (name, content) in self.read_secrets()? {
+    /// Erases each secret that the record at `locations` lists, and converts the others for `wrapping`. Every later erasure
+    /// is added to that record.
+    pub(crate) fn open_secrets(
+        &self,
+        locations: Vec<RecordLocation>,
+        wrapping: Wrapping,
+    ) -> Result<(), FileError> {
+        let erasures = ErasureRecord::read_from(self.files.get_disk(), locations)?;
+        let mut state = self.state.lock();
+        state.files.wrapping = wrapping;
+        let secrets = state.files.read_secrets()?;
+        for name in state.files.list_wrapped_names()?.iter().filter(|name| !secrets.contains_key(*name)) {
+            tracing::warn!(
+                name,
+                "ignoring a secret whose wrapping key is destroyed or in another vault; unless data_directory was \
+                 restored or a crash interrupted its erasure, check wrapping_key_command"
+            );
+        }
+        for (name, content) in secrets {
             if erasures.contains_secret(&name, &content) {
                 tracing::warn!(
                     name,
                     "erasing a secret again; if data_directory was restored, destroy its backup"
                 );
-                self.erase_secret(&name)?;
+                state.erase_secret(&name)?;
+            } else {
+                state.files.convert_secret(&name, &content)?;
+                state.copies.insert(name, content);
             }
         }
         *self.erasures.lock() = Some(erasures);
         Ok(())
     }
 
-    pub(crate) fn read_secrets(&self) -> Result<Vec<(String, Secret)>, FileError> {
-        let mut copies = self.copies.lock();
-        for name in self.files.list_blobs("")? {
-            let content = self.files.read_blob(&name).map_err(|error| match error {
-                FileError::Invalid { path, reason } => FileError::invalid(
-                    &path,
-                    format!("{reason}; move only this file out of the data directory, and restart; then erase it with `shred --remove`"),
-                ),
-                error => error,
-            })?;
-            copies.extend(content.map(|content| (name, Zeroizing::new(content))));
+    /// See [`crate::DataDirectory::import_file`].
+    pub(crate) fn import_file<E: From<FileError>>(
+        &self,
+        path: &Path,
+        store_secrets: impl FnOnce(bool) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let disk = self.files.get_disk();
+        let content = Zeroizing::new(read_file(disk, path)?);
+        let is_erasable =
+            [path, get_parent_directory(path)].iter().all(|path| access(*path, Access::WRITE_OK).is_ok());
+        if !self.has_erased_secret(IMPORTED_FILE, &content) {
+            store_secrets(is_erasable)?;
+            self.record_erasure(IMPORTED_FILE, &content)?;
         }
+        if is_erasable {
+            return Ok(erase_file(disk, path)?);
+        }
+        tracing::warn!(
+            path = %path.display(),
+            "this secret file is no longer needed, but it is read-only; remove it, and destroy every copy"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn read_secrets(&self) -> Result<Vec<(String, Secret)>, FileError> {
+        let State { files, copies } = &mut *self.state.lock();
+        copies.append(&mut files.read_secrets()?);
         Ok(copies.clone().into_iter().collect())
     }
 
     pub(crate) fn write_secret(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        let mut copies = self.copies.lock();
+        let mut state = self.state.lock();
         self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.remove_secret(name, content))?;
-        copies.insert(name.into(), Zeroizing::new(content.to_vec()));
-        self.replace_file(name, content)
+        state.files.write_secret(name, content)?;
+        state.copies.insert(name.into(), Zeroizing::new(content.to_vec()));
+        Ok(())
     }
 
     pub(crate) fn has_erased_secret(&self, name: &str, content: &[u8]) -> bool {
         self.erasures.lock().as_ref().is_some_and(|erasures| erasures.contains_secret(name, content))
     }
 
-    /// Durably overwrites and deletes `name`, if it exists.
+    /// Durably erases `name`, if it exists.
     pub(crate) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
-        let mut copies = self.copies.lock();
-        if let (Some(content), Some(erasures)) = (copies.remove(name), &mut *self.erasures.lock()) {
-            erasures.add_secret(name, &content);
+        let mut state = self.state.lock();
+        if let Some(content) = state.copies.get(name) {
+            self.record_erasure(name, content)?;
         }
-        erase_file(self.files.get_disk(), &self.files.get_path(name))
+        // Only now is it certain that this directory is the one in use: a start on an empty mount point erases no share.
+        if matches!(SecretName::parse_name(name), Some(SecretName::Share { .. })) {
+            state.erase_unmatched_keys_and_files()?;
+        }
+        state.erase_secret(name)
     }
 
-    /// Writes each secret again whose file on the disk is missing or corrupt, and likewise the erasure record.
+    /// Writes each secret again whose file or wrapping key is missing or corrupt, and likewise the erasure record.
     pub(crate) fn repair_secrets(&self) -> Result<(), FileError> {
-        // Its directory may be read-only, of which each erasure warns.
-        let _ = self.erasures.lock().as_mut().map(ErasureRecord::repair_files);
-        for (name, expected) in self.copies.lock().iter() {
-            let path = self.files.get_path(name);
-            let stored = match self.files.read_blob(name) {
-                Err(FileError::Invalid { .. }) => None,
-                result => result?.map(Zeroizing::new),
-            };
-            if !stored.is_some_and(|stored| stored.ct_eq(expected).into()) {
-                tracing::warn!(path = %path.display(), "a secret is missing or corrupt; restoring it from memory");
-                self.replace_file(name, expected)?;
+        let State { files, copies } = &mut *self.state.lock();
+        if let Wrapping::Enabled(keys) = &mut files.wrapping {
+            let result = keys.forget_lost_keys();
+            let result =
+                result.and_then(|()| copies.keys().try_for_each(|name| keys.create_key(name).map(drop)));
+            // The node must not stop, since its memory may hold the only copy of a share.
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot verify the wrapping keys; repair wrapping_key_command before a restart");
             }
         }
-        Ok(())
-    }
-
-    /// Like [`BlobDirectory::write_blob`], and overwrites the content that it replaces.
-    fn replace_file(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        let path = self.files.get_path(name);
-        let replaced_file = allow_missing(self.files.get_disk().open_file(&path, OpenOptions::WRITE))?;
-        self.files.write_blob(name, content)?;
-        replaced_file.map_or(Ok(()), overwrite_file)
-    }
-}
-
-/// Durably overwrites and deletes `path`, if it exists.
-pub(crate) fn erase_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
-    let temporary_path = append_suffix(path, TEMPORARY_SUFFIX);
-    if allow_missing(disk.rename_file(path, &temporary_path))?.is_some() {
-        disk.sync_parent_directory(path)?;
-    }
-    erase_temporary_file(disk, &temporary_path)
-}
-
-/// Like [`erase_file`], for a file that every start erases.
-pub(crate) fn erase_temporary_file(disk: &Disk, path: &Path) -> Result<(), FileError> {
-    let Some(file) = allow_missing(disk.open_file(path, OpenOptions::WRITE))? else { return Ok(()) };
-    overwrite_file(file)?;
-    disk.delete_file(path)?;
-    disk.sync_parent_directory(path)
-}
-
-/// Erases `path` if it holds only zeros, which an interrupted erasure left before data directory version 4.
-pub(crate) fn complete_legacy_erasure(disk: &Disk, path: &Path) -> Result<(), FileError> {
-    let content = Zeroizing::new(read_file(disk, path)?);
-    let is_overwritten = !content.is_empty() && content.iter().fold(0, |union, byte| union | byte) == 0;
-    if is_overwritten { erase_temporary_file(disk, path) } else { Ok(()) }
-}
-
-/// Writes whole blocks, because a partial write fails on an unreadable one.
-fn overwrite_file(file: DiskFile) -> Result<(), FileError> {
-    let size = file.read_size()?;
-    (0..size).step_by(BLOCK_SIZE).try_for_each(|offset| file.write_all_at(&[0; BLOCK_SIZE], offset))?;
-    file.set_size(size)?;
-    file.sync_data()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn start_erases_only_a_restored_secret_that_the_record_lists() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, identity_path] = ["secrets", "identity.json"].map(|name| directory.path().join(name));
-        std::fs::create_dir(&path).unwrap();
-        let start = |identity_path: &Path| {
-            let secrets = SecretDirectory::new(&Disk::REAL, path.clone());
-            secrets.erase_restored_secrets(identity_path).unwrap();
-            secrets
-        };
-        let list_names = |secrets: &SecretDirectory| {
-            Vec::from_iter(secrets.read_secrets().unwrap().into_iter().map(|(name, _)| name))
-        };
-        let secrets = start(&identity_path);
-        for name in ["imported", "replaced", "restored"] {
-            secrets.write_secret(name, &[1; 32]).unwrap();
-            secrets.erase_secret(name).unwrap();
+        for (name, content) in &*copies {
+            let lacks_key = matches!(&files.wrapping, Wrapping::Enabled(keys) if !keys.has_key(name));
+            if !lacks_key && !files.is_stored(name, content)? {
+                let path = self.files.get_path(name);
+                tracing::warn!(path = %path.display(), "a secret is missing or corrupt; restoring it from memory");
+                files.write_secret(name, content)?;
+            }
         }
-        secrets.write_secret("imported", &[1; 32]).unwrap();
-        secrets.files.write_blob("replaced", &[2; 32]).unwrap();
-        secrets.files.write_blob("restored", &[1; 32]).unwrap();
-        assert_eq!(list_names(&start(&identity_path)), ["imported", "replaced"]);
+        self.erasures.lock().iter_mut().try_for_each(ErasureRecord::repair_files)
+    }
 
-        // A record that cannot be written prevents no erasure.
-        let secrets = start(&directory.path().join("absent/identity.json"));
-        secrets.erase_secret("imported").unwrap();
-        assert_eq!(list_names(&secrets), ["replaced"]);
+    fn record_erasure(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.add_secret(name, content))
+    }
+}
+
+impl State {
+    fn erase_secret(&mut self, name: &str) -> Result<(), FileError> {
+        self.copies.remove(name);
+        self.files.erase_plain_secret(name)?;
+        self.files.erase_wrapped_secret(name)
+    }
+
+    /// Destroys the wrapping keys that a lost or rolled-back disk left, and deletes the files that have lost theirs.
+    fn erase_unmatched_keys_and_files(&mut self) -> Result<(), FileError> {
+        let Some(keys) = self.files.get_keys() else { return Ok(()) };
+        keys.destroy_other_keys(self.copies.keys())?;
+        let mut names = self.files.list_wrapped_names()?;
+        names.retain(|name| !self.copies.contains_key(name));
+        names.iter().try_for_each(|name| self.files.erase_wrapped_secret(name))
     }
 }

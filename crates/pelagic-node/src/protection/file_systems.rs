@@ -41,9 +41,10 @@ pub(crate) fn refuse_volatile_storage(config: &NodeConfig) -> Result<(), NodeErr
     Ok(())
 }
 
-/// Refuses the `secrets/` of the open data directory, unless overwriting a file there erases its content.
+/// Refuses the `secrets/` of the open data directory, unless overwriting a file there erases its content, or the
+/// secrets are wrapped.
 pub(crate) fn refuse_unerasable_storage(config: &NodeConfig) -> Result<(), NodeError> {
-    if config.is_disposable() {
+    if config.is_disposable() || !(config.wrapping_key_command.is_empty() || config.unwrap_secrets) {
         return Ok(());
     }
     let path = config.data_directory.join("secrets");

@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
 
 use crate::diagnostics::count_warnings;
+use crate::protection::assert_backup_revives_no_share;
 use crate::support::network::{CURRENT_BINARY, Network};
 
 const SWAP_ERROR: &str = "this host has swap";
@@ -87,6 +88,39 @@ fn validator_refuses_a_secret_that_a_foreign_group_can_read() {
     fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
     let mut process = network.nodes[0].restart();
     process.wait_for_output("its mode 0640 gives other users access");
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+}
+
+/// Moves the secret files of validator 0 into the directory `keys`, which each start mounts read-only.
+fn mount_keys_read_only(network: &mut Network, setup: &str) {
+    fs::create_dir(network.locate_file(0, "keys")).unwrap();
+    for name in ["identity.json", "initial-key.json"] {
+        fs::rename(network.locate_file(0, name), network.locate_file(0, "keys").join(name)).unwrap();
+    }
+    network.nodes[0].edit_config(|config| config.identity_file = "keys/identity.json".into());
+    let allowance = r#"set -- env PELAGIC_ALLOW_VOLATILE_STORAGE=1 "$@""#;
+    wrap_command(network, &format!("mount --bind --read-only keys keys; {setup}; {allowance}"));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn validator_with_read_only_keys_starts_and_revives_no_erased_share() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    mount_keys_read_only(&mut network, "true");
+    network.start_nodes(0..4);
+    network.wait_for_shares(0..4);
+    assert_eq!(count_warnings(&network.nodes[0], "no longer needed, but it is read-only"), 1);
+    assert_backup_revives_no_share(network, |_| {});
+}
+
+#[test]
+#[ignore = "needs root"]
+fn validator_does_not_start_without_a_directory_for_the_erasure_record() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let setup = "mkdir data; mount --bind data data; mount --rbind . .; mount -o remount,bind,ro \"$0\"";
+    mount_keys_read_only(&mut network, setup);
+    let mut process = network.nodes[0].restart();
+    process.wait_for_output("make data_directory a subdirectory of a volume");
     assert_eq!(process.wait_for_exit().code(), Some(1));
 }
 

@@ -32,3 +32,4 @@ mod stored_data;
 mod stored_switch;
 mod support;
 mod upgrades;
+mod wrapping_keys;

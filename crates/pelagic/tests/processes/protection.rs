@@ -174,13 +174,13 @@ fn validator_does_not_start_without_a_readable_erasure_record() {
     network.wait_for_shares([0]);
 }
 
-fn copy_directory(network: &Network, source: &str, target: &str) {
+pub fn copy_directory(network: &Network, source: &str, target: &str) {
     let paths = [source, target].map(|name| network.locate_file(0, name));
     assert!(Command::new("cp").arg("--archive").args(paths).status().unwrap().success());
 }
 
 /// `damage_files` runs before each start of validator 0 from its backup.
-fn assert_backup_revives_no_share(mut network: Network, damage_files: fn(&Network)) {
+pub fn assert_backup_revives_no_share(mut network: Network, damage_files: fn(&Network)) {
     // Returns the secrets that a start on the backup keeps.
     let start_from_backup = |network: &mut Network| {
         network.kill_nodes([0]);

@@ -1,0 +1,123 @@
+//! The file of each secret: `NAME` in plain, or `NAME-wrapped` under a key outside the disk.
+
+use std::collections::BTreeMap;
+
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
+
+use super::overwriting::{erase_file, replace_secret_file};
+use super::{Secret, WrappingKeys};
+use crate::blobs::{BlobDirectory, compute_checksum};
+use crate::files::FileError;
+
+const WRAPPED_SUFFIX: &str = "-wrapped";
+
+/// How secrets are stored.
+#[derive(Default)]
+pub enum Wrapping {
+    /// In plain. A wrapped secret is an error.
+    #[default]
+    Disabled,
+    /// Wrapped. Plain secrets are converted.
+    Enabled(WrappingKeys),
+    /// In plain. Wrapped secrets are converted.
+    Unwrapping(WrappingKeys),
+}
+
+pub(super) struct SecretFiles {
+    pub(super) blobs: BlobDirectory,
+    pub(super) wrapping: Wrapping,
+}
+
+impl SecretFiles {
+    /// Returns the secrets of both forms. A wrapped one without its key is skipped but kept, because the key may only be in
+    /// another vault.
+    pub(super) fn read_secrets(&self) -> Result<BTreeMap<String, Secret>, FileError> {
+        let mut secrets = BTreeMap::new();
+        for file_name in self.blobs.list_blobs("")? {
+            let content = self.blobs.read_blob(&file_name).map_err(|error| match error {
+                FileError::Invalid { path, reason } => FileError::invalid(
+                    &path,
+                    format!("{reason}; move only this file out of the data directory, and restart; then erase it with `shred --remove`"),
+                ),
+                error => error,
+            })?;
+            let Some(content) = content.map(Zeroizing::new) else { continue };
+            let Some(name) = file_name.strip_suffix(WRAPPED_SUFFIX) else {
+                secrets.insert(file_name, content);
+                continue;
+            };
+            let (Wrapping::Enabled(keys) | Wrapping::Unwrapping(keys)) = &self.wrapping else {
+                let reason = "it is wrapped, but wrapping_key_command is not set; set it again, with \
+                              unwrap_secrets = true to stop wrapping. If its key is destroyed, delete this file";
+                return Err(FileError::invalid(&self.blobs.get_path(&file_name), reason));
+            };
+            secrets.extend(keys.unwrap_secret(name, &content).map(|secret| (name.to_owned(), secret)));
+        }
+        Ok(secrets)
+    }
+
+    /// Returns the names of the wrapped secrets, with or without a key.
+    pub(super) fn list_wrapped_names(&self) -> Result<Vec<String>, FileError> {
+        let file_names = self.blobs.list_blobs("")?;
+        Ok(file_names.iter().filter_map(|name| Some(name.strip_suffix(WRAPPED_SUFFIX)?.into())).collect())
+    }
+
+    /// Returns whether the disk has `content` under `name`, in the form that [`Self::write_secret`] writes.
+    pub(super) fn is_stored(&self, name: &str, content: &[u8]) -> Result<bool, FileError> {
+        let stored = match self.blobs.read_blob(&self.get_file_name(name)) {
+            Err(FileError::Invalid { .. }) => None,
+            result => result?.map(Zeroizing::new),
+        };
+        let stored = match &self.wrapping {
+            Wrapping::Enabled(keys) => stored.and_then(|wrapped| keys.unwrap_secret(name, &wrapped)),
+            _ => stored,
+        };
+        Ok(stored.is_some_and(|stored| stored.ct_eq(content).into()))
+    }
+
+    /// Durably stores a secret, and overwrites the file that it replaces.
+    pub(super) fn write_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        let wrapped = match &mut self.wrapping {
+            Wrapping::Enabled(keys) => Some(keys.wrap_secret(name, content)?),
+            _ => None,
+        };
+        let file_name = self.get_file_name(name);
+        let content = wrapped.as_deref().unwrap_or(content);
+        let file_content = Zeroizing::new([content, &compute_checksum(&file_name, content)].concat());
+        replace_secret_file(self.blobs.get_disk(), &self.blobs.get_path(&file_name), &file_content)
+    }
+
+    /// Leaves a secret only in the configured form. One of its two forms is readable at every moment.
+    pub(super) fn convert_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
+        if !self.is_stored(name, content)? {
+            self.write_secret(name, content)?;
+        }
+        match self.wrapping {
+            Wrapping::Enabled(_) => self.erase_plain_secret(name),
+            _ => self.erase_wrapped_secret(name),
+        }
+    }
+
+    pub(super) fn erase_plain_secret(&self, name: &str) -> Result<(), FileError> {
+        erase_file(self.blobs.get_disk(), &self.blobs.get_path(name))
+    }
+
+    pub(super) fn erase_wrapped_secret(&mut self, name: &str) -> Result<(), FileError> {
+        let Some(keys) = self.get_keys() else { return Ok(()) };
+        keys.destroy_key(name)?;
+        erase_file(self.blobs.get_disk(), &self.blobs.get_path(&format!("{name}{WRAPPED_SUFFIX}")))
+    }
+
+    pub(super) fn get_keys(&mut self) -> Option<&mut WrappingKeys> {
+        match &mut self.wrapping {
+            Wrapping::Disabled => None,
+            Wrapping::Enabled(keys) | Wrapping::Unwrapping(keys) => Some(keys),
+        }
+    }
+
+    fn get_file_name(&self, name: &str) -> String {
+        let suffix = if matches!(self.wrapping, Wrapping::Enabled(_)) { WRAPPED_SUFFIX } else { "" };
+        format!("{name}{suffix}")
+    }
+}

@@ -1,0 +1,147 @@
+//! `wrapping_key_command`, with the shipped program and an emulated TPM.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::{Command, Output};
+
+use crate::handoff::{collect_secrets, find_secrets};
+use crate::host_requirements::{format_volume, wrap_command};
+use crate::protection::copy_directory;
+use crate::support::network::{CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network};
+use crate::support::process::{Process, Workspace};
+use crate::support::{TIMEOUT, wait_until};
+
+const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tpm/pelagic-tpm2-keys");
+
+struct Tpm {
+    _process: Process,
+    tcti: String,
+    /// A socket's path must be short.
+    _directory: tempfile::TempDir,
+}
+
+impl Tpm {
+    fn start(workspace: &Workspace) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, mut command) = (directory.path().display(), Command::new("swtpm"));
+        let arguments = format!(
+            "socket --tpm2 --tpmstate dir={path} --flags startup-clear --server type=unixio,path={path}/tpm \
+             --ctrl type=unixio,path={path}/tpm.ctrl"
+        );
+        command.args(arguments.split(' '));
+        let tcti = format!("swtpm:path={path}/tpm");
+        let tpm = Self {
+            _process: Process::spawn(command, &workspace.join("swtpm.log")),
+            tcti,
+            _directory: directory,
+        };
+        wait_until("the TPM answers", TIMEOUT, || {
+            tpm.run_script("tpm2_getrandom 1").status.success().then_some(())
+        });
+        tpm
+    }
+
+    /// In `script`, `$0` is the shipped program.
+    fn run_script(&self, script: &str) -> Output {
+        Command::new("bash")
+            .args(["-ec", script, PROGRAM])
+            .env("TPM2TOOLS_TCTI", &self.tcti)
+            .output()
+            .unwrap()
+    }
+
+    fn enable_wrapping(&self, network: &Network) {
+        let command = [PROGRAM, "--tcti", &self.tcti].map(String::from);
+        network.nodes[0].edit_config(|config| config.wrapping_key_command = command.into());
+    }
+}
+
+#[test]
+#[ignore = "needs swtpm and tpm2-tools"]
+fn archive_of_a_whole_host_yields_no_erased_share() {
+    let mut network = Network::start(4);
+    let (tpm, mut secrets) = (Tpm::start(&network.workspace), BTreeMap::new());
+    network.finalize_height(1);
+    network.kill_nodes([0, 3]);
+    collect_secrets(&network.nodes[..1], &mut secrets);
+    tpm.enable_wrapping(&network);
+    network.start_nodes([0]);
+    // The quorum needs the converted share.
+    network.finalize_height(2);
+    assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
+    network.kill_nodes([0]);
+    copy_directory(&network, "data", "archive");
+    let share_path = network.list_files(0, "secrets", "share-").remove(0);
+
+    network.start_nodes([0, 3]);
+    network.finalize_height(DEFAULT_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(EPOCH_LENGTH + 1);
+    wait_until("the share is erased", TIMEOUT, || (!share_path.exists()).then_some(()));
+    network.kill_nodes(0..4);
+    fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
+    copy_directory(&network, "archive", "data");
+    for name in ["identity.erased-v1.bin", "identity.erased-v1-copy.bin"] {
+        fs::remove_file(network.locate_file(0, name)).unwrap();
+    }
+    // This would write each secret in plain that the archive and the TPM yield together.
+    network.nodes[0].edit_config(|config| config.unwrap_secrets = true);
+    network.start_nodes([0]);
+    network.assert_stalled(
+        network.nodes[0].wait_for_status("answers", TIMEOUT, |_| true)["final_height"].as_u64(),
+    );
+    assert_eq!(network.list_files(0, "secrets", "share-"), [share_path]);
+    assert_eq!(network.nodes[0].wait_for_status("answers", TIMEOUT, |_| true)["has_share"], false);
+    network.start_nodes(1..4);
+    network.wait_for_shares(0..4);
+}
+
+#[test]
+#[ignore = "needs swtpm and tpm2-tools"]
+fn full_tpm_stops_the_node_and_costs_no_share() {
+    let mut network = Network::start(4);
+    let tpm = Tpm::start(&network.workspace);
+    let output = tpm.run_script(
+        "index=$((0x01000000)); for size in 2048 256 8; do while tpm2_nvdefine -Q -s $size $((++index)); do :; done; done",
+    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("insufficient space"), "{output:?}");
+    network.kill_nodes([0, 3]);
+    tpm.enable_wrapping(&network);
+    let mut process = network.nodes[0].restart();
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    process.wait_for_output("the TPM may be full");
+    assert!(tpm.run_script("tpm2_nvundefine 0x01000001").status.success());
+    network.start_nodes([0]);
+    network.finalize_height(1);
+}
+
+#[test]
+#[ignore = "needs swtpm and tpm2-tools"]
+fn program_is_idempotent_and_reuses_the_index_of_an_interrupted_creation() {
+    let workspace = Workspace::new();
+    let output = Tpm::start(&workspace).run_script(
+        r#"set -x; first=$(printf %032d 1) second=$(printf %032d 2)
+        tpm2_nvdefine --size 96 --attributes 'authread|authwrite|writeall|no_da' 0x01250000
+        "$0" list | cmp - /dev/null
+        key=$("$0" create $first)
+        test "$(tpm2_getcap handles-nv-index)" = '- 0x1250000'
+        test "$("$0" create $second)" != "$key"
+        test "$("$0" create $first) $("$0" read $first)" = "$key $key"
+        "$0" destroy $first; "$0" destroy $first
+        test "$("$0" list)" = $second
+        "$0" read $first && exit 1
+        tpm2_nvdefine --size 8 0x01250009
+        "$0" list 2>&1 | grep 'belongs to another program'"#,
+    );
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "needs root, mkfs.btrfs, swtpm and tpm2-tools"]
+fn wrapped_secrets_may_be_on_a_copy_on_write_file_system() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let tpm = Tpm::start(&network.workspace);
+    tpm.enable_wrapping(&network);
+    wrap_command(&mut network, &format_volume("mkfs.btrfs", "rw"));
+    network.nodes[0].restart().wait_for_output("the validator started");
+}
