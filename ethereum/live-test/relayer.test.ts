@@ -24,6 +24,7 @@ test("keeps a light client current from packed packages, over HTTPS, with one he
     "pelagic-client",
     "pelagic-contracts",
     "pelagic-ethereum",
+    "pelagic-provider",
   ]);
   const require = createRequire(join(project, "package.json"));
   assert.deepEqual(require("pelagic-contracts/dist/PelagicLightClient.json"), PelagicLightClient);

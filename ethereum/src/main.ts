@@ -3,6 +3,7 @@ import { Command } from "commander";
 import { addAdapterCommand } from "./adapter/command.ts";
 import { addFollowCommand } from "./engine/command.ts";
 import { describeError } from "./problem.ts";
+import { addProxyCommand } from "./proxy/command.ts";
 import { redactUsageError } from "./redaction.ts";
 import { addDeployCommand, addRelayerCommand } from "./relayer/commands.ts";
 import { STOP_SIGNALS } from "./service.ts";
@@ -15,6 +16,7 @@ addAdapterCommand(program);
 addFollowCommand(program);
 addDeployCommand(program);
 addRelayerCommand(program);
+addProxyCommand(program);
 
 // The kernel discards a signal that the first process of a container does not handle.
 for (const signal of STOP_SIGNALS) process.on(signal, () => process.exit(1));

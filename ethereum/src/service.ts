@@ -3,7 +3,7 @@
 import { once } from "node:events";
 import type { AddressInfo } from "node:net";
 import { setTimeout } from "node:timers/promises";
-import express, { type Express } from "express";
+import express, { type Express, type RequestHandler } from "express";
 import { destination, type Logger, pino } from "pino";
 import { Gauge, Registry } from "prom-client";
 import type { ListenAddress } from "./options.ts";
@@ -63,8 +63,10 @@ export class Service {
   readonly #problems = new Map<string, Problem>();
   readonly #warningTimesMs = new Map<string, number>();
 
-  constructor(name: string) {
+  /** `guardRequest` runs before every route. */
+  constructor(name: string, guardRequest?: RequestHandler) {
     this.#name = name;
+    if (guardRequest) this.app.use(guardRequest);
     this.#problemGauge = this.createGauge("problem", "1 for each present problem.", ["code"]);
     this.app.get("/healthz", (_request, response) => response.json({}));
     this.app.get("/readyz", (_request, response) => {

@@ -1,4 +1,4 @@
-import { PelagicClient, type TrustAnchor } from "pelagic-client";
+import { type ClientOptions, PelagicClient, type TrustAnchor } from "pelagic-client";
 import type { Endpoint } from "../endpoint.ts";
 import { redactSecrets } from "../redaction.ts";
 import type { Service } from "../service.ts";
@@ -8,8 +8,10 @@ export function createRelayClient(
   service: Service,
   anchor: TrustAnchor,
   relays: readonly Endpoint[],
+  options: Pick<ClientOptions, "freshness" | "store"> = {},
 ): PelagicClient {
   return new PelagicClient({
+    ...options,
     anchor,
     endpoints: relays.map(({ origin }, index) => `${origin}/[url-${index + 1}]`),
     fetch: (url, init) => {

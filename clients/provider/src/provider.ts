@@ -1,0 +1,92 @@
+/**
+ * The EIP-1193 provider.
+ *
+ * Invariant: whatever the RPC server answers, a request gives the result that an honest server
+ * would have led to, or fails.
+ */
+import { type ClientOptions, PelagicClient } from "pelagic-client";
+import type { ChainOptions } from "./chain-rules.ts";
+import { FormatError, HASH, parseArray, QUANTITY, toQuantity } from "./codec.ts";
+import { type FinalReceipt, type WaitOptions, waitForFinalReceipt } from "./deposits.ts";
+import { ProviderError } from "./errors.ts";
+import { createFinalChain } from "./final-chain.ts";
+import { type LogProof, proveLog } from "./log-proof.ts";
+import { createMethods } from "./methods.ts";
+import type { RpcOptions } from "./rpc.ts";
+
+/** The options of a `PelagicClient`, or an existing `client`, and those of the chain. */
+export type ProviderOptions = (ClientOptions | { readonly client: PelagicClient }) &
+  RpcOptions &
+  ChainOptions;
+
+export interface RequestArguments {
+  readonly method: string;
+  readonly params?: unknown;
+}
+
+export interface VerifiedProvider {
+  /** Rejects with a `ProviderError`. `signal` ends `pelagic_waitForFinalReceipt`. */
+  // biome-ignore lint/suspicious/noExplicitAny: viem and ethers type each method's result themselves.
+  request(request: RequestArguments, options?: { signal?: AbortSignal }): Promise<any>;
+  /** EIP-1193 requires both. No event occurs: the chain is fixed, and there are no accounts. */
+  on(event: string, listener: (...values: never[]) => void): VerifiedProvider;
+  removeListener(event: string, listener: (...values: never[]) => void): VerifiedProvider;
+  /** Resolves only if the transaction has succeeded in a final block. */
+  waitForFinalReceipt(hash: string, options?: WaitOptions): Promise<FinalReceipt>;
+  /** `logIndex` is the log's field of that name, which counts through the block. */
+  proveLog(hash: string, logIndex: bigint | number | string): Promise<LogProof>;
+}
+
+export function createVerifiedProvider(options: ProviderOptions): VerifiedProvider {
+  const client = "client" in options ? options.client : new PelagicClient(options);
+  const chain = createFinalChain(client, options);
+  const methods = createMethods(chain);
+  const provider: VerifiedProvider = {
+    request: (request, requestOptions) =>
+      runRequest(() => {
+        const runMethod = methods.get(request?.method);
+        if (runMethod)
+          return runMethod(parseArray(request.params ?? [], "params"), requestOptions?.signal);
+        // ethers recognizes this wording, and then polls `eth_getLogs` instead of a filter.
+        const message = `the method ${String(request?.method).slice(0, 100)} does not exist in this provider, which serves only what it can verify`;
+        throw new ProviderError("unsupported_method", message);
+      }),
+    on: () => provider,
+    removeListener: () => provider,
+    waitForFinalReceipt: (hash, waitOptions = {}) =>
+      runRequest(() => waitForFinalReceipt(chain, HASH.parse(hash, "hash"), waitOptions)),
+    async proveLog(hash, logIndex) {
+      const proof = await runRequest(() => {
+        const quantity = typeof logIndex === "string" ? logIndex : toQuantity(logIndex ?? -1);
+        const index = BigInt(QUANTITY.parse(quantity, "logIndex"));
+        return proveLog(chain, HASH.parse(hash, "hash"), index);
+      });
+      return {
+        ...proof,
+        height: BigInt(proof.height),
+        transactionIndex: BigInt(proof.transactionIndex),
+        receiptLogIndex: BigInt(proof.receiptLogIndex),
+      };
+    },
+  };
+  return provider;
+}
+
+/** Returns the result as plain JSON, which shares no object with a cache. */
+async function runRequest<Result>(getResult: () => Promise<Result>): Promise<Result> {
+  try {
+    return copyAsJson(await getResult()) as Result;
+  } catch (error) {
+    throw error instanceof FormatError ? new ProviderError("invalid_params", error.message) : error;
+  }
+}
+
+function copyAsJson(value: unknown): unknown {
+  if (typeof value === "bigint") return toQuantity(value);
+  if (typeof value !== "object" || value === null) return value;
+  if (Array.isArray(value)) return value.map(copyAsJson);
+  const copy: Record<string, unknown> = {};
+  for (const [key, item] of Object.entries(value))
+    if (item !== undefined) copy[key] = copyAsJson(item);
+  return copy;
+}
