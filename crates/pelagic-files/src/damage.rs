@@ -58,16 +58,26 @@ impl DiskFile {
         Ok(is_readable)
     }
 
-    /// Returns the bytes before and after the `size` bytes at `offset` that complete their first and last block,
-    /// and whether both blocks were readable. The kernel must read a block to change a part of it.
+    /// Returns the first `max_size` bytes at most, as [`Self::read_readable_blocks`] reads them, and its result.
+    pub fn read_readable_content(&self, max_size: u64) -> Result<(Vec<u8>, bool), FileError> {
+        let mut content = vec![0; self.read_size()?.min(max_size) as usize];
+        self.read_readable_blocks(&mut content, 0).map(|is_readable| (content, is_readable))
+    }
+
+    /// Returns the bytes before and after the `size` bytes at `offset` that complete their first and last block, and
+    /// whether those blocks were readable. The kernel must read a block to change a part of it.
     pub fn read_block_margins(&self, offset: u64, size: usize) -> Result<([Vec<u8>; 2], bool), FileError> {
-        let end_offset = offset + size as u64;
-        let mut prefix = vec![0; (offset % BLOCK_SIZE as u64) as usize];
-        let mut suffix = vec![0; (end_offset.wrapping_neg() % BLOCK_SIZE as u64) as usize];
-        let block_offset = offset - prefix.len() as u64;
-        let is_prefix_readable = self.read_readable_blocks(&mut prefix, block_offset)?;
-        let is_readable = self.read_readable_blocks(&mut suffix, end_offset)? && is_prefix_readable;
-        Ok(([prefix, suffix], is_readable))
+        let (mut margins, mut is_readable) = ([Vec::new(), Vec::new()], true);
+        for (index, boundary) in [offset, offset + size as u64].into_iter().enumerate() {
+            let block_offset = (boundary % BLOCK_SIZE as u64) as usize;
+            if block_offset > 0 {
+                // A read of the margin alone would not reach the block if the file ends before it.
+                let mut block = [0; BLOCK_SIZE];
+                is_readable &= self.read_readable_blocks(&mut block, boundary - block_offset as u64)?;
+                margins[index] = <[_; 2]>::from(block.split_at(block_offset))[index].to_vec();
+            }
+        }
+        Ok((margins, is_readable))
     }
 
     /// Writes `content` at `offset`. The other bytes of an unreadable block become zeros, although the error may be

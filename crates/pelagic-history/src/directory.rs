@@ -6,7 +6,7 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_files::{Creation, DirectoryLock, Disk, DiskFile, FileError, OpenOptions, allow_missing};
 
 use crate::HistoryError;
-use crate::records::RecordFile;
+use crate::segment::Segment;
 
 const ANCHOR_FILE_NAME: &str = "anchor.json";
 
@@ -18,7 +18,6 @@ pub(crate) enum Access {
 }
 
 /// The location of a history, and the chain to which its files belong.
-#[derive(Clone)]
 pub(crate) struct Directory {
     pub(crate) disk: Disk,
     pub(crate) path: PathBuf,
@@ -37,11 +36,7 @@ impl Directory {
     }
 
     /// Checks the anchor against the one recorded, and records it if that is missing or corrupt.
-    pub(crate) fn bind_anchor(
-        &self,
-        records: Option<&RecordFile>,
-        access: Access,
-    ) -> Result<(), HistoryError> {
+    pub(crate) fn bind_anchor(&self, records: Option<&Segment>, access: Access) -> Result<(), HistoryError> {
         let (path, expected) = (self.path.join(ANCHOR_FILE_NAME), self.anchor.to_json());
         let stored = match self.read_file(ANCHOR_FILE_NAME).transpose() {
             Some(Err(error)) if !error.is_unreadable() => return Err(error.into()),

@@ -1,6 +1,5 @@
 //! Storage errors.
 
-use std::io;
 use std::path::PathBuf;
 
 /// Why a history operation failed.
@@ -12,10 +11,10 @@ pub enum HistoryError {
     File(#[from] pelagic_files::FileError),
     /// Several files that may hold the only copies of records are unreadable.
     #[error(
-        "cannot read {path} and another synced-*.bin: {cause}; start again once the disk is readable, or delete the \
+        "cannot read {path} and another synced-*.bin; start again once the disk is readable, or delete the \
          unreadable ones if the error is permanent"
     )]
-    UnreadableSnapshots { path: PathBuf, cause: io::Error },
+    UnreadableSnapshots { path: PathBuf },
     /// Another process has the history open.
     #[error("history directory {directory} is in use by another process")]
     Locked { directory: PathBuf },

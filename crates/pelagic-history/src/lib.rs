@@ -1,7 +1,16 @@
 //! Stores a chain's final certificates on disk, for nodes and relays.
 //!
-//! The final certificates of one chain have one size, so the record of a height lies at a computed
-//! offset in one sparse file. Memory use depends only on the number of gaps.
+//! The certificates of a segment have one size, so the record of a height lies at a computed offset in a sparse file.
+//! Memory use depends only on the number of gaps. A history has one segment.
+//!
+//! | module | responsibility |
+//! | --- | --- |
+//! | `history` | Reads, on any thread |
+//! | `writer` | Every change: insertions, repairs and syncs. A read-only history has none. |
+//! | `index` | Which heights are stored and durable, and what a sync must store. No I/O. |
+//! | `segment` | A file's layout, and reads of it. No lock. |
+//! | `growing_segment` | Writes in place, and the copies that they need |
+//! | `recovery` | Opening |
 //!
 //! # Invariants
 //! - H1: a stored height is never replaced, unless its record is corrupt.
@@ -19,16 +28,20 @@
 //! A lost checkpoint only lengthens the scan.
 
 mod checkpoint;
+mod contents;
 mod digests;
 mod directory;
 mod error;
+mod growing_segment;
 mod history;
-mod records;
+mod index;
 mod recovery;
 mod rounds;
 mod scrub;
+mod segment;
 mod snapshot;
 mod window;
+mod writer;
 
 pub use error::HistoryError;
 pub use history::History;

@@ -8,7 +8,7 @@ use crate::HistoryError;
 use crate::checkpoint::{read_checkpoint, write_checkpoint};
 use crate::digests::DigestFile;
 use crate::directory::{Access, Directory};
-use crate::records::{Caller, Certificates, RecordFile};
+use crate::growing_segment::{Caller, Certificates, GrowingSegment};
 use crate::snapshot::Snapshot;
 use crate::window::CopyWindow;
 
@@ -18,7 +18,7 @@ const BATCH_SIZE: usize = 16_384;
 /// The files of a locked history directory.
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
-    pub(crate) records: Option<RecordFile>,
+    pub(crate) records: Option<GrowingSegment>,
     /// Absent with [`Access::ReadOnly`].
     pub(crate) digests: Option<DigestFile>,
     /// Its `durable` heights are the stored ones.
@@ -30,9 +30,9 @@ pub(crate) struct Recovery<'a> {
 impl<'a> Recovery<'a> {
     pub(crate) fn recover_files(directory: &'a Directory, access: Access) -> Result<Self, HistoryError> {
         let is_writable = access == Access::ReadWrite;
-        let records = RecordFile::find(directory, access)?;
+        let records = GrowingSegment::find(directory, access)?;
         let snapshot = Snapshot::read_from(directory)?;
-        directory.bind_anchor(records.as_ref(), access)?;
+        directory.bind_anchor(records.as_ref().map(|records| &records.segment), access)?;
         let mut recovery = Self {
             directory,
             records,
@@ -68,13 +68,13 @@ impl<'a> Recovery<'a> {
     }
 
     fn get_extent(&self) -> Result<Option<RangeInclusive<u64>>, HistoryError> {
-        Ok(self.records.as_ref().map(RecordFile::get_extent).transpose()?.flatten())
+        Ok(self.records.as_ref().map(|records| records.segment.get_extent()).transpose()?.flatten())
     }
 
     /// Writes the second copy of each invalid record back.
     fn restore_copies(&mut self) -> Result<(), HistoryError> {
         if let (None, Some(certificate)) = (&self.records, self.snapshot.copies.values().next()) {
-            self.records = Some(RecordFile::open(self.directory, certificate.len(), Access::ReadWrite)?);
+            self.records = Some(GrowingSegment::open(self.directory, certificate.len(), Access::ReadWrite)?);
         }
         let Some(records) = &self.records else { return Ok(()) };
         let intact = records.read_certificates(list_ranges(&self.snapshot.copies))?;
@@ -142,16 +142,21 @@ impl<'a> Recovery<'a> {
         self.snapshot.sequence += 1;
         self.snapshot.acknowledged.extend(stored.iter().cloned());
         self.snapshot.durable = stored;
-        self.snapshot.write_atomically(self.directory)
+        self.snapshot.write_atomically(self.directory)?;
+        Snapshot::clear_unreadable_files(self.directory)
     }
 
     /// Durably writes `certificates`, after a copy of every record in their blocks (H5).
-    fn rewrite_records(&self, records: &RecordFile, certificates: &Certificates) -> Result<(), HistoryError> {
+    fn rewrite_records(
+        &self,
+        records: &GrowingSegment,
+        certificates: &Certificates,
+    ) -> Result<(), HistoryError> {
         let ranges = list_ranges(certificates);
         let mut snapshot = self.snapshot.clone();
-        snapshot.copies.extend(
-            records.read_certificates(ranges.iter().map(|range| records.extend_to_blocks(range.clone())))?,
-        );
+        snapshot.copies.extend(records.read_certificates(
+            ranges.iter().map(|range| records.segment.layout.extend_to_blocks(range.clone())),
+        )?);
         snapshot.write_atomically(self.directory)?;
         for range in ranges {
             records.write_records(

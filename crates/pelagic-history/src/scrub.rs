@@ -33,12 +33,12 @@ impl Scrubber {
     pub fn scrub_records(&mut self, history: &History) -> Result<Duration, HistoryError> {
         let start = Instant::now();
         let ranges = history.get_ranges();
-        let (Some(records), Some(lowest), Some(highest)) =
-            (history.get_records(), ranges.first(), ranges.last())
+        let (Some(segment), Some(lowest), Some(highest)) =
+            (history.get_segment(), ranges.first(), ranges.last())
         else {
             return Ok(MAX_PAUSE);
         };
-        records.check_link()?;
+        segment.file.check_link()?;
         // With a random start, a server that restarts often still reads every height.
         let next_height = *self.next_height.get_or_insert_with(|| {
             let random_number = getrandom::u64().expect("the operating system supplies entropy");
@@ -53,7 +53,7 @@ impl Scrubber {
         };
         let first = next_height.max(*range.start());
         let last = (first + BATCH_SIZE - 1).min(*range.end());
-        records.evict_cached_records(first..=last)?;
+        segment.evict_cached_records(first..=last)?;
         let corrupt_record_count = history.get_corrupt_record_count();
         let valid_count = history.visit_range(first, (first..=last).count(), |_| {})?;
         self.next_height = Some(first + (valid_count as u64).max(1));

@@ -10,12 +10,12 @@ use std::ops::RangeInclusive;
 
 use borsh::BorshDeserialize;
 use pelagic_certificate::TrustAnchor;
-use pelagic_files::{BLOCK_SIZE, DiskFile, FileError, is_unreadable};
+use pelagic_files::{BLOCK_SIZE, DiskFile, allow_missing};
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
 use crate::directory::{Access, Directory};
-use crate::records::{Caller, Certificates};
+use crate::growing_segment::{Caller, Certificates};
 
 const FILE_COUNT: usize = 5;
 const COMPLETION_INDEX: usize = FILE_COUNT - 1;
@@ -38,21 +38,25 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Returns the newest valid snapshot in `directory`, with the copies of all valid ones.
     ///
-    /// They may be the only copies of deferred records, and opening replaces them. A bad sector affects one file, so it
-    /// fails if several are unreadable.
+    /// They may be the only copies of deferred records, and opening replaces them. A bad sector or a torn write affects one
+    /// file, so it fails if several that can hold copies are unreadable.
     pub(crate) fn read_from(directory: &Directory) -> Result<Self, HistoryError> {
         let (mut snapshots, mut has_unreadable_file) = (Vec::new(), false);
         for index in 0..FILE_COUNT {
-            match directory.read_file(&get_name(index)) {
-                Err(FileError::Io { path, cause, .. }) if is_unreadable(&cause) => {
-                    if std::mem::replace(&mut has_unreadable_file, true) {
-                        return Err(HistoryError::UnreadableSnapshots { path, cause });
-                    }
-                }
-                result => {
-                    snapshots.extend(result?.and_then(|contents| Self::decode(&contents, &directory.anchor)))
-                }
+            let Some(file) = allow_missing(directory.open_file(&get_name(index), Access::ReadOnly))? else {
+                continue;
+            };
+            // An unreadable block after the snapshot, which a longer one has left, does not invalidate it.
+            let (contents, is_readable) = file.read_readable_content(u64::MAX)?;
+            let snapshot = Self::decode(&contents, &directory.anchor);
+            if snapshot.is_none()
+                && !is_readable
+                && index != COMPLETION_INDEX
+                && std::mem::replace(&mut has_unreadable_file, true)
+            {
+                return Err(HistoryError::UnreadableSnapshots { path: file.get_path().to_owned() });
             }
+            snapshots.extend(snapshot);
         }
         // The sort is stable, so a completion follows the snapshot of its sync.
         snapshots.sort_by_key(|snapshot| snapshot.sequence);
@@ -66,6 +70,18 @@ impl Snapshot {
         (1..FILE_COUNT)
             .try_for_each(|index| directory.open_file(&get_name(index), Access::ReadWrite).map(drop))?;
         Ok(directory.replace_file(&get_name(0), &self.encode(&directory.anchor))?)
+    }
+
+    /// Empties each file that is unreadable, so that it does not add to a later one. [`Self::write_atomically`] precedes it.
+    pub(crate) fn clear_unreadable_files(directory: &Directory) -> Result<(), HistoryError> {
+        for index in 1..FILE_COUNT {
+            let file = directory.open_file(&get_name(index), Access::ReadWrite)?;
+            if !file.read_readable_content(u64::MAX)?.1 {
+                file.set_size(0)?;
+                file.sync_data()?;
+            }
+        }
+        Ok(())
     }
 
     fn encode(&self, anchor: &TrustAnchor) -> Vec<u8> {

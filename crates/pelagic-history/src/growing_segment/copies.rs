@@ -9,8 +9,9 @@ use std::ops::RangeInclusive;
 use pelagic_files::BLOCK_SIZE;
 use rangemap::RangeInclusiveSet;
 
-use super::{Certificates, RecordFile};
+use super::{Certificates, GrowingSegment};
 use crate::HistoryError;
+use crate::segment::Record;
 use crate::window::CopyWindow;
 
 #[derive(Default)]
@@ -20,12 +21,24 @@ pub(super) struct Copies {
     pub(super) deferred: RangeInclusiveSet<u64>,
 }
 
-impl RecordFile {
+impl GrowingSegment {
     /// Keeps those of `certificates` in memory that have no copy there yet.
     pub(crate) fn add_copies(&self, certificates: &Certificates) {
         let mut copies = self.copies.lock();
         for (height, certificate) in certificates {
             copies.certificates.entry(*height).or_insert_with(|| certificate.clone());
+        }
+    }
+
+    /// Returns a visitor that passes `visit` the copy of an invalid record, if that is deferred or unreadable.
+    pub(super) fn substitute_copies(&self, mut visit: impl FnMut(u64, Record)) -> impl FnMut(u64, Record) {
+        move |height, record| {
+            let Err(invalid) = record else { return visit(height, record) };
+            let copies = self.copies.lock();
+            let needs_copy = invalid.has_read_error || copies.deferred.contains(&height);
+            let copy = copies.certificates.get(&height).filter(|_| needs_copy).cloned();
+            drop(copies);
+            visit(height, copy.as_deref().ok_or(invalid));
         }
     }
 
@@ -52,30 +65,31 @@ impl RecordFile {
     /// Writes the blocks of the deferred `heights`. Returns whether none stays deferred.
     pub(super) fn write_blocks(&self, heights: RangeInclusive<u64>) -> Result<bool, HistoryError> {
         let block_size = BLOCK_SIZE as u64;
-        let first_index = self.compute_offset(*heights.start())? / block_size;
-        let end_index = self.compute_offset(heights.end() + 1)?.div_ceil(block_size);
-        let file_size = self.file.read_size()?;
+        let first_index = self.segment.layout.compute_offset(*heights.start())? / block_size;
+        let end_index = self.segment.layout.compute_offset(heights.end() + 1)?.div_ceil(block_size);
+        let file_size = self.segment.file.read_size()?;
         let mut written = RangeInclusiveSet::from_iter([heights]);
         let mut has_skipped_block = false;
         for offset in (first_index..end_index).map(|index| index * block_size) {
-            let block_heights = self.compute_height(offset)..=self.compute_height(offset + block_size - 1);
+            let block_heights = self.segment.layout.compute_height(offset)
+                ..=self.segment.layout.compute_height(offset + block_size - 1);
             let mut block = [0; BLOCK_SIZE];
-            let is_readable = self.file.read_readable_blocks(&mut block, offset)?;
+            let is_readable = self.segment.file.read_readable_blocks(&mut block, offset)?;
             let mut is_complete = true;
             for height in block_heights.clone() {
-                let record_offset = self.compute_offset(height)?;
+                let record_offset = self.segment.layout.compute_offset(height)?;
                 let Some(certificate) = self.copies.lock().certificates.get(&height).cloned() else {
                     is_complete &= record_offset >= file_size;
                     continue;
                 };
-                let record = self.encode_record(height, &certificate)?;
+                let record = self.segment.layout.encode_record(height, &certificate)?;
                 let source = &record[offset.saturating_sub(record_offset) as usize..];
                 let target = &mut block[record_offset.saturating_sub(offset) as usize..];
                 let size = source.len().min(target.len());
                 target[..size].copy_from_slice(&source[..size]);
             }
             if is_readable || is_complete {
-                self.file.write_all_at(&block, offset)?;
+                self.segment.file.write_all_at(&block, offset)?;
             } else {
                 has_skipped_block = true;
                 written.remove(block_heights);

@@ -1,0 +1,97 @@
+//! Removes corrupt records durably (H2), and restores those that were only unreadable.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
+
+use parking_lot::MutexGuard;
+use rangemap::RangeInclusiveSet;
+
+use super::Writer;
+use crate::HistoryError;
+use crate::growing_segment::{Caller, Certificates, GrowingSegment};
+use crate::segment::Segment;
+
+/// The most records that one call of [`Writer::reread_missing_records`] reads.
+const REREAD_BATCH_SIZE: u64 = 4096;
+
+impl Writer {
+    pub(crate) fn reread_missing_records(&self) -> Result<(), HistoryError> {
+        let Some(records) = self.contents.records.get() else { return Ok(()) };
+        let mut valid = RangeInclusiveSet::new();
+        for heights in self.select_missing_heights(&records.segment)? {
+            for (height, certificate) in records.read_certificates([heights])? {
+                if self.digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
+                    valid.insert(height..=height);
+                }
+            }
+        }
+        if valid.is_empty() && records.get_deferred_records().is_empty() {
+            return Ok(());
+        }
+        let _write_guard = self.write_lock.lock();
+        let mut index = self.contents.index.write();
+        for heights in Vec::from_iter(valid.iter().flat_map(|heights| index.get_stored().gaps(heights))) {
+            tracing::info!(?heights, "history record is readable again");
+            index.add_heights(heights);
+        }
+        drop(index);
+        // H5
+        self.sync_records(Caller::Reader)?;
+        records.retry_deferred_records()
+    }
+
+    /// Like [`Self::remove_corrupt_records`], durably, for a caller without `write_lock`.
+    pub(crate) fn discard_corrupt_records(
+        &self,
+        records: &GrowingSegment,
+        heights: RangeInclusive<u64>,
+        rejected: &Certificates,
+    ) -> Result<(), HistoryError> {
+        let write_guard = self.write_lock.lock();
+        self.remove_corrupt_records(records, heights, rejected)?;
+        drop(write_guard);
+        self.sync_records(Caller::Reader)
+    }
+
+    /// Keeps each sync from replacing the checkpoint.
+    pub(crate) fn lock_checkpoint(&self) -> MutexGuard<'_, ()> {
+        self.syncer.checkpoint_lock.lock()
+    }
+
+    /// Removes each height in the blocks of `heights` whose record has a wrong checksum, or a `rejected` certificate.
+    /// The caller holds `write_lock`. The records are read again, since another thread may have replaced them.
+    pub(super) fn remove_corrupt_records(
+        &self,
+        records: &GrowingSegment,
+        heights: RangeInclusive<u64>,
+        rejected: &Certificates,
+    ) -> Result<(), HistoryError> {
+        let corrupt = self.contents.find_corrupt_heights(records, heights, rejected)?;
+        for height in rejected.keys().filter(|height| corrupt.contains(height)) {
+            self.digests.write_rejection(*height)?;
+        }
+        self.contents.discard_heights(corrupt);
+        Ok(())
+    }
+
+    /// Returns the next missing heights outside the holes of `segment`, and starts again after the last.
+    fn select_missing_heights(&self, segment: &Segment) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
+        let mut next_height = self.reread_height.swap(0, Ordering::Relaxed);
+        let gaps =
+            segment.get_extent()?.map(|extent| self.contents.list_gaps(*extent.end())).unwrap_or_default();
+        let (mut ranges, mut remaining_count) = (Vec::new(), REREAD_BATCH_SIZE);
+        for (first, last) in gaps.into_iter().map(RangeInclusive::into_inner) {
+            while let Some(first) = segment.find_allocated_height(first.max(next_height)..=last)? {
+                // The first record of a gap usually shares a block with a stored one, and a hole may follow it.
+                let last = last.min(*segment.layout.extend_to_blocks(first..=first).end());
+                ranges.push(first..=last);
+                (next_height, remaining_count) = (last + 1, remaining_count.saturating_sub(last - first + 1));
+                if remaining_count == 0 {
+                    self.reread_height.store(next_height, Ordering::Relaxed);
+                    return Ok(ranges);
+                }
+            }
+        }
+        Ok(ranges)
+    }
+}
