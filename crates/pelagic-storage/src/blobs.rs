@@ -110,15 +110,15 @@ impl BlobDirectory {
         self.list_files(|name| name.starts_with(prefix) && is_valid_name(name))
     }
 
-    /// Calls `remove_file` for the temporary files of interrupted writes, and syncs the renames of a killed process.
+    /// Syncs the renames of a killed process, and calls `remove_file` for the temporary files of interrupted writes.
     pub(crate) fn recover_directory(
         &self,
         remove_file: fn(&Disk, &Path) -> Result<(), FileError>,
     ) -> Result<(), FileError> {
-        for name in self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))? {
-            remove_file(&self.disk, &self.directory.join(name))?;
-        }
-        self.disk.sync_directory(&self.directory)
+        // It comes first: otherwise a power loss could give an overwritten secret its own name again.
+        self.disk.sync_directory(&self.directory)?;
+        let names = self.list_files(|name| name.ends_with(TEMPORARY_SUFFIX))?;
+        names.into_iter().try_for_each(|name| remove_file(&self.disk, &self.directory.join(name)))
     }
 
     fn list_files(&self, condition: impl Fn(&str) -> bool) -> Result<Vec<String>, FileError> {

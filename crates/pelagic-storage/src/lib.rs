@@ -21,6 +21,7 @@ mod format;
 pub mod identity_file;
 pub mod initial_key;
 mod journal;
+mod migrations;
 mod secrets;
 mod stopped_node;
 mod upgrade_record;

@@ -12,6 +12,7 @@ use crate::StorageError;
 use crate::anchors::{has_history, select_anchor};
 use crate::files::{Disk, FileError};
 use crate::format::Format;
+use crate::migrations::unpadded_journal;
 use crate::{DataDirectory, HISTORY_DIRECTORY, Journal};
 
 /// The data directory of a node that is not running, locked so that the node cannot start.
@@ -51,12 +52,9 @@ impl StoppedNode {
                 return Err(FileError::invalid(&history_directory, reason).into());
             }
         }
-        Ok(Self {
-            journal_records: Journal::read_records(&Disk::REAL, data_directory)?,
-            genesis_hash,
-            anchor,
-            directory,
-        })
+        let journal_records = unpadded_journal::read_records(&Disk::REAL, data_directory)?
+            .map_or_else(|| Journal::read_records(&Disk::REAL, data_directory), Ok)?;
+        Ok(Self { journal_records, genesis_hash, anchor, directory })
     }
 
     /// Returns the trust anchor, unless the node stopped before the group key existed.

@@ -52,6 +52,8 @@ pub(crate) struct State {
     pub(crate) tree: Tree,
     pub(crate) rng: Rng,
     pub(crate) interceptor: Option<Interceptor>,
+    /// That of [`SimulatedDisk::fail_change`].
+    pub(crate) failure_injector: Option<Interceptor>,
     pub(crate) locked_inodes: BTreeSet<InodeId>,
     /// The number of failed syncs of each file.
     pub(crate) sync_failure_counts: BTreeMap<InodeId, u64>,
@@ -119,12 +121,12 @@ impl SimulatedDisk {
     pub fn fail_change(&self, change_count: usize) -> impl Fn() -> bool + use<> {
         let counter = Arc::new(AtomicUsize::new(0));
         let shared_counter = counter.clone();
-        self.set_interceptor(move |operation| match operation.kind {
+        self.0.lock().failure_injector = Some(Arc::new(move |operation| match operation.kind {
             OperationKind::Read => Ok(()),
             _ if shared_counter.fetch_add(1, Ordering::Relaxed) != change_count => Ok(()),
             OperationKind::Write | OperationKind::Create => Err(Errno::NOSPC.into()),
             _ => Err(Errno::IO.into()),
-        });
+        }));
         move || counter.load(Ordering::Relaxed) > change_count
     }
 
@@ -186,6 +188,7 @@ impl SimulatedDisk {
             tree,
             rng,
             interceptor: None,
+            failure_injector: None,
             locked_inodes: BTreeSet::new(),
             sync_failure_counts: BTreeMap::new(),
             deferred_syncs: HashMap::new(),

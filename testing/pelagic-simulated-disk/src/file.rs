@@ -233,7 +233,9 @@ impl File {
 
     fn apply_truncation(&mut self) {
         if let Some(size) = self.unsynced_truncation.take() {
-            self.freed_blocks.extend(self.durable.set_size(size.min(self.durable.size)));
+            let durable_size = size.min(self.durable.size);
+            self.freed_blocks.extend(self.durable.set_size(size));
+            self.durable.size = durable_size;
         }
     }
 

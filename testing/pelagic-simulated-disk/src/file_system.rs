@@ -20,8 +20,10 @@ use crate::{Operation, OperationKind, SimulatedDisk};
 
 impl SimulatedDisk {
     fn call_interceptor(&self, operation: &Operation) -> io::Result<()> {
-        let interceptor = self.0.lock().interceptor.clone();
-        interceptor.map_or(Ok(()), |interceptor| interceptor(operation))
+        let state = self.0.lock();
+        let interceptors = [state.interceptor.clone(), state.failure_injector.clone()];
+        drop(state);
+        interceptors.into_iter().flatten().try_for_each(|interceptor| interceptor(operation))
     }
 
     /// Runs `change` unless the interceptor fails it, and records a crash point.

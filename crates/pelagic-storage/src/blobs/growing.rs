@@ -30,6 +30,8 @@ impl BlobDirectory {
         if self.read_size(&path)? > size.max(self.read_size(&longer_path)?) {
             self.disk.delete_file(&longer_path)?;
             self.disk.link_file(&path, &longer_path)?;
+            // The replacement must not become durable without the link.
+            self.disk.sync_parent_directory(&longer_path)?;
         }
         self.write_blob(name, content)?;
         if self.read_size(&longer_path)? <= size { self.disk.delete_file(&longer_path) } else { Ok(()) }

@@ -13,14 +13,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::frames::{
-    CommitCopy, TERMINATOR_GENERATION, decode_end_position, decode_frame, encode_end_position,
-};
-use super::{open_for_writing, read_file, write_blocks, write_durably};
-use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions, Worker, allow_missing};
-
-pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
-pub(super) const POSITION_FILE: &str = "journal-end";
+use super::file_access::{END_FILES, POSITION_FILE, open_for_writing, write_blocks, write_durably};
+use super::frames::{CommitCopy, Position, encode_end_position};
+use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions, Worker};
 
 /// After a commit whose first syncs take this long, the next one does not wait for the sync of its end position.
 /// Finality keeps its 2 s with commits of twice this duration (`journal/design/journal-copies.md`).
@@ -62,63 +57,11 @@ pub(super) struct EndFiles {
     worker: Box<dyn Worker>,
 }
 
-/// What the three files hold.
-#[derive(Default)]
-pub(super) struct StoredEnds {
-    /// The highest valid generation and end offset.
-    pub(super) position: Option<(u64, u64)>,
-    /// Whether one of [`END_FILES`] exists without a valid position.
-    pub(super) has_invalid_position: bool,
-    pub(super) copies: Vec<CommitCopy>,
-}
-
-impl StoredEnds {
-    /// Ignores what has become obsolete while a build without [`END_FILES`] wrote `journals`, the content of both files.
-    pub(super) fn read_from(
-        disk: &Disk,
-        directory: &Path,
-        journals: &[Vec<u8>; 2],
-    ) -> Result<Self, FileError> {
-        let find_generation = |journal, offset| decode_frame(journal, offset).map(|frame| frame.0);
-        let newest = journals.iter().filter_map(|journal| find_generation(journal, 0)).max();
-        // A recreated journal starts at a random generation.
-        let is_same_journal = |generation: u64| {
-            newest
-                .is_none_or(|newest| newest == TERMINATOR_GENERATION || newest.abs_diff(generation) < 1 << 32)
-        };
-        let content = allow_missing(read_file(disk, &directory.join(POSITION_FILE)))?.unwrap_or_default().0;
-        let mut ends = Self { position: decode_end_position(&content), ..Self::default() };
-        for name in END_FILES {
-            let Some((content, _)) = allow_missing(read_file(disk, &directory.join(name)))? else { continue };
-            let position = decode_end_position(&content);
-            ends.has_invalid_position |= position.is_none();
-            ends.position = ends.position.max(position.filter(|position| is_same_journal(position.0)));
-            // A replacement directly follows the position in its file, so an append there shows that it was dropped.
-            let is_dropped = |copy: &CommitCopy| {
-                position.is_some_and(|(generation, offset)| {
-                    copy.generation > generation
-                        && find_generation(&journals[(generation % 2) as usize], offset as usize)
-                            == Some(generation)
-                })
-            };
-            let copy = CommitCopy::decode(&content);
-            ends.copies.extend(copy.filter(|copy| is_same_journal(copy.generation) && !is_dropped(copy)));
-        }
-        ends.copies.sort_by_key(|copy| (copy.generation, copy.offset));
-        Ok(ends)
-    }
-}
-
 impl EndFiles {
     /// Stores the end position of the durable journal in each file. Only the copy that the next commit replaces stays,
     /// so none of a dropped commit can pass for a later one.
-    pub(super) fn open(
-        disk: &Disk,
-        directory: &Path,
-        generation: u64,
-        end_offset: usize,
-    ) -> Result<Self, FileError> {
-        let position = encode_end_position(generation, end_offset);
+    pub(super) fn open(disk: &Disk, directory: &Path, end: Position) -> Result<Self, FileError> {
+        let position = encode_end_position(end);
         let open_file = |name, size| {
             let (file, mut content) = (open_for_writing(disk, &directory.join(name))?, position.clone());
             content.resize(size, 0);
@@ -149,7 +92,10 @@ impl EndFiles {
         self.worker.run_concurrently(move || write_durably(&file, &content, BLOCK_SIZE), sync_original)?;
         let is_slow = disk.read_clock() - start_time >= SLOW_SYNC_THRESHOLD;
         self.copy_index ^= 1;
-        let position = encode_end_position(copy.generation, copy.offset + copy.frame.len());
+        let position = encode_end_position(Position {
+            generation: copy.generation,
+            offset: copy.offset + copy.frame.len(),
+        });
         [&self.files[self.copy_index], &self.position_file]
             .into_iter()
             .try_for_each(|file| write_blocks(file, &position, 0))?;

@@ -17,6 +17,13 @@ pub(super) const HEADER_SIZE: usize = 16;
 pub(super) const TERMINATOR_GENERATION: u64 = 0;
 const PADDING_MARKER: [u8; 4] = [0xff; 4];
 
+/// The end of a commit. Later commits have higher positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub(crate) generation: u64,
+    pub(crate) offset: usize,
+}
+
 /// The second copy of a commit, which an end file holds after its first block.
 pub(super) struct CommitCopy {
     pub(super) generation: u64,
@@ -59,19 +66,19 @@ pub(super) fn encode_terminator(offset: usize) -> Vec<u8> {
     encode_frame(TERMINATOR_GENERATION, offset, &[])
 }
 
-/// Returns one block: a frame of `generation` whose payload ends with `end_offset`.
-pub(super) fn encode_end_position(generation: u64, end_offset: usize) -> Vec<u8> {
+/// Returns one block: a frame of the generation whose payload ends with the offset.
+pub(super) fn encode_end_position(Position { generation, offset }: Position) -> Vec<u8> {
     let padding = [0; BLOCK_SIZE - HEADER_SIZE - size_of::<u64>()];
-    encode_frame(generation, 0, &[&padding[..], &(end_offset as u64).to_le_bytes()].concat())
+    encode_frame(generation, 0, &[&padding[..], &(offset as u64).to_le_bytes()].concat())
 }
 
-/// Returns the generation and the end offset, if `content` is valid.
-pub(super) fn decode_end_position(content: &[u8]) -> Option<(u64, u64)> {
+/// Returns the position in the first block of `content`, if it is valid.
+pub(super) fn decode_end_position(content: &[u8]) -> Option<Position> {
     let (generation, payload) = decode_frame(content, 0)?;
-    payload.last_chunk().map(|offset| (generation, u64::from_le_bytes(*offset)))
+    payload.last_chunk().map(|offset| Position { generation, offset: u64::from_le_bytes(*offset) as usize })
 }
 
-pub(super) fn encode_frame(generation: u64, offset: usize, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_frame(generation: u64, offset: usize, payload: &[u8]) -> Vec<u8> {
     let payload_size = (payload.len() as u32).to_le_bytes();
     let mut frame = [&generation.to_le_bytes()[..], &payload_size, &[0; 4], payload].concat();
     let checksum = compute_checksum(&frame, offset);
@@ -89,10 +96,9 @@ pub(super) fn decode_frame(content: &[u8], offset: usize) -> Option<(u64, &[u8])
     (compute_checksum(frame, offset) == *checksum).then_some((u64::from_le_bytes(*generation), payload))
 }
 
-pub(super) fn contains_frame(content: &[u8], generation: u64, start_offset: usize) -> bool {
-    (start_offset..content.len()).any(|offset| {
-        content[offset..].starts_with(&generation.to_le_bytes()) && decode_frame(content, offset).is_some()
-    })
+/// Returns the generation of the frame at `offset`, if it is valid.
+pub(super) fn find_generation(content: &[u8], offset: usize) -> Option<u64> {
+    decode_frame(content, offset).map(|(generation, _)| generation)
 }
 
 /// Appends the records of `payload` to `records`. Returns whether padding follows them.

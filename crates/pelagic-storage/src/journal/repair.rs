@@ -3,7 +3,8 @@
 use crc32fast::Hasher;
 use parking_lot::Mutex;
 
-use super::{EndFiles, INITIAL_FILE_SIZE, Journal, align_buffer};
+use super::file_access::{INITIAL_FILE_SIZE, align_buffer};
+use super::{EndFiles, Journal};
 use crate::files::{BLOCK_SIZE, DiskFile, FileError, OpenOptions, get_parent_directory};
 
 impl Journal {
@@ -11,14 +12,14 @@ impl Journal {
     pub fn repair_files(journal: &Mutex<Self>) -> Result<(), FileError> {
         let guard = journal.lock();
         guard.check_links()?;
-        let (file, generation, end_offset) = (guard.get_file().clone(), guard.generation, guard.end_offset);
+        let (file, end) = (guard.get_file().clone(), guard.end);
         let expected_checksum = guard.content_hasher.clone().finalize();
         drop(guard);
         let directory = get_parent_directory(file.get_path());
-        let checksum = compute_file_checksum(&file, end_offset)?;
+        let checksum = compute_file_checksum(&file, end.offset)?;
 
         let mut journal = journal.lock();
-        let mut is_damaged = journal.generation == generation && checksum != expected_checksum;
+        let mut is_damaged = journal.end.generation == end.generation && checksum != expected_checksum;
         for file in &journal.files {
             if file.read_size()? < INITIAL_FILE_SIZE as u64 {
                 file.set_size(INITIAL_FILE_SIZE as u64)?;
@@ -26,8 +27,7 @@ impl Journal {
             }
         }
         if !journal.end_files.are_linked() {
-            journal.end_files =
-                EndFiles::open(file.get_disk(), directory, journal.generation, journal.end_offset)?;
+            journal.end_files = EndFiles::open(file.get_disk(), directory, journal.end)?;
         }
         if is_damaged {
             tracing::warn!(path = %file.get_path().display(), "the journal is corrupt; restoring it from memory");

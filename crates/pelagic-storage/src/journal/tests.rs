@@ -1,11 +1,13 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_simulated_disk::{Crash, Damage, OperationKind, SimulatedDisk};
 use tempfile::TempDir;
 
+use super::frames::HEADER_SIZE;
 use super::*;
 
 /// Commits each `(record, replace)` to a new journal.
@@ -73,7 +75,7 @@ fn drops_a_torn_commit_and_accepts_the_next() {
     for replace in [false, true] {
         let (directory, mut journal) = create_journal(&COMMITS);
         let path = journal.files[usize::from(!replace)].get_path().to_owned();
-        let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end_offset });
+        let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end.offset });
         let end_files = read_end_files(&directory);
         journal.commit_records(&[vec![9; 30], vec![8; 5]], replace).unwrap();
         let after = fs::read(&path).unwrap();
@@ -88,7 +90,7 @@ fn drops_a_torn_commit_and_accepts_the_next() {
                 assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
                 reopened.commit_records(&[b"next".to_vec()], false).unwrap();
                 assert_eq!(Journal::read_records(&Disk::REAL, directory.path()).unwrap()[3..], [b"next"]);
-                let offset = reopened.end_offset - BLOCK_SIZE;
+                let offset = reopened.end.offset - BLOCK_SIZE;
                 patch_file(reopened.get_file().get_path(), &[0; BLOCK_SIZE], offset as u64);
             }
         }
@@ -131,7 +133,7 @@ fn reports_corruption_of_any_byte() {
         let content = fs::read(path).unwrap();
         // Of the padding, a sample suffices.
         let is_tested = |offset: u64| offset % (BLOCK_SIZE as u64) < 40 || offset % 512 == 511;
-        for (offset, byte) in (0..).zip(&content[..journal.end_offset]).filter(|pair| is_tested(pair.0)) {
+        for (offset, byte) in (0..).zip(&content[..journal.end.offset]).filter(|pair| is_tested(pair.0)) {
             patch_file(path, &[byte ^ 0x10], offset);
             let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
             assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
@@ -288,7 +290,7 @@ fn syncs_both_copies_and_the_end_position_with_each_commit() {
 fn reports_a_damaged_last_commit_without_the_end_position() {
     for replace in [false, true] {
         let (directory, mut journal) = create_journal(&COMMITS);
-        let start = if replace { 0 } else { journal.end_offset };
+        let start = if replace { 0 } else { journal.end.offset };
         let (path, _) = commit_and_list_blocks(&mut journal, 30, replace);
         let (content, expected) =
             (fs::read(&path).unwrap(), Journal::read_records(&Disk::REAL, directory.path()).unwrap());
@@ -315,7 +317,7 @@ fn commit_and_locate_parts(
     record: &[u8],
     replace: bool,
 ) -> [(PathBuf, u64); 3] {
-    let (before, offset) = (read_end_files(directory), if replace { 0 } else { journal.end_offset });
+    let (before, offset) = (read_end_files(directory), if replace { 0 } else { journal.end.offset });
     journal.commit_records(&[record.to_vec()], replace).unwrap();
     let [mut first, mut second] = read_end_files(directory);
     if first.1[..BLOCK_SIZE] != before[0].1[..BLOCK_SIZE] {
@@ -390,7 +392,7 @@ fn is_double_damage_reported(
     let disk = disk.restart_disk(Crash::DropUnsynced);
     disk.damage_block(
         journal.get_file().get_path(),
-        (journal.end_offset / BLOCK_SIZE - 1) as u64,
+        (journal.end.offset / BLOCK_SIZE - 1) as u64,
         Damage::FlipBit,
     );
     disk.damage_block(Path::new("/").join(END_FILES[commit_count % 2]), 1, Damage::FlipBit);
@@ -426,7 +428,7 @@ fn iterate_cases(mask_count: u32) -> impl Iterator<Item = (bool, u32, usize)> {
 fn reports_a_lost_commit_from_the_position_file_alone() {
     let (directory, journal) = create_journal(&COMMITS);
     END_FILES.iter().for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
-    let offset = journal.end_offset - BLOCK_SIZE;
+    let offset = journal.end.offset - BLOCK_SIZE;
     patch_file(journal.get_file().get_path(), &encode_terminator(offset), offset as u64);
     let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
     assert!(message.contains(&format!("corrupt at offset {offset};")), "{message}");
@@ -486,52 +488,16 @@ fn acknowledges_no_commit_to_a_deleted_or_replaced_file() {
 }
 
 #[test]
-fn converts_an_unpadded_journal_and_never_resumes_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut content = frames::encode_frame(6, 0, b"\x04\0\0\0vote");
-    content.extend(frames::encode_frame(6, content.len(), b"\x04\0\0\0lock"));
-    content.resize(INITIAL_FILE_SIZE, 0);
-    fs::write(get_path(directory.path(), 0), content).unwrap();
-    // A power loss has torn the first conversion.
-    fs::write(get_path(directory.path(), 1), vec![0x5a; INITIAL_FILE_SIZE]).unwrap();
-    for _ in 0..2 {
-        let (journal, records) = Journal::open(&Disk::REAL, directory.path()).unwrap();
-        assert_eq!((journal.generation, journal.end_offset), (7, BLOCK_SIZE));
-        assert_eq!(records, [b"vote", b"lock"]);
-    }
-    delete_end_files(&directory);
-    fs::write(get_path(directory.path(), 1), vec![0; INITIAL_FILE_SIZE]).unwrap();
-    assert!(
-        Journal::read_records(&Disk::REAL, directory.path())
-            .unwrap_err()
-            .to_string()
-            .contains("journal-1 is invalid")
-    );
-}
-
-#[test]
-fn refuses_to_convert_an_unpadded_journal_with_an_unreadable_block() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut content = frames::encode_frame(6, 0, b"\x04\0\0\0vote");
-    content.resize(INITIAL_FILE_SIZE, 0);
-    let verdicts = [[true, true], [false, true], [true, false]].map(|[first, second]| {
-        let files = [(content.clone(), first), (vec![0; INITIAL_FILE_SIZE], second)];
-        Journal::decode_files(&Disk::REAL, directory.path(), files).is_ok()
-    });
-    assert_eq!(verdicts, [true, false, false]);
-}
-
-#[test]
 fn repair_rewrites_only_a_damaged_journal() {
     let (directory, _) = create_journal(&COMMITS);
     let journal = parking_lot::Mutex::new(Journal::open(&Disk::REAL, directory.path()).unwrap().0);
     journal.lock().commit_records(&[vec![7; INITIAL_FILE_SIZE]], false).unwrap();
     let (generation, expected) =
-        (journal.lock().generation, Journal::read_records(&Disk::REAL, directory.path()).unwrap());
+        (journal.lock().end.generation, Journal::read_records(&Disk::REAL, directory.path()).unwrap());
     delete_end_files(&directory);
     Journal::repair_files(&journal).unwrap();
     assert!(END_FILES.iter().all(|name| directory.path().join(name).exists()));
-    assert_eq!(journal.lock().generation, generation);
+    assert_eq!(journal.lock().end.generation, generation);
     for damage_file in
         [|path: &Path| patch_file(path, b"corrupt", 5000), |path: &Path| fs::write(path, "").unwrap()]
     {

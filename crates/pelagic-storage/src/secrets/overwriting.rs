@@ -22,8 +22,12 @@ pub(super) fn replace_secret_file(disk: &Disk, path: &Path, content: &[u8]) -> R
         [TEMPORARY_SUFFIX, REPLACED_SUFFIX].map(|suffix| append_suffix(path, suffix));
     let options = OpenOptions { creation: Creation::Truncate, mode: 0o600, ..OpenOptions::WRITE };
     let file = disk.open_file(&new_path, options)?;
+    // A power loss can keep a new block without the file's size, and nothing could then overwrite that block.
+    file.write_all_at(&vec![0; content.len()], 0)?;
     allow_missing(disk.link_file(path, &replaced_path))?;
-    disk.sync_parent_directory(path)?;
+    let zeroed_file = file.clone();
+    disk.start_worker("secret-sync", path)?
+        .run_concurrently(move || zeroed_file.sync_data(), || disk.sync_parent_directory(path))?;
     file.write_all_at(content, 0)?;
     file.sync_all()?;
     disk.rename_file(&new_path, path)?;

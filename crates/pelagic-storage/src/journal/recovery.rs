@@ -1,0 +1,70 @@
+//! Decides whether what follows the last valid commit is nothing, a torn write, or damage. It does no I/O.
+
+use std::cmp::Ordering::{self, Equal, Greater, Less};
+
+use super::scan::{Location, Scan};
+use crate::files::BLOCK_SIZE;
+
+/// What the files show about the end of a journal.
+#[derive(Clone, Copy, Debug)]
+struct Evidence {
+    /// A valid frame follows an invalid one.
+    has_gap: bool,
+    /// How the highest valid end position compares with the end of the last valid commit.
+    position: Option<Ordering>,
+    /// An end file exists without a valid position.
+    has_invalid_position: bool,
+    /// Another append or replacement may have started.
+    is_unterminated: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Verdict {
+    /// No commit has started after the last valid one.
+    Complete,
+    /// The commit that may have started was never acknowledged.
+    Torn,
+    /// J2: a commit before the last is damaged.
+    Gap,
+    /// J3: an acknowledged commit is missing.
+    Lost,
+    /// J4: the invalid bytes may be an acknowledged commit whose end position is damaged too.
+    Ambiguous,
+}
+
+#[rustfmt::skip]
+fn decide_verdict(evidence: Evidence) -> Verdict {
+    let Evidence { has_gap, position, has_invalid_position, is_unterminated } = evidence;
+    match (has_gap, position, has_invalid_position, is_unterminated) {
+        (true,  _,             _,     _    ) => Verdict::Gap,
+        (false, Some(Greater), _,     _    ) => Verdict::Lost,
+        (false, _,             _,     false) => Verdict::Complete,
+        (false, None,          _,     true ) => Verdict::Ambiguous,
+        // The invalid position may be that of the next commit.
+        (false, Some(Equal),   true,  true ) => Verdict::Ambiguous,
+        (false, Some(Equal),   false, true ) => Verdict::Torn,
+        // Commits alternate between the end files, so the next commit's position would have replaced this one.
+        (false, Some(Less),    _,     true ) => Verdict::Torn,
+    }
+}
+
+/// Returns the locations that need a terminator before the next commit, or else that of the corruption.
+pub(super) fn plan_recovery(scan: &Scan) -> Result<Vec<Location>, Location> {
+    if !scan.is_padded {
+        return Err(Location { offset: 0, ..scan.locate_append() });
+    }
+    let (gap, unterminated_locations) = (scan.find_gap(BLOCK_SIZE), scan.list_unterminated_locations());
+    let evidence = Evidence {
+        has_gap: gap.is_some(),
+        position: scan.durable_end.map(|position| position.cmp(&scan.end)),
+        has_invalid_position: scan.has_invalid_position,
+        is_unterminated: !unterminated_locations.is_empty(),
+    };
+    let corruption = match decide_verdict(evidence) {
+        Verdict::Complete | Verdict::Torn => return Ok(unterminated_locations),
+        Verdict::Gap => gap,
+        Verdict::Lost => scan.find_lost_commit(),
+        Verdict::Ambiguous => unterminated_locations.first().copied(),
+    };
+    Err(corruption.expect("the evidence for each verdict has a location"))
+}

@@ -1,0 +1,176 @@
+//! Finds the commits, and the evidence of where they should end, in the content of a journal's files. It does no I/O.
+
+use std::path::Path;
+
+use super::file_access::{INITIAL_FILE_SIZE, MAX_FILE_SIZE, create_damage_error, get_file_index, get_path};
+use super::frames::{
+    CommitCopy, HEADER_SIZE, Position, TERMINATOR_GENERATION, decode_end_position, decode_frame,
+    decode_records, encode_terminator, find_generation,
+};
+use super::stored_files::StoredFiles;
+use crate::files::{BLOCK_SIZE, FileError};
+
+/// An offset in one of the two journal files. As an error, it is the first byte that is known to be corrupt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub(crate) file_index: usize,
+    pub(crate) offset: usize,
+}
+
+impl Location {
+    pub(crate) fn describe_corruption(self, directory: &Path) -> FileError {
+        let damage = format!("it is corrupt at offset {}", self.offset);
+        create_damage_error(&get_path(directory, self.file_index), &damage)
+    }
+}
+
+/// The valid commits of the newest generation, up to the first invalid frame.
+pub(crate) struct Scan {
+    pub(crate) records: Vec<Vec<u8>>,
+    /// The end of the last commit.
+    pub(crate) end: Position,
+    /// Whether the last commit fills whole blocks, as it does from data directory version 4.
+    pub(crate) is_padded: bool,
+    /// The highest valid end position of this journal.
+    pub(super) durable_end: Option<Position>,
+    /// Whether an end file exists without a valid position.
+    pub(super) has_invalid_position: bool,
+    /// The commits that are valid only in their copies.
+    pub(super) restored_commits: Vec<CommitCopy>,
+    /// The content of both journal files, with `restored_commits`.
+    journals: [Vec<u8>; 2],
+}
+
+impl Scan {
+    pub(crate) fn new(files: StoredFiles) -> Result<Self, Location> {
+        if let Some(file_index) = files.journals.iter().position(|content| content.len() < INITIAL_FILE_SIZE)
+        {
+            return Err(Location { file_index, offset: files.journals[file_index].len() });
+        }
+        let (durable_end, mut restored_commits) = decode_end_files(&files);
+        let has_invalid_position =
+            files.end_files.iter().any(|content| decode_end_position(content).is_none());
+        let mut journals = files.journals;
+        restored_commits.retain(|copy| restore_commit(&mut journals, copy));
+
+        let generation = select_generation(&journals)?;
+        let file_index = get_file_index(generation);
+        let (mut records, mut offset, mut is_padded) = (Vec::new(), 0, false);
+        while let Some((_, payload)) =
+            decode_frame(&journals[file_index], offset).filter(|frame| frame.0 == generation)
+        {
+            let end_offset = offset + HEADER_SIZE + payload.len();
+            is_padded = decode_records(payload, &mut records)
+                .filter(|&is_padded| !is_padded || end_offset.is_multiple_of(BLOCK_SIZE))
+                .ok_or(Location { file_index, offset })?;
+            offset = end_offset;
+        }
+        let end = Position { generation, offset };
+        Ok(Self { records, end, is_padded, durable_end, has_invalid_position, restored_commits, journals })
+    }
+
+    /// Returns where the next append starts.
+    pub(crate) fn locate_append(&self) -> Location {
+        Location { file_index: get_file_index(self.end.generation), offset: self.end.offset }
+    }
+
+    /// Returns where the next replacement starts.
+    pub(crate) fn locate_replacement(&self) -> Location {
+        Location { file_index: 1 - get_file_index(self.end.generation), offset: 0 }
+    }
+
+    /// Returns the first invalid frame that a valid one of this generation or the next follows (J2). Frames start at
+    /// multiples of `alignment`.
+    pub(crate) fn find_gap(&self, alignment: usize) -> Option<Location> {
+        let generation = self.end.generation;
+        let candidates =
+            [(self.locate_append(), generation), (self.locate_replacement(), generation.wrapping_add(1))];
+        candidates.into_iter().find_map(|(location, generation)| {
+            let content = &self.journals[location.file_index];
+            let is_frame = |offset: usize| {
+                content[offset..].starts_with(&generation.to_le_bytes())
+                    && decode_frame(content, offset).is_some()
+            };
+            (location.offset..content.len()).step_by(alignment).any(is_frame).then_some(location)
+        })
+    }
+
+    /// Returns the first missing commit, if an end position lies after the last valid one (J3).
+    pub(crate) fn find_lost_commit(&self) -> Option<Location> {
+        let Position { generation, .. } = self.durable_end.filter(|durable_end| *durable_end > self.end)?;
+        let offset = if generation == self.end.generation { self.end.offset } else { 0 };
+        Some(Location { file_index: get_file_index(generation), offset })
+    }
+
+    /// Returns each location at which an unfinished commit may have started (J4).
+    pub(super) fn list_unterminated_locations(&self) -> Vec<Location> {
+        let (append, replacement) = (self.locate_append(), self.locate_replacement());
+        let is_terminated =
+            self.journals[append.file_index][append.offset..].starts_with(&encode_terminator(append.offset));
+        let has_first_frame = decode_frame(&self.journals[replacement.file_index], 0).is_some();
+        [(!is_terminated).then_some(append), (!has_first_frame).then_some(replacement)]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    /// Returns the frames of all commits.
+    pub(super) fn get_frames(&self) -> &[u8] {
+        &self.journals[get_file_index(self.end.generation)][..self.end.offset]
+    }
+}
+
+/// Returns the higher generation of the two first frames.
+fn select_generation(journals: &[Vec<u8>; 2]) -> Result<u64, Location> {
+    let generations = journals.each_ref().map(|content| find_generation(content, 0));
+    let file_index = usize::from(generations[1] > generations[0]);
+    generations[file_index]
+        .filter(|&generation| generation != TERMINATOR_GENERATION && get_file_index(generation) == file_index)
+        .ok_or(Location {
+            file_index: generations.iter().position(Option::is_none).unwrap_or(file_index),
+            offset: 0,
+        })
+}
+
+/// Returns the highest end position, and the copies in ascending order. It ignores what has become obsolete while a build
+/// without end files wrote the journal.
+fn decode_end_files(files: &StoredFiles) -> (Option<Position>, Vec<CommitCopy>) {
+    let newest = files.journals.iter().filter_map(|content| find_generation(content, 0)).max();
+    // A recreated journal starts at a random generation.
+    let is_same_journal = |generation: u64| {
+        newest.is_none_or(|newest| newest == TERMINATOR_GENERATION || newest.abs_diff(generation) < 1 << 32)
+    };
+    let (mut durable_end, mut copies) = (decode_end_position(&files.position_file), Vec::new());
+    for content in &files.end_files {
+        let position = decode_end_position(content);
+        durable_end = durable_end.max(position.filter(|position| is_same_journal(position.generation)));
+        // A replacement directly follows the position in its file, so an append there shows that it was dropped.
+        let is_dropped = |copy: &CommitCopy| {
+            position.is_some_and(|Position { generation, offset }| {
+                copy.generation > generation
+                    && find_generation(&files.journals[get_file_index(generation)], offset)
+                        == Some(generation)
+            })
+        };
+        copies.extend(
+            CommitCopy::decode(content).filter(|copy| is_same_journal(copy.generation) && !is_dropped(copy)),
+        );
+    }
+    copies.sort_by_key(|copy| (copy.generation, copy.offset));
+    (durable_end, copies)
+}
+
+/// Puts `copy` into `journals`, if it is invalid there and not outdated. Returns whether it did.
+fn restore_commit(journals: &mut [Vec<u8>; 2], copy: &CommitCopy) -> bool {
+    let (file_index, range) = (get_file_index(copy.generation), copy.offset..copy.offset + copy.frame.len());
+    if journals.iter().any(|content| find_generation(content, 0) > Some(copy.generation))
+        || find_generation(&journals[file_index], copy.offset) == Some(copy.generation)
+        || range.end >= MAX_FILE_SIZE
+    {
+        return false;
+    }
+    let content = &mut journals[file_index];
+    content.resize(content.len().max(range.end), 0);
+    content[range].copy_from_slice(&copy.frame);
+    true
+}

@@ -1,0 +1,252 @@
+//! The history keeps every height that it has reported as synced (H3, H5, H6), and returns no wrong record (H2).
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use fastrand::Rng;
+use pelagic_certificate::FinalCertificate;
+use pelagic_files::BLOCK_SIZE;
+use pelagic_history::History;
+use pelagic_simulated_disk::{Crash, Damage, OperationKind, SimulatedDisk};
+use pelagic_test_support::TestChain;
+use rangemap::RangeInclusiveSet;
+use rustix::io::Errno;
+
+use crate::explorer::{Search, StoreResult, Workload, explore_crashes, explore_failures, select_seeds};
+
+const HISTORY_PATH: &str = "/relay/history";
+const RECORDS_PATH: &str = "/relay/history/certificates-v1-305.bin";
+const RECORD_SIZE: u64 = 309;
+/// Few heights make the steps share blocks.
+const DENSE_HEIGHT_COUNT: u64 = 80;
+const MAX_HEIGHT: u64 = 480;
+
+static CHAIN: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(1, 400));
+static CERTIFICATES: LazyLock<Vec<FinalCertificate>> = LazyLock::new(|| CHAIN.sign_range(1..=MAX_HEIGHT));
+static ENCODINGS: LazyLock<Vec<Vec<u8>>> =
+    LazyLock::new(|| CERTIFICATES.iter().map(|certificate| certificate.encode()).collect());
+
+type Heights = RangeInclusiveSet<u64>;
+
+#[derive(Clone)]
+struct HistoryWorkload {
+    max_height: u64,
+    /// Whether the steps include damage and read errors.
+    has_disk_faults: bool,
+    inserted: Heights,
+    /// The heights that a server may have served, and that no damage has hit since.
+    acknowledged: Heights,
+    highest_acknowledged: Option<u64>,
+    /// The heights of a damaged block that no read has reached yet.
+    damaged: Heights,
+}
+
+#[derive(Debug)]
+enum Step {
+    Insert(RangeInclusive<u64>),
+    Sync {
+        is_writer: bool,
+    },
+    /// Damages the block in which `height` starts, and reads its records as the scrub does.
+    Damage {
+        height: u64,
+        damage: Damage,
+    },
+    InsertDuringReadErrors(RangeInclusive<u64>),
+    Reread,
+}
+
+fn insert_heights(history: &History, heights: &RangeInclusive<u64>) -> StoreResult<()> {
+    Ok(history.insert(&CERTIFICATES[*heights.start() as usize - 1..*heights.end() as usize])?)
+}
+
+/// Returns how many of `heights` are readable in sequence, and asserts their content.
+fn read_heights(history: &History, heights: &RangeInclusive<u64>) -> StoreResult<usize> {
+    let mut expected = ENCODINGS[*heights.start() as usize - 1..].iter();
+    let check_record =
+        |actual: &[u8]| assert!(expected.next().unwrap() == actual, "wrong record in {heights:?}");
+    Ok(history.visit_range(*heights.start(), heights.clone().count(), check_record)?)
+}
+
+impl HistoryWorkload {
+    fn new(max_height: u64, has_disk_faults: bool) -> Self {
+        let [inserted, acknowledged, damaged] = Default::default();
+        Self { max_height, has_disk_faults, inserted, acknowledged, highest_acknowledged: None, damaged }
+    }
+
+    fn read_damaged_heights(&mut self, history: &History) -> StoreResult<()> {
+        for heights in self.damaged.iter() {
+            let mut height = *heights.start();
+            while height <= *heights.end() {
+                height += read_heights(history, &(height..=*heights.end()))? as u64 + 1;
+            }
+        }
+        self.damaged.clear();
+        Ok(())
+    }
+
+    /// A server serves each stored height that needs no sync.
+    fn acknowledge_synced_heights(&mut self, history: &History) {
+        for height in history.get_ranges().into_iter().flatten() {
+            if !history.needs_sync(&(height..=height)) {
+                self.acknowledged.insert(height..=height);
+                self.highest_acknowledged = self.highest_acknowledged.max(Some(height));
+            }
+        }
+    }
+}
+
+impl Workload for HistoryWorkload {
+    type Store = History;
+    type Step = Step;
+
+    fn open_store(&mut self, disk: &SimulatedDisk) -> StoreResult<History> {
+        let history = History::open_on(&disk.get_disk(), Path::new(HISTORY_PATH), &CHAIN.anchor)?;
+        self.read_damaged_heights(&history)?;
+        let stored = Heights::from_iter(history.get_ranges());
+        assert!(
+            &stored & &self.acknowledged == self.acknowledged,
+            "lost height: stored {stored:?}, acknowledged {:?}",
+            self.acknowledged
+        );
+        assert!(&stored & &self.inserted == stored, "stored {stored:?}, inserted {:?}", self.inserted);
+        if self.damaged.is_empty() && !self.has_disk_faults {
+            assert!(
+                history.get_highest_synced_height() >= self.highest_acknowledged,
+                "the highest height fell"
+            );
+        }
+        // Reading a copy changes nothing, and verifies no signature unless the record file lacks a record.
+        let copy = disk.restart_disk(Crash::Kill);
+        let read_only = History::open_read_only_on(&copy.get_disk(), Path::new(HISTORY_PATH), &CHAIN.anchor)?;
+        for heights in stored.iter() {
+            let mut height = *heights.start();
+            while height <= *heights.end() {
+                height += read_heights(&read_only, &(height..=*heights.end()))? as u64;
+                let is_readable = height > *heights.end() || read_heights(&history, &(height..=height))? == 1;
+                assert!(is_readable, "lost height: {height} is listed, but unreadable");
+                height += 1;
+            }
+        }
+        // A restarted node reports every stored height to its peers.
+        self.acknowledged = stored;
+        Ok(history)
+    }
+
+    fn begin_step(&mut self, rng: &mut Rng) -> Step {
+        let next_height = self.inserted.last().map_or(1, |heights| heights.end() + 1);
+        let first = if rng.bool() && next_height <= self.max_height {
+            next_height
+        } else {
+            rng.u64(1..=self.max_height)
+        };
+        let heights = first..=self.max_height.min(first + [0, 0, 2, 15][rng.usize(..4)]);
+        let step = match (rng.u8(..if self.has_disk_faults { 12 } else { 8 }), self.acknowledged.first()) {
+            (5..8, _) => Step::Sync { is_writer: rng.bool() },
+            (8 | 9, Some(heights)) => Step::Damage {
+                height: rng.u64(heights.clone()),
+                damage: Damage::ALL[rng.usize(..Damage::ALL.len())],
+            },
+            (10, _) => Step::InsertDuringReadErrors(heights),
+            (11, _) => Step::Reread,
+            _ => Step::Insert(heights),
+        };
+        match &step {
+            Step::Insert(heights) | Step::InsertDuringReadErrors(heights) => {
+                self.inserted.insert(heights.clone())
+            }
+            Step::Damage { height, .. } => {
+                let offset = (height - 1) * RECORD_SIZE / BLOCK_SIZE as u64 * BLOCK_SIZE as u64;
+                let heights = offset / RECORD_SIZE + 1..=(offset + BLOCK_SIZE as u64 - 1) / RECORD_SIZE + 1;
+                self.acknowledged.remove(heights.clone());
+                self.damaged.insert(heights);
+            }
+            Step::Sync { .. } | Step::Reread => {}
+        }
+        step
+    }
+
+    fn run_step(&mut self, disk: &SimulatedDisk, history: &mut History, step: &Step) -> StoreResult<()> {
+        match step {
+            Step::Insert(heights) => insert_heights(history, heights)?,
+            Step::Sync { is_writer: true } => history.sync_as_writer()?,
+            Step::Sync { is_writer: false } => history.sync()?,
+            Step::Damage { height, damage } => {
+                // The page cache would hide the damage of an unsynced block.
+                disk.sync_everything();
+                disk.damage_block(RECORDS_PATH, (height - 1) * RECORD_SIZE / BLOCK_SIZE as u64, *damage);
+                self.read_damaged_heights(history)?;
+            }
+            Step::InsertDuringReadErrors(heights) => {
+                disk.set_interceptor(|operation| {
+                    let is_partial =
+                        !(operation.range.start | operation.range.end).is_multiple_of(BLOCK_SIZE as u64);
+                    let needs_read = operation.kind == OperationKind::Read || is_partial;
+                    if needs_read && operation.path == RECORDS_PATH { Err(Errno::IO.into()) } else { Ok(()) }
+                });
+                insert_heights(history, heights)?;
+                history.sync()?;
+                disk.clear_interceptor();
+            }
+            Step::Reread => history.reread_missing_records()?,
+        }
+        self.acknowledge_synced_heights(history);
+        Ok(())
+    }
+}
+
+#[test]
+fn crash_at_any_write_loses_no_height() {
+    for seed in select_seeds(3) {
+        let search = Search { step_count: 25, second_crash_interval: 20 };
+        explore_crashes(
+            &HistoryWorkload::new(DENSE_HEIGHT_COUNT, false),
+            &SimulatedDisk::new(0),
+            search,
+            seed,
+        );
+    }
+}
+
+#[test]
+fn crash_beside_damage_or_read_errors_loses_no_other_height() {
+    for seed in select_seeds(2) {
+        let search = Search { step_count: 25, second_crash_interval: 40 };
+        explore_crashes(
+            &HistoryWorkload::new(DENSE_HEIGHT_COUNT, true),
+            &SimulatedDisk::new(0),
+            search,
+            seed,
+        );
+    }
+}
+
+#[test]
+fn failure_of_any_write_loses_no_height() {
+    for seed in select_seeds(4) {
+        let search = Search { step_count: 20, second_crash_interval: 20 };
+        explore_failures(
+            &HistoryWorkload::new(DENSE_HEIGHT_COUNT, seed % 4 == 3),
+            &SimulatedDisk::new(0),
+            search,
+            seed,
+        );
+    }
+}
+
+/// Only a window of the gaps has second copies.
+#[test]
+fn crash_among_many_gaps_loses_no_height() {
+    let (disk, mut workload) = (SimulatedDisk::new(0), HistoryWorkload::new(MAX_HEIGHT, false));
+    let history = workload.open_store(&disk).unwrap();
+    for first in (1..MAX_HEIGHT - 12).step_by(3) {
+        workload.inserted.insert(first..=first + 1);
+        insert_heights(&history, &(first..=first + 1)).unwrap();
+    }
+    history.sync().unwrap();
+    workload.acknowledge_synced_heights(&history);
+    for seed in select_seeds(1) {
+        explore_crashes(&workload, &disk, Search { step_count: 3, second_crash_interval: usize::MAX }, seed);
+    }
+}
