@@ -59,7 +59,10 @@ async function reportMethod(label: string, method: string, ...params: Json[]): P
 }
 
 try {
-  for (const method of ["eth_getBalance", "eth_getTransactionCount", "eth_getCode"])
+  // The first calls of a process run before the JIT compiler has optimized them.
+  for (const label of ["first calls", "later calls", "later calls"])
+    await reportMethod(label, "eth_getBalance", SENDER.address);
+  for (const method of ["eth_getTransactionCount", "eth_getCode"])
     await reportMethod("", method, method === "eth_getCode" ? chain.sample : SENDER.address);
   await reportMethod("", "eth_getStorageAt", chain.sample, "0x0");
   for (const count of [1, 100]) {

@@ -102,6 +102,7 @@ for (const [method, ...params] of [
   ["eth_estimateGas", { from: SENDER.address, to: RECIPIENT, value: "0x1" }],
   ["eth_getBlockByNumber", "0x2", false],
   ["eth_getBlockByNumber", "earliest", false],
+  ["eth_getBlockByNumber", "latest", false],
   ["eth_getBlockByHash", blockHash, true],
   ["eth_getBlockTransactionCountByNumber", "0x3"],
   ["eth_getTransactionByBlockHashAndIndex", blockHash, "0x0"],
@@ -157,6 +158,27 @@ test("rejects valid answers about another block, account or slot", async () => {
     );
     await assertRejects(request, "verification_failed");
   }
+});
+
+test("rejects a forged header although the other answers fit it", async () => {
+  const { stateRoot } = await askAnvil("eth_getBlockByNumber", "0x1", false);
+  const proof = await askAnvil("eth_getProof", SENDER.address, [], "0x1");
+  const balance = runWithServer(
+    { method: "eth_getBalance", params: [SENDER.address] },
+    (key, { result }) => ({
+      result: key.includes("eth_getProof") ? proof : { ...result, stateRoot },
+    }),
+  );
+  await assertRejects(balance, "verification_failed", /hash of block 4/);
+  // An empty bloom filter would hide the block's logs.
+  const logsBloom = pad("0x", { size: 256 });
+  const logs = runWithServer(
+    { method: "eth_getLogs", params: [{ fromBlock: "0x3" }] },
+    (key, { result }) => ({
+      result: key.includes("eth_getBlockByNumber") ? { ...result, logsBloom } : result,
+    }),
+  );
+  await assertRejects(logs, "verification_failed", /hash of block 3/);
 });
 
 test("finds a final transaction that the server calls pending", async () => {
