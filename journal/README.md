@@ -56,6 +56,10 @@ The history of the project's decisions, with the options that failed. The [docum
 ## Readiness and recovery
 
 - [Restarting the whole committee](design/mass-restart.md)
+- [Counting only members that can vote](design/counting-voters.md)
+- [One process per identity](design/duplicate-processes.md)
+- [The gap between refreshes](design/refresh-gap.md)
+- [Readiness as a function of facts](design/readiness-facts.md)
 - [Operator signals](design/operator-signals.md)
 - [Recovery ends per epoch](design/recovery-per-epoch.md)
 - [One predicate for a restored node](design/restoration.md)

@@ -184,6 +184,14 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="late_blocks"}', values: 0x59 1}
+      - {series: 'pelagic_problem{instance="faulty",code="late_blocks"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicLateBlocks",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
       - {series: 'pelagic_problem{instance="healthy",code="chain_diverged"}', values: 0x59 1}
       - {series: 'pelagic_problem{instance="faulty",code="chain_diverged"}', values: 1x60}
     promql_expr_test:

@@ -101,6 +101,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} gets no current blocks from its chain node"
 
+      - alert: PelagicLateBlocks
+        expr: pelagic_problem{code="late_blocks"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets its blocks too late for its votes to count"
+
       - alert: PelagicChainDiverged
         expr: pelagic_problem{code="chain_diverged"} == 1
         for: 30s
@@ -176,7 +183,7 @@ groups:
         expr: increase(pelagic_duplicate_handshakes_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} was contacted by another process with its identity"
+          summary: "{{ $labels.instance }} runs beside another process with its identity"
 
       - alert: PelagicRosterAddressUnreachable
         expr: pelagic_unreachable_roster_members > 0

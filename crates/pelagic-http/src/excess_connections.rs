@@ -110,7 +110,7 @@ async fn serve_connection(
         has_request.store(true, Ordering::Relaxed);
         let result = match (request.method(), request.uri().path()) {
             (&Method::GET | &Method::HEAD, path @ ("/healthz" | "/metrics")) if is_server_full(refusal) => {
-                route_operational(state, path).await
+                route_operational(state, path, false).await
             }
             (&Method::GET, "/v1/status") if *refusal == ApiError::disk_stalled() => {
                 Ok(serve_status(state).await)

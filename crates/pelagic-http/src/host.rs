@@ -51,4 +51,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Returns the host's metrics, from [`encode_metrics`](crate::encode_metrics). The server adds its own.
     async fn render_metrics(&self) -> String;
+
+    /// Returns the metrics about single members, which only operators get.
+    async fn render_member_metrics(&self) -> String {
+        String::new()
+    }
 }

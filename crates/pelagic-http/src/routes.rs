@@ -151,7 +151,7 @@ async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -
             build_stream_response(String::new())
         }
         Some((resource, identifier)) => route_resource(state, permit, request, resource, identifier).await?,
-        None => route_operational(state, path).await?,
+        None => route_operational(state, path, require_operator(permit, request).is_ok()).await?,
     };
     Ok(Outcome::Respond(response))
 }
@@ -233,7 +233,11 @@ async fn serve_progress(
     Ok(build_full_response(JSON, NO_STORE, json!(state.host.get_progress(request).await?).to_string()))
 }
 
-pub(crate) async fn route_operational(state: &State, path: &str) -> Result<ApiResponse, ApiError> {
+pub(crate) async fn route_operational(
+    state: &State,
+    path: &str,
+    is_operator: bool,
+) -> Result<ApiResponse, ApiError> {
     match path {
         "/healthz" => state.host.check_health().await.map(|()| build_full_response(TEXT, NO_STORE, "ok\n")),
         "/readyz" => {
@@ -242,7 +246,11 @@ pub(crate) async fn route_operational(state: &State, path: &str) -> Result<ApiRe
         }
         "/metrics" => {
             let history = state.chain.get_history().ok().map(AsRef::as_ref);
-            let text = state.metrics.render_text(&state.config, history) + &state.host.render_metrics().await;
+            let mut text =
+                state.metrics.render_text(&state.config, history) + &state.host.render_metrics().await;
+            if is_operator {
+                text += &state.host.render_member_metrics().await;
+            }
             Ok(build_full_response(PROMETHEUS_TEXT, NO_STORE, text))
         }
         _ => serve_asset(path),

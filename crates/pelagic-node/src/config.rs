@@ -195,7 +195,10 @@ impl NodeConfig {
 
     /// Returns the protocol's parameters for `max_round_trip_ms`.
     pub(crate) fn build_protocol_config(&self) -> Config {
-        self.max_round_trip_ms.map(Duration::from_millis).map(Config::new).unwrap_or_default()
+        Config {
+            max_block_interval: Duration::from_millis(self.max_block_interval_ms.unwrap_or(0).into()),
+            ..self.max_round_trip_ms.map(Duration::from_millis).map(Config::new).unwrap_or_default()
+        }
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {

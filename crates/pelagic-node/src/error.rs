@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use pelagic_history::HistoryError;
-use pelagic_protocol::StartError;
+use pelagic_protocol::{PeerId, StartError};
 use pelagic_storage::StorageError;
 
 use crate::files::FileError;
@@ -68,6 +68,10 @@ pub enum NodeError {
         "another process with this identity_file answers at this validator's address {address}, so this one refuses to sign; run only one"
     )]
     DuplicateIdentity { address: String },
+    #[error(
+        "peer {peer} is connected to an older process with this identity_file, so this one stops before it can take that one's share; run only one"
+    )]
+    OlderDuplicate { peer: PeerId },
     /// The caller must replace the process with `binary`.
     #[error("upgrade_height {height} is final, so upgrade_binary {} must run instead", binary.display())]
     UpgradeRequired { height: u64, binary: PathBuf, config: crate::AcceptedConfig },

@@ -121,6 +121,8 @@ pub struct Signer {
     lost_registration: Option<LogPosition>,
     /// What the inventory claims (S15).
     is_ready: bool,
+    /// What the inventory claims.
+    lacks_blocks: bool,
     /// What the inventory claims (S12).
     pub has_genesis_seal: bool,
     /// See [`Record::LegacyLocks`].
@@ -151,6 +153,7 @@ impl Signer {
             acknowledged: BTreeMap::new(),
             lost_registration: None,
             is_ready: false,
+            lacks_blocks: false,
             has_genesis_seal: false,
             legacy_lock_height: Height(0),
         };
@@ -208,6 +211,7 @@ impl Signer {
             sharings: self.keys.list_sharings(),
             stored_epoch_count: self.certificates.get_stored_epoch_count(),
             is_ready: self.is_ready,
+            lacks_blocks: self.lacks_blocks,
             has_genesis_seal: self.has_genesis_seal,
         }
     }
@@ -215,7 +219,7 @@ impl Signer {
     /// Makes the inventory claim the readiness that follows from `facts` (S15), and returns all that this validator lacks.
     pub fn update_readiness(&mut self, facts: &ReadinessFacts) -> Vec<UnreadyReason> {
         let reasons = facts.list_unready_reasons();
-        self.is_ready = claims_readiness(&reasons);
+        (self.is_ready, self.lacks_blocks) = (claims_readiness(&reasons), facts.lacks_blocks);
         reasons
     }
 

@@ -23,6 +23,10 @@ pub(crate) enum TransportError {
         "another process runs with this validator's identity_file; only the one at the listed address continues"
     )]
     DuplicateIdentity,
+    #[error(
+        "a second process with transport_key {peer_id} was refused, because the connected one still answers"
+    )]
+    SecondProcess { peer_id: PeerId },
     #[error("the peer's announcement is malformed")]
     Announcement,
     #[error("the handshake failed ({0}); the peer may use another genesis file")]

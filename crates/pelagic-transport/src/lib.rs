@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T11 that the comments cite.
+//! T1 to T12 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
@@ -41,7 +41,8 @@ use self::datagram::Datagrams;
 pub use self::datagram::bind_datagram_socket;
 #[cfg(feature = "fuzzing")]
 pub use self::datagram::fixture::check_datagram;
-pub use self::duplicates::wait_for_duplicate;
+use self::duplicates::DuplicateDetector;
+pub use self::duplicates::{DuplicateReport, wait_for_duplicate};
 use self::limits::{RateLimiter, get_limits};
 pub use self::metrics::{TransportMetrics, register_metric};
 pub use self::monitor::{PeerMonitor, PeerReport};
@@ -154,40 +155,55 @@ impl Transport {
         let datagrams = Datagrams::new(config.datagram_socket, stream_events, metrics.clone())?;
         let spare_sockets = Arc::new(Semaphore::new(config.socket_limits.spare_dial_sockets));
         let own_address = Arc::new(OwnAddress::default());
+        let duplicates = Arc::new(DuplicateDetector::new(
+            config.credentials.clone(),
+            metrics.duplicate_handshakes.clone(),
+        ));
         let is_stalled = watch::Sender::new(false);
-        let create_router =
-            |lane, runtime: &Handle, handshake_runtime: &Handle, stream_events, max_non_member_count| {
-                let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
-                let context = LaneContext {
-                    lane,
-                    limits: get_limits(lane).extend_timeouts(config.max_round_trip),
-                    credentials: config.credentials.clone(),
-                    own_address: own_address.clone(),
-                    is_stalled: is_stalled.clone(),
-                    stream_rate: AtomicU32::new(0),
-                    runtime: runtime.clone(),
-                    handshake_runtime: handshake_runtime.clone(),
-                    inbox: sender,
-                    stream_events,
-                    announced_certificates: config.announced_certificates.clone(),
-                    connected_peers: PeerSet::new(metrics.get_lane(lane).connected_peers.clone()),
-                    seed_announcements: Mutex::default(),
-                    metrics: metrics.get_lane(lane).clone(),
-                    duplicate_handshakes: metrics.duplicate_handshakes.clone(),
-                    spare_sockets: spare_sockets.clone(),
-                    non_member_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
-                    warning_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
-                };
-                (Arc::new(Router::new(context, max_non_member_count)), receiver)
+        let create_router = |lane,
+                             runtime: &Handle,
+                             handshake_runtime: &Handle,
+                             stream_events,
+                             max_non_member_count,
+                             certification| {
+            let (sender, receiver) = mpsc::channel(get_limits(lane).inbox_capacity);
+            let context = LaneContext {
+                lane,
+                limits: get_limits(lane).extend_timeouts(config.max_round_trip),
+                credentials: config.credentials.clone(),
+                own_address: own_address.clone(),
+                is_stalled: is_stalled.clone(),
+                stream_rate: AtomicU32::new(0),
+                runtime: runtime.clone(),
+                handshake_runtime: handshake_runtime.clone(),
+                inbox: sender,
+                stream_events,
+                announced_certificates: config.announced_certificates.clone(),
+                connected_peers: PeerSet::new(metrics.get_lane(lane).connected_peers.clone()),
+                seed_announcements: Mutex::default(),
+                metrics: metrics.get_lane(lane).clone(),
+                duplicates: duplicates.clone(),
+                spare_sockets: spare_sockets.clone(),
+                non_member_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
+                warning_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
             };
-        let (certification, certification_inbox) =
-            create_router(Lane::Certification, &runtimes.protocol, &runtimes.listener, Some(event_sender), 0);
+            (Arc::new(Router::new(context, max_non_member_count, certification)), receiver)
+        };
+        let (certification, certification_inbox) = create_router(
+            Lane::Certification,
+            &runtimes.protocol,
+            &runtimes.listener,
+            Some(event_sender),
+            0,
+            None,
+        );
         let (background, background_inbox) = create_router(
             Lane::Background,
             &runtimes.background,
             &runtimes.background,
             None,
             config.socket_limits.non_members,
+            Some(certification.clone()),
         );
 
         let (background_commands, commands) = mpsc::unbounded_channel();

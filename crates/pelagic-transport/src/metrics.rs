@@ -47,7 +47,7 @@ pub(crate) struct DatagramMetrics {
 impl TransportMetrics {
     /// Creates the metrics, and adds them to `registry`.
     pub fn register(registry: &mut Registry) -> Self {
-        let help = "Handshakes with another process that has this identity";
+        let help = "Handshakes of another process that has this identity, here or with a peer";
         let duplicate_handshakes =
             register_metric(registry, "duplicate_handshakes", help, Counter::default());
         let help = "1 if the kernel supports TCP_RTO_MIN_US";

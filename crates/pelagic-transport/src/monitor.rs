@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use pelagic_types::identifiers::PeerId;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::duplicates::DuplicateReport;
 use super::error::TransportError;
 use super::limits::extend_timeout;
 use super::own_address::OwnAddress;
@@ -121,19 +123,9 @@ impl PeerMonitor {
         (certification.union(&background).count(), members.iter().filter(is_connected).count())
     }
 
-    /// Returns a snapshot, which tells whether a peer has a Certification connection and has left no probe unanswered.
-    /// Its second parameter is whether this node may be a non-member, which gets none (T3). A Background one then suffices.
-    pub fn capture_responsiveness(&self) -> impl Fn(&PeerId, bool) -> bool + use<> {
-        let [responsive, certification, background] = [
-            &*self.responsive_peers,
-            &self.router.context.connected_peers,
-            &self.background.context.connected_peers,
-        ]
-        .map(|peers| peers.list_peers());
-        move |peer, may_be_non_member| {
-            responsive.contains(peer)
-                || (may_be_non_member && !certification.contains(peer) && background.contains(peer))
-        }
+    /// Returns the peers that have a Certification connection, and have left no probe unanswered.
+    pub fn list_responsive_peers(&self) -> Arc<HashSet<PeerId>> {
+        self.responsive_peers.list_peers()
     }
 
     /// Runs a handshake with each of `peers` but this node, on a new connection, which also exchanges announcements.
@@ -203,13 +195,23 @@ impl PeerMonitor {
         timeout(self.probe_timeout, attempts.join_next()).await.ok()??.ok()?
     }
 
-    /// Returns whether another process answers on `stream` with this node's transport key, within `probe_timeout`.
-    pub(crate) async fn is_duplicate_at(&self, stream: TcpStream) -> bool {
+    /// Returns the last sign of another process with this identity.
+    pub fn get_duplicate_report(&self) -> Option<DuplicateReport> {
+        self.router.context.duplicates.get_last_report()
+    }
+
+    /// Returns whether this process answered at its listed address when it last checked.
+    pub fn is_listed_process(&self) -> bool {
+        self.get_own_address().is_reachable()
+    }
+
+    /// Succeeds if this process answers on `stream` within `probe_timeout`, and fails with
+    /// [`TransportError::DuplicateIdentity`] if another one with its transport key does.
+    pub(crate) async fn probe_own_address(&self, stream: TcpStream) -> Result<(), TransportError> {
         let context = &self.router.context;
         let handshake =
             run_handshake(context, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
-        let result = self.finish_probe(handshake, Instant::now() + self.probe_timeout).await;
-        matches!(result, Err(TransportError::DuplicateIdentity))
+        self.finish_probe(handshake, Instant::now() + self.probe_timeout).await
     }
 
     fn create_address(&self, id: PeerId, listed_address: &str) -> Address {

@@ -6,6 +6,8 @@ use tokio::sync::watch;
 struct Listing {
     address: Option<String>,
     awaits_check: bool,
+    /// Whether this process answered there at the last check.
+    is_reachable: bool,
 }
 
 /// Suspends dialing and Background messages from each change of the address until its check (T5).
@@ -16,7 +18,7 @@ impl OwnAddress {
     pub(crate) fn set_address(&self, address: String) {
         self.0.send_modify(|listing| {
             if listing.address.as_ref() != Some(&address) {
-                *listing = Listing { address: Some(address), awaits_check: true };
+                *listing = Listing { address: Some(address), awaits_check: true, is_reachable: false };
             }
         });
     }
@@ -33,6 +35,14 @@ impl OwnAddress {
     /// Records that no other process answers at `address`.
     pub(crate) fn confirm_address(&self, address: &str) {
         self.0.send_modify(|listing| listing.awaits_check &= listing.address.as_deref() != Some(address));
+    }
+
+    pub(crate) fn record_reachability(&self, is_reachable: bool) {
+        self.0.send_modify(|listing| listing.is_reachable = is_reachable);
+    }
+
+    pub(crate) fn is_reachable(&self) -> bool {
+        self.0.borrow().is_reachable
     }
 
     pub(crate) async fn wait_until_unchecked(&self) {

@@ -141,7 +141,7 @@ impl<C> PeerTable<C> {
         std::mem::take(&mut self.dropped_count)
     }
 
-    pub(super) fn find_peer(&mut self, id: PeerId) -> Option<&mut Peer<C>> {
+    pub(crate) fn find_peer(&mut self, id: PeerId) -> Option<&mut Peer<C>> {
         self.peers.get_mut(&id)
     }
 

@@ -227,6 +227,78 @@ async fn joiner_sends_no_vote_before_the_check_of_its_first_address() {
     node.run_until(|_| sent_bytes.get() >= 5000).await;
 }
 
+/// Returns a node, and two processes of one peer, of which the first is older and connected to it.
+async fn connect_first_process() -> [TestNode; 3] {
+    let [mut node, mut first] = [1, 2].map(TestNode::start_transport);
+    node.transport.set_peers(vec![(first.id, "127.0.0.1:1".into())]);
+    first.transport.set_peers(vec![(node.id, node.address.to_string())]);
+    node.run_until(|node| find_instance(node, first.id).is_some()).await;
+    sleep(Duration::from_millis(20)).await;
+    [node, first, TestNode::start_transport(2)]
+}
+
+fn find_instance(node: &TestNode, peer: PeerId) -> Option<u64> {
+    node.transport
+        .certification
+        .access_table(|table| Some(table.find_peer(peer)?.get_connection()?.instance_id))
+}
+
+fn get_instance(node: &TestNode) -> u64 {
+    node.transport.certification.context.credentials.instance_id
+}
+
+#[tokio::test]
+async fn second_process_is_refused_on_either_lane_and_both_learn_which_is_older() {
+    for lane in [Lane::Certification, Lane::Background] {
+        let [mut node, first, second] = connect_first_process().await;
+        let router = if lane == Lane::Background {
+            &second.transport.background
+        } else {
+            &second.transport.certification
+        };
+        router.set_peers(&[(node.id, node.address.to_string())]);
+        router.send_messages(vec![(vec![node.id], [0].into())]);
+        let get_report = |process: &TestNode| process.transport.get_monitor().get_duplicate_report();
+        node.run_until(|_| get_report(&first).is_some() && get_report(&second).is_some()).await;
+        let reports = [&first, &second].map(|process| get_report(process).unwrap());
+        assert_eq!(
+            reports.map(|report| (report.peer, report.is_older)),
+            [(Some(node.id), false), (Some(node.id), true)]
+        );
+        assert_eq!(find_instance(&node, first.id), Some(get_instance(&first)));
+        // Only the first process's connection has been reported, and no message.
+        assert_eq!([node.inbox.certification.len(), node.inbox.background.len()], [1, 0], "{lane:?}");
+    }
+}
+
+#[tokio::test]
+async fn second_process_replaces_one_that_answers_no_challenge() {
+    let [mut node, first, mut second] = [1, 2, 2].map(TestNode::start_transport);
+    node.transport.set_peers(vec![(first.id, "127.0.0.1:1".into())]);
+    let _session = first.open_silent_session(&mut node, Lane::Certification).await;
+    second.transport.set_peers(vec![(node.id, node.address.to_string())]);
+    node.run_until(|node| find_instance(node, first.id) == Some(get_instance(&second))).await;
+    assert!(second.transport.get_monitor().get_duplicate_report().is_none());
+}
+
+#[tokio::test]
+async fn proof_counts_only_for_its_subject_and_from_the_same_key() {
+    let [process, duplicate, other] = [1, 1, 2].map(TestNode::start_transport);
+    let [detector, duplicate_detector, other_detector] =
+        [&process, &duplicate, &other].map(|node| &node.transport.certification.context.duplicates);
+    let subject = get_instance(&process);
+    assert_eq!(detector.create_proof(subject), None);
+    let replayed = duplicate_detector.create_proof(subject + 1).unwrap();
+    let mut altered = replayed;
+    altered.subject = subject;
+    for proof in [replayed, altered, other_detector.create_proof(subject).unwrap()] {
+        detector.handle_proof(other.id, proof);
+    }
+    assert!(detector.get_last_report().is_none());
+    detector.handle_proof(other.id, duplicate_detector.create_proof(subject).unwrap());
+    assert!(detector.get_last_report().is_some());
+}
+
 async fn assert_duplicate_is_found_first(host_name: &str) {
     let [original, mut duplicate] = [1, 1].map(TestNode::start_transport);
     duplicate.transport.set_own_address(format!("{host_name}:{}", original.address.port()));

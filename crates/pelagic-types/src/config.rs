@@ -9,6 +9,8 @@ pub struct Config {
     pub limits: Limits,
     /// The longest round trip between correct members, without queueing. [`Self::new`] derives delays from it.
     pub max_round_trip: Duration,
+    /// The longest normal pause between two blocks, if that exceeds a round.
+    pub max_block_interval: Duration,
 
     /// How many of a position's best-ranked members collect.
     pub collector_count: usize,
@@ -36,7 +38,11 @@ pub struct Config {
     pub genesis_window_count: u32,
     /// A refresh waits this long per member after the first request, to serve members that lost their disks together.
     pub refresh_delay_per_member: Duration,
-    /// When a refreshed sharing starts to sign although some receivers have not reported a share.
+    /// The least time from a refresh to the next; at most four phase windows.
+    pub refresh_gap: Duration,
+    /// How long a refresh waits for the remaining registrations; at most a phase window.
+    pub refresh_registration_window: Duration,
+    /// When a refreshed sharing starts to sign although some receivers that registered have not reported a share.
     pub refresh_grace_period: Duration,
     /// How long a member waits for the other dealers after `q` completions and a broadcast; at most a phase window.
     pub completion_grace_period: Duration,
@@ -80,6 +86,7 @@ impl Config {
         Self {
             limits: Limits::default(),
             max_round_trip,
+            max_block_interval: Duration::ZERO,
 
             collector_count: 8,
             backup_count: 8,
@@ -95,6 +102,8 @@ impl Config {
 
             genesis_window_count: 4,
             refresh_delay_per_member: Duration::from_millis(15),
+            refresh_gap: Duration::from_secs(15),
+            refresh_registration_window: scale_round_trip(4000),
             refresh_grace_period: Duration::from_secs(60),
             completion_grace_period: Duration::from_secs(1),
             candidate_delay: scale_round_trip(280),
@@ -110,6 +119,31 @@ impl Config {
             connection_delay_per_member: Duration::from_millis(5),
             presence_timeout: Duration::from_secs(60),
             ban_duration: Duration::from_secs(10),
+        }
+    }
+}
+
+/// When a block, a vote or finality counts as late.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FeedTiming {
+    /// The longest normal pause between two blocks.
+    pub max_block_interval: Duration,
+    /// By how much a block or its finality may be overdue.
+    pub timeout: Duration,
+    /// For how long after a height has become final a member's block still counts as timely.
+    pub max_vote_delay: Duration,
+}
+
+impl FeedTiming {
+    /// The least `timeout`.
+    pub const MIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+    pub fn new(config: &Config, round_interval: Duration) -> Self {
+        let max_block_interval = config.max_block_interval.max(round_interval);
+        Self {
+            max_block_interval,
+            timeout: Self::MIN_TIMEOUT.max(round_interval * 10),
+            max_vote_delay: max_block_interval.max(config.max_round_trip * 4).max(Duration::from_secs(1)),
         }
     }
 }

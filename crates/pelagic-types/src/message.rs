@@ -62,6 +62,9 @@ pub enum Message {
     Challenge(Challenge),
     /// The answer to a challenge.
     Attestation(Box<Attestation>),
+    /// The sender's chain node submitted the final block of `height` in time, but an outcome had replaced the vote. It
+    /// goes to that height's ranked collectors on the Certification lane, and only counts toward participation.
+    LateVote { height: Height },
 }
 
 /// The statement that `next_height` was not final before `nonce` existed (S16).
@@ -240,6 +243,8 @@ pub struct Inventory {
     pub stored_epoch_count: u64,
     /// See [`crate::report::Diagnostics::is_ready`].
     pub is_ready: bool,
+    /// Whether its chain node does not submit the committee's blocks in time.
+    pub lacks_blocks: bool,
     /// Whether it stores the genesis seal.
     pub has_genesis_seal: bool,
 }
@@ -319,7 +324,7 @@ impl Message {
     /// Returns the lane that carries this message, or `None` if either may.
     pub fn get_lane(&self) -> Option<Lane> {
         match self {
-            Self::Agreement(_) | Self::Inventory(_) => Some(Lane::Certification),
+            Self::Agreement(_) | Self::Inventory(_) | Self::LateVote { .. } => Some(Lane::Certification),
             Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
             Self::Ceremony(_) | Self::Request(_) | Self::Response { .. } | Self::Refusal(_) => {
                 Some(Lane::Background)

@@ -41,7 +41,7 @@ pub struct StatusReport {
     pub member_index: Option<u16>,
     /// `n`.
     pub committee_size: u16,
-    /// Whether it holds a share of the newest sharing of `epoch`.
+    /// Whether it holds a share of the newest sharing of `epoch`, or of a later epoch in which a height is final.
     pub has_share: bool,
     /// How often the leader has changed since this process started.
     #[serde(rename = "term")]
@@ -51,9 +51,8 @@ pub struct StatusReport {
     /// The members to which this validator sends the signatures of the next height.
     #[serde(default)]
     pub collector_indices: Vec<u16>,
-    /// The number of recently heard members that are ready and hold a share, minus the quorum. It is the lowest one
-    /// of the present sharing, the sealed one, and the receivers of a handoff that runs or is about to open.
-    pub share_holder_margin: i32,
+    /// The lowest of [`Diagnostics::margins`]. Only a member has one, because no member keeps others informed.
+    pub share_holder_margin: Option<i32>,
     /// Whether the newest sealed epoch kept the preceding members and shares for lack of a finished handoff.
     /// After a start or a jump, it is `None` until that epoch's first sharing is loaded.
     pub carried_over: Option<bool>,
@@ -186,8 +185,11 @@ pub struct MemberReport {
     pub has_share: Option<bool>,
     /// Its progress as a dealer in the last ceremony that this process saw.
     pub dealing: Option<DealingStatus>,
-    /// The fraction of the recently collected heights for which it sent any signature.
+    /// The fraction of the recently collected heights for which it had the block in time.
     pub participation: Option<f64>,
+    /// At how many of the heights that this process has collected it did not.
+    #[serde(default)]
+    pub missed_vote_count: u64,
 }
 
 /// A dealer's progress in one ceremony.
@@ -264,13 +266,25 @@ pub enum UnreadyReason {
     UnseenVotes,
 }
 
-/// A final block whose hash the chain node has submitted.
+/// Why a validator's votes do not count, although it may be ready.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct FinalSubmission {
-    /// Its height.
-    pub height: u64,
-    /// Whether the submission also had its round and parent. Otherwise this validator's vote did not count.
-    pub is_same_version: bool,
+pub enum FeedFault {
+    /// The chain node submitted the final block of `height` with another round or parent.
+    OtherVersion { height: u64 },
+    /// It has submitted no new block for `duration`.
+    Idle { duration: Duration },
+    /// It submits blocks, but none in time of those that became final during `duration`.
+    Late { duration: Duration },
+    /// It has submitted no final block in time since the validator's start.
+    Untested,
+}
+
+/// By how many members a group exceeds its quorum.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Margin {
+    pub value: i32,
+    /// The members that it counts, besides this validator.
+    pub peers: Vec<PeerId>,
 }
 
 /// What a driver needs besides the public status to diagnose a validator. The default is a healthy state.
@@ -280,14 +294,15 @@ pub struct Diagnostics {
     pub lag_height_count: u64,
     /// Whether the chain node has submitted a child of the final block.
     pub has_next_block: bool,
-    /// The highest final block whose hash the chain node has submitted, if this process has seen one.
-    pub final_submission: Option<FinalSubmission>,
+    /// See [`FeedFault`].
+    pub feed_fault: Option<FeedFault>,
     /// All that keeps this validator from being ready.
     pub unready_reasons: Vec<UnreadyReason>,
-    /// By how much `share_holder_margin` would be higher if it counted all holders of the existing sharings.
-    pub unready_holder_count: usize,
-    /// Each margin of which `share_holder_margin` is the lowest, with the peers that it counts.
-    pub margins: Vec<(i32, Vec<PeerId>)>,
+    /// The present holders of a share, ready or not, minus the quorum.
+    pub holder_surplus: i32,
+    /// For the present and the sealed sharing: the present holders that are ready, and whose votes count. For a ceremony
+    /// that runs or is about to open: the present receivers that are ready.
+    pub margins: Vec<Margin>,
     /// Whether this validator has no anchor, and the genesis file does not list it with an initial key that it holds.
     pub is_excluded_from_genesis: bool,
     /// Whether it signs in the current epoch, while its recovery awaits the committee of the sealed one.

@@ -84,8 +84,11 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     {
         return ExitCode::from(TOO_OLD_EXIT_CODE);
     }
-    if let Some(NodeError::DuplicateIdentity { .. } | NodeError::Start(StartError::Conflict { .. })) =
-        error.downcast_ref()
+    if let Some(
+        NodeError::DuplicateIdentity { .. }
+        | NodeError::OlderDuplicate { .. }
+        | NodeError::Start(StartError::Conflict { .. }),
+    ) = error.downcast_ref()
     {
         return ExitCode::from(NO_RESTART_EXIT_CODE);
     }

@@ -127,7 +127,9 @@ impl Chain {
     }
 
     fn schedule_block(&self, cluster: Cluster<'_>, scheduler: &mut Scheduler, index: usize, block: Block) {
+        let Some(block_delay) = cluster.nodes[index].block_delay else { return };
         let delay = scheduler.draw_delay(cluster.parameters, cluster.parameters.max_block_jitter)
+            + block_delay
             + self.withheld_until.saturating_sub(cluster.now);
         scheduler.schedule_process_event(cluster.nodes[index].id, delay, ProcessEvent::Block(block));
     }

@@ -39,6 +39,8 @@ pub struct Node {
     pub invalid_message_count: u64,
     /// The trust anchor beside its keys.
     pub anchor: Option<TrustAnchor>,
+    /// By how much its chain node trails the chain, or `None` while that submits nothing.
+    pub block_delay: Option<Duration>,
     /// Its answers to `Input::Challenge`.
     pub freshness_proofs: Vec<(Challenge, Bytes<48>)>,
     /// Every identity that it has signed, oldest first.
@@ -65,6 +67,7 @@ impl Node {
             role: Role::Correct,
             invalid_message_count: 0,
             anchor: None,
+            block_delay: Some(Duration::ZERO),
             freshness_proofs: Vec::new(),
             identities: Vec::new(),
             lost_identities: Vec::new(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input, JournalWrite,
-    Lane, RosterError, State, StatusReport, Submission, UnreadyReason,
+    Lane, MemberList, RosterError, State, StatusReport, Submission, UnreadyReason,
 };
 
 use crate::adversary::Adversary;
@@ -310,6 +310,19 @@ impl Simulation {
         self.checker.record_block(block);
         let process = self.nodes[index].get_process();
         process.call_validator(&mut self.scheduler, |validator, now| validator.submit_block(now, block))
+    }
+
+    /// Returns the members as node `index`, which must be running, observes them.
+    pub fn list_member_reports(&mut self, index: usize) -> MemberList {
+        let process = self.nodes[index].get_process();
+        process.call_validator(&mut self.scheduler, |validator, now| validator.list_members(now))
+    }
+
+    /// Returns the blocks that node `index`, which must be running, holds above its final height.
+    pub fn list_blocks(&mut self, index: usize) -> Vec<Block> {
+        self.nodes[index]
+            .get_process()
+            .call_validator(&mut self.scheduler, |validator, _| validator.list_blocks())
     }
 
     /// Submits the `roster` of `epoch` to node `index`, which must be running.

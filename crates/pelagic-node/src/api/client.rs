@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_http::{ApiError, Host};
+use pelagic_http::{ApiError, Host, encode_metrics};
 use pelagic_progress::{Progress, ProgressRequest};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
 use pelagic_storage::DataDirectory;
+use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -22,6 +23,7 @@ use crate::telemetry::metrics::Metrics;
 
 /// How long the protocol thread may take to answer before `/healthz` and `/readyz` fail.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);
+const MEMBER_METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct ClientApiHost {
     pub(crate) driver: DriverHandle,
@@ -165,5 +167,14 @@ impl Host for ClientApiHost {
 
     async fn render_metrics(&self) -> String {
         self.metrics.render_text(self.diagnose_with_timeout().await.ok().map(DiagnosisCollector))
+    }
+
+    async fn render_member_metrics(&self) -> String {
+        let mut registry = Registry::default();
+        // `render_metrics` has just waited for the protocol thread.
+        if let Ok(Ok(members)) = timeout(MEMBER_METRICS_TIMEOUT, self.prober.describe_members()).await {
+            registry.register_collector(Box::new(members));
+        }
+        encode_metrics(&registry)
     }
 }

@@ -1,4 +1,4 @@
-//! What the chain node has recently submitted.
+//! What the chain API has recently answered, which explains a `FeedFault` or slow finality.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,8 +9,6 @@ use tokio::time::Instant;
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct FeedReport {
     pub(super) last_height: Option<u64>,
-    /// The time since `last_height` changed, or since the start.
-    pub(super) idle_duration: Duration,
     /// The number of consecutive last blocks that cannot become final, and the time from the first to the last.
     pub(super) orphan_count: u64,
     pub(super) orphan_duration: Duration,
@@ -20,7 +18,6 @@ pub(super) struct FeedReport {
 
 struct FeedState {
     report: FeedReport,
-    changed_at: Instant,
     first_orphan_at: Instant,
     /// Every lower height was final at the last diagnosis.
     next_height: u64,
@@ -35,7 +32,6 @@ impl ChainFeed {
         let now = Instant::now();
         Self(Mutex::new(FeedState {
             report: FeedReport::default(),
-            changed_at: now,
             first_orphan_at: now,
             next_height: 0,
             arrivals: BTreeMap::new(),
@@ -46,15 +42,15 @@ impl ChainFeed {
     /// It skips the block instead of making the protocol thread wait for a reader.
     pub(crate) fn observe_block(&self, height: u64, conflict_height: Option<u64>) {
         let (Some(mut state), now) = (self.0.try_lock(), Instant::now()) else { return };
-        let FeedState { report, changed_at, first_orphan_at, next_height, arrivals } = &mut *state;
+        let FeedState { report, first_orphan_at, next_height, arrivals } = &mut *state;
         // Repeating a final block says nothing about the chain node's progress.
         let is_repetition =
             conflict_height.is_none() && height < *next_height && Some(height) <= report.last_height;
         if conflict_height.is_none() {
             arrivals.entry(height).or_insert(now);
         }
-        if !is_repetition && report.last_height.replace(height) != Some(height) {
-            *changed_at = now;
+        if !is_repetition {
+            report.last_height = Some(height);
         }
         report.orphan_count = conflict_height.map_or(0, |_| report.orphan_count + 1);
         if report.orphan_count <= 1 {
@@ -84,8 +80,7 @@ impl ChainFeed {
     }
 
     pub(super) fn get_report(&self) -> FeedReport {
-        let state = self.0.lock();
-        FeedReport { idle_duration: state.changed_at.elapsed(), ..state.report }
+        self.0.lock().report
     }
 }
 

@@ -17,20 +17,20 @@ use crate::runtime::peer_checks::{AnnouncementCounts, count_announcements};
 const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The body of `/v1/members`.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub(crate) struct Members {
     epoch: u64,
-    members: Vec<Member>,
+    pub(super) members: Vec<Member>,
     /// See [`pelagic_protocol::MemberList::is_partitioned`].
     #[serde(skip)]
     pub(super) is_partitioned: bool,
 }
 
-#[derive(Serialize)]
-struct Member {
+#[derive(Debug, Serialize)]
+pub(super) struct Member {
     #[serde(flatten)]
-    report: MemberReport,
-    version: Option<String>,
+    pub(super) report: MemberReport,
+    pub(super) version: Option<String>,
     upgrade_height: Option<u64>,
     /// What carries agreement messages to a connected peer: `udp` or `tcp`.
     path: Option<&'static str>,
@@ -86,7 +86,8 @@ impl MemberProber {
             .map(|announcements| count_announcements(&self.credentials, announcements))
     }
 
-    async fn describe_members(&self) -> Result<Members, Stopped> {
+    /// Returns the members as the last probe, if any, has left them.
+    pub(crate) async fn describe_members(&self) -> Result<Members, Stopped> {
         let peers: HashMap<_, _> =
             self.monitor.list_peers().await.into_iter().map(|peer| (peer.id, peer)).collect();
         let describe_member = |mut report: MemberReport| {

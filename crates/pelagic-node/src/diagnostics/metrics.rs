@@ -1,16 +1,18 @@
 //! The metrics of a diagnosis.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use pelagic_protocol::{Phase, State};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::Diagnosis;
+use super::members::Members;
 use crate::telemetry::collectors::encode_metric;
 
 /// The protocol's status and the node's problems.
@@ -85,8 +87,10 @@ impl Collector for DiagnosisCollector {
         ] {
             encode_metric(&mut encoder, name, help, ConstGauge::new(duration.as_secs_f64()))?;
         }
-        let margin = ConstGauge::new(i64::from(status.share_holder_margin));
-        encode_metric(&mut encoder, "share_holder_margin", "Known share holders minus the quorum.", margin)?;
+        if let Some(margin) = status.share_holder_margin {
+            let help = "Members that can vote and sign, minus the quorum.";
+            encode_metric(&mut encoder, "share_holder_margin", help, ConstGauge::new(i64::from(margin)))?;
+        }
         encode_metric(
             &mut encoder,
             "leader_changes",
@@ -97,6 +101,28 @@ impl Collector for DiagnosisCollector {
         let mut problems = encoder.encode_descriptor("problem", help, None, MetricType::Gauge)?;
         diagnosis.iterate_codes().try_for_each(|(code, is_present)| {
             problems.encode_family(&[("code", code)])?.encode_gauge(&i64::from(is_present))
+        })
+    }
+}
+
+impl Collector for Members {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let help = "Heights that this node collected, and whose block the member did not have in time.";
+        let mut missed_votes =
+            encoder.encode_descriptor("pelagic_member_missed_votes", help, None, MetricType::Counter)?;
+        for member in &self.members {
+            let labels = [("index", member.report.index)];
+            ConstCounter::new(member.report.missed_vote_count)
+                .encode(missed_votes.encode_family(&labels)?)?;
+        }
+        let mut counts = BTreeMap::<&str, i64>::new();
+        for member in &self.members {
+            *counts.entry(member.version.as_deref().unwrap_or("unknown")).or_default() += 1;
+        }
+        let help = "Members by the release that they last announced.";
+        let mut versions = encoder.encode_descriptor("pelagic_members", help, None, MetricType::Gauge)?;
+        counts.into_iter().try_for_each(|(version, count)| {
+            versions.encode_family(&[("version", version)])?.encode_gauge(&count)
         })
     }
 }

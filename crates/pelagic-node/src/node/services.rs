@@ -67,7 +67,7 @@ impl<'a> Services<'a> {
             challenges: Arc::new(Challenges::new(driver.clone())),
             driver,
             credentials,
-            metrics: Arc::new(Metrics::new()),
+            metrics: Arc::new(Metrics::new(config.wire_version)),
             chain_clock: Arc::new(ChainClock::new(local.genesis.schedule.round_interval)),
             feed: Arc::new(ChainFeed::new()),
             final_height: watch::Sender::new(stored_height),

@@ -10,6 +10,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::collectors::ProcessCollector;
@@ -40,7 +41,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(wire_version: u32) -> Self {
         let mut registry = Registry::with_prefix("pelagic");
         let mut counter = |name, help| register_metric(&mut registry, name, help, Counter::default());
         let ceremonies = counter("ceremonies", "Ceremonies activated");
@@ -52,6 +53,9 @@ impl Metrics {
         let invalid_messages = counter("invalid_messages", "Malformed or invalid peer messages");
         let erased_secrets = counter("erased_secrets", "Shares and decryption keys erased");
         let offenses = counter("offenses", "Proofs of double votes and invalid dealings stored");
+        let labels =
+            [("version", env!("CARGO_PKG_VERSION").to_owned()), ("wire_version", wire_version.to_string())];
+        registry.register("build", "This node's release and wire version", Info::new(labels));
         let help = "Duration of the last activated ceremony";
         let ceremony_duration =
             register_metric(&mut registry, "ceremony_duration_seconds", help, Gauge::default());

@@ -1,10 +1,10 @@
 //! Each member's last vote and recent participation.
 //!
-//! A bitmap lists only the fastest voters, so participation is sampled at the heights where this validator is a
-//! ranked collector, to which every member sends. Any signature counts there, even after the height is final,
-//! because a distant member skips the steps whose outcome has already reached it.
+//! A bitmap lists only the fastest voters, so participation is sampled at the heights where this validator is a ranked
+//! collector, to which every member sends. A member counts there if the bitmap lists it, or if its vote or its
+//! `LateVote` arrives by a deadline after finality. A partial signature does not count, because it needs no block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,69 +19,114 @@ use crate::context::Context;
 /// With fewer samples, one missed height would look like an absence.
 const MIN_SAMPLE_COUNT: u32 = 4;
 const MAX_SAMPLE_COUNT: usize = 50;
-/// How long a sample waits for late signatures before it counts.
-const SAMPLE_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the memory while a long backlog becomes final before the first deadline.
+const MAX_OPEN_SAMPLE_COUNT: usize = 256;
 
 struct Sample {
     committee: Arc<Committee>,
-    started_at: Duration,
-    has_signed: Vec<bool>,
+    /// Whose vote has arrived here.
+    has_voted: Vec<bool>,
+    /// The deadline, and the bitmap of the final certificate.
+    finality: Option<(Duration, Vec<u8>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct MemberActivity {
+    last_vote: Option<Height>,
+    missed_vote_count: u64,
 }
 
 pub(crate) struct Activity {
-    samples: BTreeMap<Height, Sample>,
+    /// For how long after a height has become final its votes count.
+    vote_timeout: Duration,
+    open_samples: BTreeMap<Height, Sample>,
+    /// Newest first. Here `has_voted` includes the bitmap.
+    closed_samples: VecDeque<Sample>,
     /// The recent heights whose collectors have been ranked.
     seen_heights: BTreeSet<Height>,
-    /// The committee of `highest_height`, which indexes `last_votes`.
+    /// The committee of `highest_height`, which indexes `members`.
     committee: Arc<Committee>,
     highest_height: Height,
-    last_votes: Vec<Option<Height>>,
+    members: Vec<MemberActivity>,
+}
+
+/// Returns the members of `committee` that collect at `height` whoever leads, and that sample it.
+pub(crate) fn list_ranked_collectors(
+    context: &Context,
+    committee: &Committee,
+    height: Height,
+) -> Vec<PeerId> {
+    let collectors = rank_collectors(&committee.get_root(), height.0, committee.get_size());
+    collectors
+        .into_iter()
+        .take(context.config.collector_count)
+        .map(|index| committee.get_peer(index))
+        .collect()
+}
+
+impl Sample {
+    /// Returns the index in `committee` of each member of this sample that it lists, and whether that member has voted.
+    fn iterate_votes(&self, committee: &Committee) -> impl Iterator<Item = (usize, bool)> {
+        let is_same = self.committee.get_root() == committee.get_root();
+        (0..).zip(&self.has_voted).filter_map(move |(index, has_voted)| {
+            let index =
+                if is_same { index } else { committee.find_index(&self.committee.get_peer(index))? };
+            Some((index.into(), *has_voted))
+        })
+    }
 }
 
 impl Activity {
-    pub fn new(committee: Arc<Committee>) -> Self {
-        let last_votes = vec![None; committee.get_size().into()];
+    pub fn new(committee: Arc<Committee>, vote_timeout: Duration) -> Self {
         Self {
-            samples: BTreeMap::new(),
+            vote_timeout,
+            open_samples: BTreeMap::new(),
+            closed_samples: VecDeque::new(),
             seen_heights: BTreeSet::new(),
+            members: vec![MemberActivity::default(); committee.get_size().into()],
             committee,
             highest_height: Height(0),
-            last_votes,
         }
     }
 
-    /// Records an unverified signature from member `index` of `committee`, at a `height` near the final one.
-    pub fn record_signature(
-        &mut self,
-        context: &Context,
-        committee: &Arc<Committee>,
-        index: u16,
-        height: Height,
-    ) {
-        let is_ranked = || {
-            let (root, count) = (committee.get_root(), context.config.collector_count);
-            let collectors = rank_collectors(&root, height.0, committee.get_size());
-            collectors.into_iter().take(count).any(|index| committee.get_peer(index) == context.own_peer)
-        };
+    /// Records an unverified vote from member `index` of `committee`, at a `height` near the final one.
+    pub fn record_vote(&mut self, context: &Context, committee: &Arc<Committee>, index: u16, height: Height) {
+        self.record_last_votes(committee, [index], height);
         let is_new = self.seen_heights.insert(height);
         if self.seen_heights.len() > MAX_SAMPLE_COUNT {
             self.seen_heights.pop_first();
         }
-        if is_new && is_ranked() {
-            let has_signed = vec![false; committee.get_size().into()];
-            self.samples
-                .insert(height, Sample { committee: committee.clone(), started_at: context.now, has_signed });
-            if self.samples.len() > MAX_SAMPLE_COUNT {
-                self.samples.pop_first();
+        if is_new && list_ranked_collectors(context, committee, height).contains(&context.own_peer) {
+            let has_voted = vec![false; committee.get_size().into()];
+            self.open_samples
+                .insert(height, Sample { committee: committee.clone(), has_voted, finality: None });
+            if self.open_samples.len() > MAX_OPEN_SAMPLE_COUNT {
+                self.open_samples.pop_first();
             }
         }
-        if let Some(sample) = self.samples.get_mut(&height) {
-            sample.has_signed[usize::from(index)] = true;
+        self.record_late_vote(context.now, &committee.get_peer(index), height);
+    }
+
+    /// Records that `peer` had the block of `height`, if that height is sampled and its deadline has not passed.
+    pub fn record_late_vote(&mut self, now: Duration, peer: &PeerId, height: Height) {
+        if let Some(sample) = self.open_samples.get_mut(&height)
+            && sample.finality.as_ref().is_none_or(|(deadline, _)| now <= *deadline)
+            && let Some(index) = sample.committee.find_index(peer)
+        {
+            sample.has_voted[usize::from(index)] = true;
         }
     }
 
-    /// Records that the members `indices` of `committee` have voted at `height`.
-    pub fn record_votes(
+    /// Records the final certificate `body` of `committee`.
+    pub fn record_final(&mut self, now: Duration, committee: &Arc<Committee>, body: &CertificateBody) {
+        let voters = (0..committee.get_size()).filter(|index| contains_index(&body.signer_bitmap, *index));
+        self.record_last_votes(committee, voters, Height(body.height));
+        if let Some(sample) = self.open_samples.get_mut(&Height(body.height)) {
+            sample.finality.get_or_insert((now + self.vote_timeout, body.signer_bitmap.clone()));
+        }
+    }
+
+    fn record_last_votes(
         &mut self,
         committee: &Arc<Committee>,
         indices: impl IntoIterator<Item = u16>,
@@ -91,50 +136,63 @@ impl Activity {
             if height < self.highest_height {
                 return;
             }
-            self.last_votes = committee.iterate_peers().map(|peer| self.find_last_vote(&peer)).collect();
+            self.members = committee.iterate_peers().map(|peer| self.get_member(&peer)).collect();
             self.committee = committee.clone();
         }
         self.highest_height = self.highest_height.max(height);
         for index in indices {
-            let last_vote = &mut self.last_votes[usize::from(index)];
+            let last_vote = &mut self.members[usize::from(index)].last_vote;
             *last_vote = Some(height).max(*last_vote);
         }
     }
 
-    /// Records the voters of the final certificate `body` of `committee`.
-    pub fn record_bitmap(&mut self, committee: &Arc<Committee>, body: &CertificateBody) {
-        let voters = (0..committee.get_size()).filter(|index| contains_index(&body.signer_bitmap, *index));
-        self.record_votes(committee, voters, Height(body.height));
+    /// Counts the samples whose deadline has passed.
+    pub fn close_samples(&mut self, now: Duration) {
+        let is_due = |_: &Height, sample: &mut Sample| {
+            sample.finality.as_ref().is_some_and(|(deadline, _)| now > *deadline)
+        };
+        for (_, mut sample) in self.open_samples.extract_if(.., is_due) {
+            // Below a quorum, it is this validator that has missed votes.
+            if sample.has_voted.iter().filter(|has_voted| **has_voted).count() < sample.committee.get_quorum()
+            {
+                continue;
+            }
+            let (_, bitmap) = sample.finality.take().expect("a due sample is final");
+            (0..)
+                .zip(&mut sample.has_voted)
+                .for_each(|(index, has_voted)| *has_voted |= contains_index(&bitmap, index));
+            for (index, has_voted) in sample.iterate_votes(&self.committee) {
+                self.members[index].missed_vote_count += u64::from(!has_voted);
+            }
+            self.closed_samples.truncate(MAX_SAMPLE_COUNT - 1);
+            self.closed_samples.push_front(sample);
+        }
+    }
+
+    fn get_member(&self, peer: &PeerId) -> MemberActivity {
+        self.committee.find_index(peer).map(|index| self.members[usize::from(index)]).unwrap_or_default()
     }
 
     pub fn find_last_vote(&self, peer: &PeerId) -> Option<Height> {
-        self.last_votes[usize::from(self.committee.find_index(peer)?)]
+        self.get_member(peer).last_vote
     }
 
-    /// Returns, for each member of `committee`, the fraction of the samples at which it signed.
-    pub fn compute_participation(&self, now: Duration, committee: &Committee) -> Vec<Option<f64>> {
+    pub fn count_missed_votes(&self, peer: &PeerId) -> u64 {
+        self.get_member(peer).missed_vote_count
+    }
+
+    /// Returns, for each member of `committee`, the fraction of the closed samples in which it counts.
+    pub fn compute_participation(&self, committee: &Committee) -> Vec<Option<f64>> {
         let mut counts = vec![(0, 0); committee.get_size().into()];
-        for sample in self.samples.values().filter(|sample| now >= sample.started_at + SAMPLE_DELAY) {
-            // Below a quorum, it is this validator that has missed signatures.
-            if sample.has_signed.iter().filter(|has_signed| **has_signed).count() < committee.get_quorum() {
-                continue;
-            }
-            let is_same = sample.committee.get_root() == committee.get_root();
-            for (index, has_signed) in (0..).zip(&sample.has_signed) {
-                let index = if is_same {
-                    Some(index)
-                } else {
-                    committee.find_index(&sample.committee.get_peer(index))
-                };
-                if let Some((signed_count, sample_count)) = index.map(|index| &mut counts[usize::from(index)])
-                {
-                    *signed_count += u32::from(*has_signed);
-                    *sample_count += 1;
-                }
-            }
+        for (index, has_voted) in
+            self.closed_samples.iter().flat_map(|sample| sample.iterate_votes(committee))
+        {
+            let (vote_count, sample_count) = &mut counts[index];
+            *vote_count += u32::from(has_voted);
+            *sample_count += 1;
         }
-        let divide_counts = |(signed_count, sample_count): (u32, u32)| {
-            (sample_count >= MIN_SAMPLE_COUNT).then(|| f64::from(signed_count) / f64::from(sample_count))
+        let divide_counts = |(vote_count, sample_count): (u32, u32)| {
+            (sample_count >= MIN_SAMPLE_COUNT).then(|| f64::from(vote_count) / f64::from(sample_count))
         };
         counts.into_iter().map(divide_counts).collect()
     }
@@ -145,17 +203,30 @@ mod tests {
     use super::*;
     use crate::test_support::Fixture;
 
+    const VOTE_TIMEOUT: Duration = Duration::from_secs(1);
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
     #[test]
-    fn counts_late_signatures_and_ignores_samples_below_a_quorum() {
+    fn counts_votes_until_the_deadline_and_the_bitmap_and_ignores_samples_below_a_quorum() {
         let fixture = Fixture::new(4);
         let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
-        let mut activity = Activity::new(committee.clone());
-        for (height, indices) in [(1, 0..3), (2, 0..3), (3, 0..2), (1, 3..4), (4, 0..3), (5, 0..4)] {
-            assert_eq!(activity.compute_participation(SAMPLE_DELAY, committee), [None; 4]);
-            indices.for_each(|index| activity.record_signature(&context, committee, index, Height(height)));
+        let (mut activity, body) =
+            (Activity::new(committee.clone(), VOTE_TIMEOUT), fixture.create_final(1).into_inner().body);
+        for (height, vote_count, bitmap) in
+            [(1, 3, 0b0111), (2, 3, 0b0111), (3, 2, 0b0111), (4, 3, 0b1011), (5, 3, 0b0111)]
+        {
+            (0..vote_count)
+                .for_each(|index| activity.record_vote(&context, committee, index, Height(height)));
+            let body = CertificateBody { height, signer_bitmap: vec![bitmap], ..body.clone() };
+            activity.record_final(Duration::ZERO, committee, &body);
         }
-        assert_eq!(activity.compute_participation(Duration::ZERO, committee), [None; 4]);
-        assert_eq!(activity.compute_participation(SAMPLE_DELAY, committee), [1.0, 1.0, 1.0, 0.5].map(Some));
+        activity.record_late_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(1));
+        activity.close_samples(VOTE_TIMEOUT);
+        assert_eq!(activity.compute_participation(committee), [None; 4]);
+        activity.record_late_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(2));
+        activity.close_samples(VOTE_TIMEOUT + MILLISECOND);
+        assert_eq!(activity.compute_participation(committee), [1.0, 1.0, 1.0, 0.5].map(Some));
+        assert_eq!([0, 3].map(|index| activity.count_missed_votes(&fixture.get_peer(index))), [0, 2]);
     }
 
     #[test]
@@ -163,9 +234,9 @@ mod tests {
         let fixture = Fixture::new(4);
         let committee = &fixture.genesis.committee;
         let reversed = Committee::new(committee.get_members().iter().rev().cloned().collect()).unwrap();
-        let mut activity = Activity::new(committee.clone());
-        activity.record_votes(committee, [0], Height(100));
-        activity.record_votes(&Arc::new(reversed), [0], Height(101));
+        let mut activity = Activity::new(committee.clone(), VOTE_TIMEOUT);
+        activity.record_last_votes(committee, [0], Height(100));
+        activity.record_last_votes(&Arc::new(reversed), [0], Height(101));
         let last_votes = [0, 1, 3].map(|index| activity.find_last_vote(&fixture.get_peer(index)));
         assert_eq!(last_votes, [Some(Height(100)), None, Some(Height(101))]);
     }

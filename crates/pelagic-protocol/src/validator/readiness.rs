@@ -9,9 +9,10 @@ use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::{ControlLogId, PeerId, Position};
 use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::message::{Inventory, PeerStatus};
-use pelagic_types::report::{State, UnreadyReason};
+use pelagic_types::report::{FeedFault, State, UnreadyReason};
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
+use super::observer::has_final_height;
 use crate::ceremony::dkg::Ceremonies;
 use crate::ceremony::reconfiguration::{
     ControlLog, is_registration_open, is_registration_scheduled, list_entry_candidates,
@@ -29,6 +30,7 @@ pub(super) struct ReadinessView<'a> {
     pub state: State,
     pub disk_stall: Option<UnreadyReason>,
     pub has_intact_blobs: bool,
+    pub feed_fault: Option<FeedFault>,
 }
 
 #[derive(Default)]
@@ -102,6 +104,8 @@ impl Readiness {
             state: view.state,
             phase: self.settlement.get_phase(),
             is_member: view.replica.get_log().get_current_epoch().own_index.is_some(),
+            // Before the first final height, the margin says whether the chain can start.
+            lacks_blocks: view.feed_fault.is_some() && has_final_height(view.replica),
             log: self.collect_log_facts(view),
             keys: self.collect_key_facts(view),
             storage: collect_storage_facts(view),
@@ -196,6 +200,7 @@ impl Readiness {
         // Every member lacks a share after each Activate, which its earlier claim already shows.
         let is_implied = matches!(reasons.first(), Some(UnreadyReason::MissingShare { .. }));
         if (self.claim.is_ready != previous.is_ready && !is_implied)
+            || self.claim.lacks_blocks != previous.lacks_blocks
             || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
         {
             context.announce_inventory(signer);

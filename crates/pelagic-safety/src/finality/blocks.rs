@@ -51,8 +51,9 @@ impl Blocks {
             return Err(BlockError::BelowFirstHeight { height: height.0, first_height: self.first_height.0 });
         }
         let mut orphan = self.find_lost_branch(ledger, block);
-        let is_final = ledger.find_final(height).is_some();
-        if is_final || height <= ledger.get_reported_height() {
+        // A block above the reported height is held, and so listed, even if its final certificate has arrived early.
+        if height <= ledger.get_reported_height() {
+            let is_final = ledger.find_final(height).is_some();
             let otherwise = if is_final { Verdict::Accepted } else { Verdict::Historical };
             return Ok(orphan.map_or(otherwise, Verdict::Orphaned));
         }

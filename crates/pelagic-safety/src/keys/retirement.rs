@@ -73,6 +73,7 @@ mod tests {
             sharings: vec![SHARING],
             stored_epoch_count: 2,
             is_ready: true,
+            lacks_blocks: false,
             has_genesis_seal: true,
         };
         for (third_claim, expected) in [

@@ -20,6 +20,8 @@ pub struct ReadinessFacts {
     pub phase: SettlementPhase,
     /// Whether the newest committee lists this validator.
     pub is_member: bool,
+    /// Whether the chain node fails to submit blocks in time. Such a validator is correct, but no margin counts it.
+    pub lacks_blocks: bool,
     pub log: LogFacts,
     pub keys: KeyFacts,
     pub storage: StorageFacts,
@@ -83,7 +85,7 @@ pub struct StorageFacts {
 impl ReadinessFacts {
     /// S15: returns all that the validator lacks, causes first. It is ready if that is nothing.
     pub fn list_unready_reasons(&self) -> Vec<UnreadyReason> {
-        let Self { state, phase, is_member, log, keys, storage } = self;
+        let Self { state, phase, is_member, log, keys, storage, .. } = self;
         let missing_heights = storage.lacks_heights.then_some(UnreadyReason::MissingHeights);
         if matches!(state, State::Recovering | State::Genesis) {
             let reasons = [storage.stall, Some(UnreadyReason::UnfinishedRecovery), missing_heights];

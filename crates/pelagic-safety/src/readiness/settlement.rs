@@ -31,7 +31,7 @@ pub struct SettlementFacts<'a> {
     /// The log of the epoch of the next height.
     pub next_log: ControlLogId,
     pub final_height: Height,
-    /// The highest height that the recovery found locked or certified.
+    /// The highest height that the recovery found locked or certified; at least the one before `first_height`.
     pub recovered_height: Height,
     /// Whether the head needed no endorsers after `recovered_height`, because a CarryOver was due.
     pub was_carry_over_due: bool,
@@ -119,8 +119,10 @@ impl Settlement {
     /// have seen.
     fn has_passed_answers(&self, facts: &SettlementFacts, height_count: u64) -> bool {
         let SettlementFacts { final_height, recovered_height, window_size, .. } = *facts;
-        let is_settled =
-            |answer: &Answer| answer.voted_height.0.saturating_add(height_count) <= final_height.0;
+        // A peer reports only its own votes, and has none before `first_height` or after a jump.
+        let is_settled = |answer: &Answer| {
+            answer.voted_height.max(recovered_height).0.saturating_add(height_count) <= final_height.0
+        };
         // The window bounds the wait, whatever a dishonest peer reports.
         final_height >= recovered_height + window_size
             || (final_height >= recovered_height

@@ -1,11 +1,20 @@
 //! The transport's own messages. They travel like the protocol's, whose first byte is a small variant index.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pelagic_types::identifiers::PeerId;
+
+use crate::duplicates::DuplicateProof;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub(crate) enum Control {
+    /// On a stream: asks for a proof for the process `instance_id`, which has the recipient's identity (T12).
+    Challenge { instance_id: u64 } = 0xfa,
+    /// On a stream: the answer to a challenge, or such an answer that the sender passes on.
+    Proof(DuplicateProof) = 0xfb,
+    /// `peer` has answered no probe of the sender, so the recipient should probe it now.
+    Suspect { peer: PeerId } = 0xfc,
     /// Asks for an answer on the same medium. `sent_at_us` is on the sender's clock.
     Probe { sent_at_us: u64 } = 0xfd,
     /// Echoes a probe.
@@ -21,6 +30,6 @@ impl Control {
 
     /// Returns `None` for a message of the protocol.
     pub(crate) fn decode(message: &[u8]) -> Option<Self> {
-        matches!(message, [0xfd..=0xff, ..]).then(|| borsh::from_slice(message).ok()).flatten()
+        matches!(message, [0xfa..=0xff, ..]).then(|| borsh::from_slice(message).ok()).flatten()
     }
 }

@@ -26,6 +26,9 @@ use crate::TransportEvent;
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// The least time between two reports of a silent peer that this validator sends, and between two that it heeds from one
+/// sender. The latter is shorter, so that jitter discards none. `f` peers thus add at most `f` probes in that time.
+const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
@@ -72,6 +75,8 @@ pub(super) struct Endpoint {
     sweep: Sweep,
     /// Paths tend to fail together, so until then each probe compares both media.
     suspect_until: Instant,
+    /// From when this validator may report a silent peer.
+    next_report_at: Instant,
     pacer: Pacer,
     loss_detector: LossDetector,
     overloaded_until: Instant,
@@ -92,6 +97,7 @@ impl Endpoint {
             sampled_peers: BTreeSet::new(),
             sweep: Sweep::new(now),
             suspect_until: now,
+            next_report_at: now,
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -145,7 +151,7 @@ impl Endpoint {
                         self.session_peers.remove(&session_id);
                     }
                     if self.responsiveness.record_connection(peer, false) {
-                        self.sweep.request_fast_cycle();
+                        self.handle_silence(now, peer, link.is_suspected);
                     }
                     self.disconnected_paths.insert(peer, link.path);
                     self.disconnected_paths.retain(|_, path| path.is_suspended(now));
@@ -181,6 +187,13 @@ impl Endpoint {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let was_confirmed = link.path.is_confirmed();
         match control {
+            Control::Challenge { .. } | Control::Proof(_) => {}
+            Control::Suspect { peer: suspect } => {
+                if now >= link.next_report_at {
+                    link.next_report_at = now + REPORT_INTERVALS.1;
+                    self.probe_suspect(now, suspect);
+                }
+            }
             Control::Fallback => link.path.start_fallback(now),
             Control::Probe { .. } if medium == Medium::Datagram && now < self.overloaded_until => {}
             Control::Probe { sent_at_us } => {
@@ -195,6 +208,7 @@ impl Endpoint {
             }
             Control::Answer { sent_at_us } => {
                 self.responsiveness.record_answer(peer);
+                link.is_suspected = false;
                 let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
                 let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
                 let round_trip = link.path.record_answer(now, medium, round_trip);
@@ -211,6 +225,32 @@ impl Endpoint {
                     }
                 }
             }
+        }
+    }
+
+    /// Reacts to a probe that `suspect` has left unanswered. Its turn in another validator's sweep may be a minute away, so
+    /// they are all told, unless it `was_reported` by one of them.
+    fn handle_silence(&mut self, now: Instant, suspect: PeerId, was_reported: bool) {
+        self.sweep.request_fast_cycle();
+        if was_reported || self.conditions.is_congested || now < self.next_report_at {
+            return;
+        }
+        self.next_report_at = now + REPORT_INTERVALS.0;
+        let select_medium =
+            |link: &Link| if link.path.is_confirmed() { Medium::Datagram } else { Medium::Stream };
+        let others = self.links.iter().filter(|(peer, _)| **peer != suspect);
+        for (peer, medium) in Vec::from_iter(others.map(|(peer, link)| (*peer, select_medium(link)))) {
+            self.send_control(peer, medium, Control::Suspect { peer: suspect });
+        }
+    }
+
+    /// A report is no evidence, so only this validator's own probe can make `suspect` silent.
+    fn probe_suspect(&mut self, now: Instant, suspect: PeerId) {
+        if let Some(link) = self.links.get_mut(&suspect)
+            && !std::mem::replace(&mut link.is_suspected, true)
+            && !link.path.is_awaiting_answer()
+        {
+            self.send_probe(now, suspect);
         }
     }
 
@@ -306,8 +346,8 @@ impl Endpoint {
         else {
             return;
         };
-        if self.responsiveness.poll_timeouts(now) {
-            self.sweep.request_fast_cycle();
+        for peer in self.responsiveness.poll_timeouts(now) {
+            self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
         }
         for peer in std::mem::take(&mut self.probed_peers) {
             match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {

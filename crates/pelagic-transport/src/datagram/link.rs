@@ -27,6 +27,10 @@ pub(super) struct Link {
     /// The peer's last turn in the sweep, until it answers a probe from no later. Only that answer is a sample, so
     /// no peer adds samples, or moves its turn.
     pub(super) swept_at: Option<Instant>,
+    /// Whether another peer has reported this one as silent since its last answer.
+    pub(super) is_suspected: bool,
+    /// From when this peer's next report of a silent one is heeded.
+    pub(super) next_report_at: Instant,
     /// Closed ones first, and then by age. The last one sends.
     sessions: Vec<Session>,
     rate_limiter: RateLimiter,
@@ -39,6 +43,8 @@ impl Link {
         Self {
             path,
             swept_at: None,
+            is_suspected: false,
+            next_report_at: now,
             sessions: Vec::new(),
             rate_limiter: RateLimiter::new(now),
             unflushed: Vec::new(),

@@ -12,6 +12,8 @@ mod pacer;
 mod packet;
 mod path;
 mod responsiveness;
+#[cfg(test)]
+mod silence_tests;
 mod socket;
 mod sweep;
 #[cfg(test)]

@@ -39,13 +39,12 @@ impl Responsiveness {
         self.deadlines.remove(&peer).is_some()
     }
 
-    /// Returns whether a further peer has become silent.
-    pub(super) fn poll_timeouts(&mut self, now: Instant) -> bool {
-        let previous_count = self.silent_peers.len();
-        for (peer, _) in self.deadlines.extract_if(.., |_, deadline| now >= *deadline) {
-            self.silent_peers.insert(peer);
-            self.changes.push((peer, false));
-        }
-        self.silent_peers.len() > previous_count
+    /// Returns the peers that have become silent.
+    pub(super) fn poll_timeouts(&mut self, now: Instant) -> Vec<PeerId> {
+        let expired = self.deadlines.extract_if(.., |_, deadline| now >= *deadline);
+        let peers = Vec::from_iter(expired.map(|(peer, _)| peer));
+        self.silent_peers.extend(&peers);
+        self.changes.extend(peers.iter().map(|peer| (*peer, false)));
+        peers
     }
 }

@@ -387,20 +387,3 @@ fn silent_host_causes_one_probe_of_every_peer_within_five_seconds() {
     let counts = [(0..10, true), (10..30, false), (30..50, false)];
     assert_eq!(counts.map(|(ticks, is_congested)| count_probed_peers(ticks, is_congested)), [40, 256, 40]);
 }
-
-/// Expected to fail: only its turn in the sweep reveals a single silent host, and a faster sweep costs every validator processor time.
-#[test]
-#[should_panic(expected = "known issue")]
-fn each_of_399_peers_is_probed_within_ten_seconds() {
-    let [control_count, count] = [79u16, 399].map(|peer_count| {
-        let peers =
-            (0..peer_count).map(|index| PeerId(std::array::from_fn(|byte| index.to_le_bytes()[byte % 2])));
-        let origin = Instant::now();
-        let mut sweep = Sweep::new(origin);
-        let probed =
-            (0..40).flat_map(|tick| sweep.poll_tick(origin + SECOND / 4 * tick, peers.clone(), false));
-        std::collections::BTreeSet::from_iter(probed.flatten()).len()
-    });
-    assert_eq!(control_count, 79);
-    assert_eq!(count, 399, "known issue: the margin counts a silent host that has had no probe");
-}

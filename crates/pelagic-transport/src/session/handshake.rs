@@ -90,7 +90,6 @@ pub(crate) async fn read_preamble(stream: &mut TcpStream) -> Result<Purpose, Tra
 
 impl Credentials {
     /// Returns this node's identifier.
-    /// Returns the public transport key.
     pub fn get_peer_id(&self) -> PeerId {
         PeerId(self.key_pair.public_key)
     }

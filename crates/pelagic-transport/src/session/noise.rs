@@ -1,6 +1,7 @@
 //! Adapts the primitives of `pelagic-crypto` to `snow`, which is built without any of its own.
 
 use pelagic_crypto::aead::{self, KEY_SIZE, NONCE_SIZE, TAG_SIZE};
+use pelagic_crypto::hmac::{Hmac, compute_hmac};
 use pelagic_crypto::sha256::Sha256;
 use pelagic_crypto::x25519::X25519SecretKey;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -22,6 +23,11 @@ impl KeyPair {
     /// Derives the public key of `secret_key`.
     pub fn new(secret_key: &X25519SecretKey) -> Self {
         Self { secret_key: secret_key.to_bytes(), public_key: secret_key.derive_public_key() }
+    }
+
+    /// Starts an HMAC under a key for `domain`, which only a holder of the secret key can derive.
+    pub(crate) fn create_hmac(&self, domain: &[u8]) -> Hmac {
+        Hmac::new(&*Zeroizing::new(compute_hmac(domain, &*self.secret_key)))
     }
 }
 

@@ -17,7 +17,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::copies::CopyFilter;
@@ -25,6 +25,7 @@ use super::framing::{Decoder, Encoder};
 use super::lane::LaneContext;
 use super::socket::read_send_state;
 use crate::datagram::Control;
+use crate::duplicates::DuplicateProof;
 use crate::error::TransportError;
 use crate::limits::MAX_READ_SIZE;
 use crate::peers::{Closure, Direction};
@@ -42,6 +43,10 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The sending half of a connection.
 pub(crate) struct Connection {
     pub(super) direction: Direction,
+    /// Of the process at the other end.
+    pub(crate) instance_id: u64,
+    /// Its last answer to a challenge (T12).
+    pub(crate) last_proof: watch::Sender<Option<DuplicateProof>>,
     /// Wakes the task after a change to the peer's entry in the table, which includes its listed address.
     pub(super) peer_updated: Notify,
     socket: OwnedWriteHalf,
@@ -88,6 +93,7 @@ impl Connection {
         ciphertext: Vec<u8>,
         direction: Direction,
         lane: Lane,
+        instance_id: u64,
     ) -> (Self, Reader) {
         let (read_half, socket) = stream.into_split();
         let encoder = Encoder::new(cipher.clone());
@@ -108,6 +114,8 @@ impl Connection {
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
         let connection = Self {
             direction,
+            instance_id,
+            last_proof: watch::Sender::default(),
             socket,
             writer,
             writer_changed,

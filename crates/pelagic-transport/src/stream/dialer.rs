@@ -38,9 +38,11 @@ impl Dialer {
         let Self { router, id, .. } = &self;
         while let Some(DialPlan { address, .. }) = router.plan_attempt(*id) {
             let Some(result) = self.dial_address(&address).await else { continue };
-            if let Err(error) =
-                result.and_then(|session| router.register_session(session, Direction::Outbound, None))
-            {
+            let result = match result {
+                Ok(session) => router.register_session(session, Direction::Outbound, None).await,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
                 router.context.metrics.failed_dials.inc();
                 router.context.log_failure(&address.text, &error);
                 router.access_table(|table| table.record_dial_failure(Instant::now(), *id, &error));

@@ -17,18 +17,18 @@ const RECORD_HEADER_SIZE: usize = 2;
 const MESSAGE_HEADER_SIZE: usize = 4;
 
 /// The sending state of a connection.
-pub(super) struct Encoder {
+pub(crate) struct Encoder {
     cipher: Arc<StatelessTransportState>,
     nonce: u64,
 }
 
 impl Encoder {
-    pub(super) fn new(cipher: Arc<StatelessTransportState>) -> Self {
+    pub(crate) fn new(cipher: Arc<StatelessTransportState>) -> Self {
         Self { cipher, nonce: 0 }
     }
 
     /// Appends to `output` the record of `message` that starts at `offset`, and returns the next offset.
-    pub(super) fn encode_record(&mut self, message: &[u8], offset: usize, output: &mut Vec<u8>) -> usize {
+    pub(crate) fn encode_record(&mut self, message: &[u8], offset: usize, output: &mut Vec<u8>) -> usize {
         if offset > 0 {
             let end = message.len().min(offset + MAX_PLAINTEXT_SIZE);
             self.encrypt_record(&message[offset..end], output);
@@ -54,7 +54,7 @@ impl Encoder {
 }
 
 /// The receiving state of a connection.
-pub(super) struct Decoder {
+pub(crate) struct Decoder {
     cipher: Arc<StatelessTransportState>,
     nonce: u64,
     /// The start of a record whose remainder has not arrived.
@@ -66,12 +66,12 @@ pub(super) struct Decoder {
 }
 
 impl Decoder {
-    pub(super) fn new(cipher: Arc<StatelessTransportState>) -> Self {
+    pub(crate) fn new(cipher: Arc<StatelessTransportState>) -> Self {
         Self { cipher, nonce: 0, partial_record: Vec::new(), partial_message: Vec::new(), message_size: 0 }
     }
 
     /// Consumes `input`, appends the messages that it completes, and returns the number of records in it.
-    pub(super) fn decode_bytes(
+    pub(crate) fn decode_bytes(
         &mut self,
         input: &[u8],
         max_message_size: usize,

@@ -9,7 +9,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
-use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 use crate::AnnouncedCertificate;
 use crate::TransportEvent;
 use crate::datagram::StreamEvent;
+use crate::duplicates::DuplicateDetector;
 use crate::error::TransportError;
 use crate::limits::{LaneLimits, Rate, RateLimiter};
 use crate::metrics::LaneMetrics;
@@ -50,7 +50,7 @@ pub(crate) struct LaneContext {
     /// By address, the last announcement of each seed other than this node.
     pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,
     pub(crate) metrics: LaneMetrics,
-    pub(crate) duplicate_handshakes: Counter,
+    pub(crate) duplicates: Arc<DuplicateDetector>,
     /// Bounds the sockets of concurrent connection attempts, beyond one per peer.
     pub(crate) spare_sockets: Arc<Semaphore>,
     pub(crate) non_member_rate_limiter: Mutex<RateLimiter>,

@@ -113,7 +113,7 @@ async fn answer_handshake(
     configure_socket(&stream, &router.context.limits)?;
     let mut session = router.context.credentials.answer_handshake(stream, purpose).await?;
     match purpose {
-        Purpose::Lane(_) => router.register_session(session, Direction::Inbound, None),
+        Purpose::Lane(_) => router.register_session(session, Direction::Inbound, None).await,
         Purpose::Probe => router.check_announcement(&mut session, Direction::Inbound),
     }
 }

@@ -4,7 +4,7 @@ pub(super) mod address;
 mod connection;
 mod copies;
 pub(super) mod dialer;
-mod framing;
+pub(crate) mod framing;
 pub(super) mod lane;
 pub(super) mod listener;
 pub(super) mod router;

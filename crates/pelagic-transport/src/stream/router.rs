@@ -16,12 +16,16 @@ use super::serving::serve_connection;
 use super::socket::relax_keepalive;
 use crate::AnnouncedCertificate;
 use crate::TransportEvent;
+use crate::datagram::Control;
+use crate::duplicates::arbitration::admit_session;
 use crate::error::TransportError;
 use crate::peers::{Action, DialPlan, Direction, PeerTable};
 use crate::session::handshake::Session;
 
 pub(crate) struct Router {
     pub(crate) context: LaneContext,
+    /// On the Background lane, the other one. Its connections decide which process has an identity (T12).
+    certification: Option<Arc<Router>>,
     /// It is locked before any connection.
     state: Mutex<State>,
 }
@@ -33,9 +37,13 @@ struct State {
 }
 
 impl Router {
-    pub(crate) fn new(context: LaneContext, max_non_member_count: usize) -> Self {
+    pub(crate) fn new(
+        context: LaneContext,
+        max_non_member_count: usize,
+        certification: Option<Arc<Router>>,
+    ) -> Self {
         let table = PeerTable::new(context.credentials.get_peer_id(), context.limits, max_non_member_count);
-        Self { context, state: Mutex::new(State { table, dialers: HashMap::new() }) }
+        Self { context, certification, state: Mutex::new(State { table, dialers: HashMap::new() }) }
     }
 
     /// Calls `access` with the peer table, and executes the resulting actions.
@@ -120,6 +128,10 @@ impl Router {
         }
     }
 
+    pub(crate) fn send_control(self: &Arc<Self>, peer: PeerId, control: Control) {
+        self.send_messages(vec![(vec![peer], control.encode().into())]);
+    }
+
     /// Records the announcement of `session`, and fails if it names another wire version, or is a duplicate's.
     pub(crate) fn check_announcement(
         self: &Arc<Self>,
@@ -130,7 +142,7 @@ impl Router {
         if session.peer_id == credentials.get_peer_id()
             && session.announcement.instance_id != credentials.instance_id
         {
-            self.context.duplicate_handshakes.inc();
+            self.context.duplicates.record_report(None, false);
             return Err(TransportError::DuplicateIdentity);
         }
         let certificate = session.announcement.final_certificate.take();
@@ -161,21 +173,28 @@ impl Router {
         Ok(())
     }
 
-    /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3). One that was
+    /// Moves `session` to the lane's thread and serves it, or closes it if the peer is not allowed (T3, T12). One that was
     /// dialed at a `seed_address` is also closed if the peer has a better connection (T9).
-    pub(crate) fn register_session(
+    pub(crate) async fn register_session(
         self: &Arc<Self>,
         mut session: Session,
         direction: Direction,
         seed_address: Option<&str>,
     ) -> Result<(), TransportError> {
         self.check_announcement(&mut session, direction)?;
-        let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, .. } = session;
+        let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, announcement } =
+            admit_session(self.certification.as_ref().unwrap_or(self), session).await?;
         relax_keepalive(&stream, &self.context.limits)?;
         let _context = self.context.runtime.enter();
         let stream = TcpStream::from_std(stream)?;
-        let (connection, reader) =
-            Connection::new(stream, cipher.clone(), unsent_bytes, direction, self.context.lane);
+        let (connection, reader) = Connection::new(
+            stream,
+            cipher.clone(),
+            unsent_bytes,
+            direction,
+            self.context.lane,
+            announcement.instance_id,
+        );
         let (router, connection) = (self.clone(), Arc::new(connection));
         if self.access_table(|table| match seed_address {
             Some(address) => table.add_seed_connection(Instant::now(), peer_id, address, connection.clone()),

@@ -57,5 +57,5 @@ async fn connect_seed(router: &Arc<Router>, address: &Address) -> Result<PeerId,
             (session, seed_address) = (direct_session, Some(listed_address.text.as_str()));
         }
     }
-    router.register_session(session, Direction::Outbound, seed_address).map(|()| peer_id)
+    router.register_session(session, Direction::Outbound, seed_address).await.map(|()| peer_id)
 }

@@ -101,20 +101,26 @@ async fn abort_on_silence(
     peer: PeerId,
     connection: &Connection,
 ) -> Result<(), TransportError> {
-    let send_probe = || send_control(router, peer, Control::Probe { sent_at_us: 0 });
+    let send_probe = || router.send_control(peer, Control::Probe { sent_at_us: 0 });
     connection.wait_for_silence(router.context.limits.acknowledgement_timeout, send_probe).await?;
     Err(TransportError::create_timeout())
 }
 
-fn send_control(router: &Arc<Router>, peer: PeerId, control: Control) {
-    router.send_messages(vec![(vec![peer], control.encode().into())]);
-}
-
-fn handle_control(router: &Arc<Router>, peer: PeerId, control: Control) {
-    if let Some(events) = &router.context.stream_events {
-        let _ = events.send((peer, StreamEvent::Control(control)));
-    } else if let Control::Probe { sent_at_us } = control {
-        send_control(router, peer, Control::Answer { sent_at_us });
+fn handle_control(router: &Arc<Router>, peer: PeerId, connection: &Connection, control: Control) {
+    let duplicates = &router.context.duplicates;
+    match (control, &router.context.stream_events) {
+        (Control::Challenge { instance_id }, _) => {
+            if let Some(proof) = duplicates.create_proof(instance_id) {
+                router.send_control(peer, Control::Proof(proof));
+            }
+        }
+        (Control::Proof(proof), _) => {
+            duplicates.handle_proof(peer, proof);
+            connection.last_proof.send_replace(Some(proof));
+        }
+        (_, Some(events)) => drop(events.send((peer, StreamEvent::Control(control)))),
+        (Control::Probe { sent_at_us }, None) => router.send_control(peer, Control::Answer { sent_at_us }),
+        _ => {}
     }
 }
 
@@ -219,7 +225,9 @@ async fn read_messages(
             connection.record_answer();
         }
         payloads.retain(|payload| {
-            Control::decode(payload).map(|control| handle_control(router, peer, control)).is_none()
+            Control::decode(payload)
+                .map(|control| handle_control(router, peer, connection, control))
+                .is_none()
         });
         if !payloads.is_empty() {
             let create_input = |payload| TransportEvent::Message { peer, lane, payload };

@@ -209,7 +209,7 @@ fn relay_is_unready_and_can_stop_while_a_file_access_hangs() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn peers_do_not_count_a_member_whose_file_access_hangs() {
-    let mut network = Network::start(4);
+    let mut network = Network::start_with_pauses(4);
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
     // A restarted member is restored only 16 heights later.
     let epoch = 17_u64.div_ceil(EPOCH_LENGTH);

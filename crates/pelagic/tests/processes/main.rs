@@ -16,6 +16,7 @@ mod evidence;
 mod exit_codes;
 mod forks;
 mod handoff;
+mod health;
 mod host_requirements;
 mod identities;
 mod interrupted_ceremonies;

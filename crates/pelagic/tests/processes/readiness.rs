@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pelagic_devnet::chain::Block;
 use pelagic_protocol::{Hash, PublicIdentity};
+use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -18,7 +19,15 @@ const JOINER: usize = 4;
 
 /// Returns four members at final height 1, and a joiner that has member 1 as its seed and is not running.
 fn start_network() -> Network {
-    let network = Network::start(4);
+    prepare_network(Network::start(4))
+}
+
+/// Like [`start_network`], where a pause of the chain lowers no margin.
+fn start_network_with_pauses() -> Network {
+    prepare_network(Network::start_with_pauses(4))
+}
+
+fn prepare_network(network: Network) -> Network {
     network.finalize_height(1);
     let seed = network.nodes[1].load_config().peer_listen.to_string();
     network.nodes[JOINER].edit_config(|config| config.seeds = vec![seed]);
@@ -51,7 +60,7 @@ fn joiner_is_ready_only_with_an_initial_key_which_keygen_writes_beside_identity_
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn margin_excludes_an_absent_joiner_before_its_handoff_opens() {
-    let network = start_network();
+    let network = start_network_with_pauses();
     wait_for_margin(&network, 1, TIMEOUT);
     network.submit_roster();
     network.finalize_height(SUPPLIED_HANDOFF_OFFSET - 1);
@@ -61,7 +70,7 @@ fn margin_excludes_an_absent_joiner_before_its_handoff_opens() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn margin_excludes_a_silent_member_from_a_failed_probe_until_it_answers() {
-    let network = start_network();
+    let network = start_network_with_pauses();
     wait_for_margin(&network, 1, TIMEOUT);
     let pid = network.processes[3].as_ref().unwrap().get_pid();
     send_signal(pid, Signal::STOP);
@@ -88,7 +97,7 @@ fn margin_excludes_a_silent_member_from_a_failed_probe_until_it_answers() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn margin_excludes_a_stopped_member_before_its_claim_expires() {
-    let mut network = start_network();
+    let mut network = start_network_with_pauses();
     wait_for_margin(&network, 1, TIMEOUT);
     network.kill_nodes([3]);
     // The claim lasts 60 s.
@@ -98,7 +107,7 @@ fn margin_excludes_a_stopped_member_before_its_claim_expires() {
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn margin_excludes_a_silent_member_without_a_request_for_the_members() {
-    let network = start_network();
+    let network = start_network_with_pauses();
     wait_for_margin(&network, 1, TIMEOUT);
     send_signal(network.processes[3].as_ref().unwrap().get_pid(), Signal::STOP);
     // Its claim lasts 60 s, and its kernel keeps the Certification connection open.
@@ -134,11 +143,14 @@ fn node_that_takes_no_part_in_the_genesis_does_not_start_without_an_anchor() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-fn node_outside_every_roster_reports_the_margin_of_the_members() {
+fn node_outside_every_roster_reports_no_margin() {
     let mut network = start_network();
     network.start_nodes([JOINER]);
-    network.nodes[JOINER]
-        .wait_for_status("has a margin of 1", TIMEOUT, |status| status["share_holder_margin"] == 1);
+    let node = &network.nodes[JOINER];
+    let status = node.wait_for_status("follows the chain", TIMEOUT, |status| status["state"] == "joining");
+    assert_eq!(status.get("share_holder_margin"), Some(&Value::Null));
+    let metrics = String::from_utf8(fetch_url(format!("{}/metrics", node.client_url)).body).unwrap();
+    assert!(metrics.contains("pelagic_has_share 0") && !metrics.contains("share_holder_margin"), "{metrics}");
 }
 
 #[test]

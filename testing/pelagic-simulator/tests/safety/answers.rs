@@ -10,7 +10,7 @@ use pelagic_protocol::{
 };
 use pelagic_simulator::Simulation;
 
-use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
+use crate::support::{TIMEOUT, create_simulation, list_secrets, stop_chain_at};
 
 const EPOCH_LENGTH: u64 = 48;
 
@@ -353,4 +353,37 @@ fn correction_that_precedes_every_quorum_becomes_final() {
         correct.round,
         "the mistaken round is final"
     );
+}
+
+/// Lets member 1 learn the final certificate of `height` and of no lower height, at which the others stop.
+fn finalize_ahead_of_member(simulation: &mut Simulation, height: u64) {
+    simulation.set_message_filter(|envelope| envelope.recipient != 1);
+    stop_chain_at(simulation, height);
+    let certificate = simulation.nodes[0].read_certificate(height).unwrap();
+    simulation.deliver_input(1, pelagic_protocol::Input::FinalCertificate(certificate.encode()));
+    simulation.advance_time(Duration::from_secs(1));
+}
+
+#[test]
+fn accepted_block_is_listed_although_its_certificate_has_arrived_early() {
+    let mut simulation = create_simulation(48);
+    simulation.nodes[1].block_delay = None;
+    finalize_ahead_of_member(&mut simulation, 5);
+    let body = simulation.nodes[0].read_certificate(5).unwrap().body;
+    let (block_hash, parent_hash) = (Bytes(body.block_hash), Bytes(body.parent_hash));
+    let block = Block { height: 5, round: body.round, block_hash, parent_hash };
+    assert_eq!(simulation.nodes[1].get_status().unwrap().final_height, Some(2));
+    assert_eq!(simulation.submit_block(1, block).unwrap().verdict, Verdict::Accepted);
+    assert_eq!(simulation.list_blocks(1), [block]);
+}
+
+#[test]
+fn member_that_trails_a_handoff_reports_its_new_share() {
+    let mut simulation = create_simulation(12);
+    stop_chain_at(&mut simulation, 11);
+    assert_eq!(simulation.nodes[1].get_status().unwrap().sealed_epoch, Some(1));
+    finalize_ahead_of_member(&mut simulation, 14);
+    let share_count = list_secrets(&simulation, 1).iter().filter(|name| name.starts_with("share-")).count();
+    let status = simulation.nodes[1].get_status().unwrap();
+    assert_eq!((status.final_height, share_count, status.has_share), (Some(11), 1, true));
 }

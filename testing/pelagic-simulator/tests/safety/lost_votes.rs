@@ -7,10 +7,11 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::Position;
 use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Subject};
 use pelagic_protocol::{Block, Bytes, UnreadyReason};
-use pelagic_simulator::{DiskLoss, Envelope, Simulation};
+use pelagic_simulator::{DiskLoss, Envelope, Parameters, Simulation};
 
 use crate::support::{
-    TIMEOUT, create_simulation, is_ready, list_unready_reasons, stop_chain_at, wait_for_progress,
+    TIMEOUT, create_parameters, create_simulation, is_ready, list_unready_reasons, stop_chain_at,
+    wait_for_progress,
 };
 
 const STEP_DURATION: Duration = Duration::from_secs(5);
@@ -53,6 +54,23 @@ fn restored_member_repeats_no_lost_vote_for_another_block() {
     }
     simulation.advance_time(STEP_DURATION);
     assert!(wait_for_progress(&mut simulation), "liveness: height 3 never becomes final");
+}
+
+#[test]
+fn member_that_may_have_voted_at_the_first_height_is_unready_until_the_pipeline_is_final() {
+    const FIRST_HEIGHT: u64 = 1000;
+    let mut simulation =
+        Simulation::new(Parameters { first_height: FIRST_HEIGHT, max_backlog: 0, ..create_parameters(48) });
+    simulation.parameters.disk_losses = vec![DiskLoss::Rollback];
+    assert!(simulation.run_until(TIMEOUT, |simulation| (0..4).all(|index| is_ready(simulation, index))));
+    let backup = simulation.copy_disk(1);
+    simulation.restore_disk(1, backup);
+    simulation.start_node(1);
+    simulation.advance_time(STEP_DURATION);
+    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::UnseenVotes]);
+    simulation.parameters.max_backlog = 1;
+    assert!(simulation.run_until(TIMEOUT, |simulation| is_ready(simulation, 1)));
+    assert_eq!(simulation.get_final_height(), Some(FIRST_HEIGHT - 1 + PIPELINE_DEPTH));
 }
 
 /// Rolls member 1 back to its disk of `backup_height` once it alone has voted at the head of the log, which it does when

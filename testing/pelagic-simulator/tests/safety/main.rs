@@ -8,6 +8,7 @@ mod decisions;
 mod evictions;
 mod floods;
 mod genesis_seal;
+mod health;
 mod identities;
 mod isolation;
 mod lost_registrations;

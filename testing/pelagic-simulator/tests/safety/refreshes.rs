@@ -6,9 +6,12 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Request, Subject};
 use pelagic_protocol::{Bytes, SecretName};
-use pelagic_simulator::{Parameters, Simulation};
+use pelagic_simulator::{DiskLoss, Parameters, Simulation};
 
-use crate::support::{TIMEOUT, create_parameters, create_simulation, list_secrets, stop_chain_at};
+use crate::support::{
+    TIMEOUT, create_parameters, create_simulation, is_ready, list_secrets, list_unready_reasons,
+    stop_chain_at,
+};
 
 /// Wipes node `index`, and returns whether it has a share again within `timeout`.
 fn replace_disk(simulation: &mut Simulation, index: usize, timeout: Duration) -> bool {
@@ -58,6 +61,40 @@ fn gap_between_refreshes_does_not_restart_on_a_wiped_member() {
     assert!(replace_disk(&mut simulation, 0, TIMEOUT));
     stop_chain_at(&mut simulation, 30);
     assert!(replace_disk(&mut simulation, 1, PHASE_WINDOW), "R1: the gap of 4 windows has ended");
+}
+
+/// Wipes three members in turn, and then the first again, with the production window. Each must be ready within a minute.
+fn assert_successive_losses_are_repaired(absent_index: Option<usize>) {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 7,
+        epoch_length: 43_200,
+        phase_window_ms: 120_000,
+        ..Parameters::new_fault_free(1)
+    });
+    simulation.parameters.disk_losses = vec![DiskLoss::Wipe];
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(2)));
+    absent_index.into_iter().for_each(|index| simulation.crash_node(index));
+    for (loss_index, index) in [1, 2, 3, 1].into_iter().enumerate() {
+        simulation.wipe_disk(index);
+        simulation.start_node(index);
+        let started_at = simulation.now;
+        assert!(
+            simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, index)),
+            "loss {loss_index}: member {index} has {:?}",
+            list_unready_reasons(&simulation, index)
+        );
+        println!("loss {loss_index} was repaired in {:?}", simulation.now - started_at);
+    }
+}
+
+#[test]
+fn successive_disk_losses_are_each_repaired_within_a_minute() {
+    assert_successive_losses_are_repaired(None);
+}
+
+#[test]
+fn absent_member_does_not_delay_the_repairs_beyond_a_minute() {
+    assert_successive_losses_are_repaired(Some(6));
 }
 
 /// It needs that share to sign a lost receipt until a height of the next epoch is final.

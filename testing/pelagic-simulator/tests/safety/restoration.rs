@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Message, PeerStatus, Request};
 use pelagic_protocol::types::record::Record;
-use pelagic_protocol::{CeremonyKind, Phase, State, UnreadyReason, Validity};
+use pelagic_protocol::{CeremonyKind, Config, Phase, State, UnreadyReason, Validity};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
@@ -21,8 +21,10 @@ const LEAD_HEIGHT: u64 = EPOCH_LENGTH / 2;
 const HANDOFF_KEY_NAME: &str = "fresh-000000000001-0000";
 
 fn create_simulation() -> Simulation {
+    // These tests pause the chain, which must not lower the margin.
+    let config = Config { max_block_interval: TIMEOUT, ..Config::default() };
     let mut simulation =
-        Simulation::new(Parameters { phase_window_ms: 1000, ..create_parameters(EPOCH_LENGTH) });
+        Simulation::new(Parameters { phase_window_ms: 1000, config, ..create_parameters(EPOCH_LENGTH) });
     stop_chain_at(&mut simulation, 2);
     simulation
 }
@@ -101,18 +103,18 @@ fn roll_back_during_handoff(backup_height: u64, expected_deficits: &[UnreadyReas
     let status = simulation.nodes[0].get_status().unwrap();
     let ceremony = status.ceremony.unwrap();
     assert_eq!(
-        (ceremony.kind, ceremony.phase, status.share_holder_margin),
+        (ceremony.kind, ceremony.phase, status.share_holder_margin.unwrap()),
         (CeremonyKind::Handoff, Phase::Derive, 1)
     );
 
     simulation.restore_disk(1, backup);
     assert_eq!(start_and_list_unready_reasons(&mut simulation, 1), expected_deficits);
-    assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, 0);
+    assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, Some(0));
 
     assert!(wait_for_progress(&mut simulation));
     wait_until_repaired(&mut simulation, 1);
     assert!(simulation.run_until(TIMEOUT, |simulation| {
-        simulation.nodes[0].get_status().unwrap().share_holder_margin == 1
+        simulation.nodes[0].get_status().unwrap().share_holder_margin == Some(1)
     }));
 }
 
@@ -208,8 +210,8 @@ fn margin_excludes_an_absent_joiner_from_the_registrations_of_its_handoff() {
             [(4, 1), (LEAD_HEIGHT - 1, expected_margin), (LEAD_HEIGHT + 2, expected_margin)]
         {
             stop_chain_at(&mut simulation, height);
-            let margins =
-                [0, 3].map(|index| simulation.nodes[index].get_status().unwrap().share_holder_margin);
+            let margins = [0, 3]
+                .map(|index| simulation.nodes[index].get_status().unwrap().share_holder_margin.unwrap());
             assert_eq!(margins, [expected; 2], "height {height}, is_running {is_running}");
         }
     }
@@ -225,7 +227,7 @@ fn margin_excludes_a_present_joiner_that_lacks_the_key_of_the_running_open() {
     assert!(
         start_and_list_unready_reasons(&mut simulation, joiner).contains(&UnreadyReason::MissingCeremonyKey)
     );
-    assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, 0);
+    assert_eq!(simulation.nodes[0].get_status().unwrap().share_holder_margin, Some(0));
 }
 
 #[test]
@@ -396,7 +398,7 @@ fn endorser_of_an_abandoned_open_moves_the_head() {
 #[test]
 fn margin_counts_a_reconnected_member_only_after_its_next_inventory() {
     let get_margin =
-        |simulation: &Simulation| simulation.nodes[2].get_status().unwrap().diagnostics.margins[0].0;
+        |simulation: &Simulation| simulation.nodes[2].get_status().unwrap().diagnostics.margins[0].value;
     for (is_wiped, expected) in [(true, 0), (false, 1)] {
         let mut simulation = crate::support::create_simulation(2000);
         assert_eq!(get_margin(&simulation), 1);
@@ -415,25 +417,4 @@ fn margin_counts_a_reconnected_member_only_after_its_next_inventory() {
         simulation.advance_time(Duration::from_secs(50));
         assert_eq!(get_margin(&simulation), expected, "is_wiped {is_wiped}");
     }
-}
-
-/// Expected to fail: a Background connection makes a non-member's inventory of that peer stale, and brings no other.
-#[test]
-#[should_panic(expected = "known issue")]
-fn margin_of_a_joiner_counts_every_healthy_member() {
-    let mut simulation = create_simulation();
-    let joiner = start_joiner(&mut simulation);
-    replace_member(&mut simulation, 1, 3, joiner);
-    simulation.advance_time(Duration::from_secs(20));
-    let get_margin =
-        |simulation: &Simulation| simulation.nodes[joiner].get_status().unwrap().diagnostics.margins[0].0;
-    assert_eq!(get_margin(&simulation), 1);
-    simulation.crash_node(joiner);
-    simulation.start_node(joiner);
-    assert!(simulation.run_until(TIMEOUT, |simulation| get_margin(simulation) == 1));
-    simulation.parameters.max_backlog = 1;
-    let is_too_low = simulation.run_until(Duration::from_secs(2 * EPOCH_LENGTH), |simulation| {
-        get_margin(simulation) < simulation.nodes[joiner].get_status().unwrap().share_holder_margin
-    });
-    assert!(!is_too_low, "known issue: the joiner's margin omits a restored share holder");
 }

@@ -1,10 +1,25 @@
-//! Problems of this node's anchor, wire version, configuration file and upgrade.
+//! Problems of this node's identity, anchor, wire version, configuration file and upgrade.
+
+use std::time::Duration;
 
 use pelagic_protocol::{State, StatusReport};
 
 use super::Observations;
 
+/// A refused process dials again at least twice in this time.
+const DUPLICATE_DURATION: Duration = Duration::from_secs(60);
+
 impl Observations {
+    pub(super) fn check_duplicate(&self) -> Option<String> {
+        let report = self.duplicate.filter(|report| report.received_at.elapsed() < DUPLICATE_DURATION)?;
+        let recipient = report.peer.map_or_else(|| "this node".into(), |peer| format!("peer {peer}"));
+        Some(format!(
+            "another process with this identity_file connected to {recipient} {} s ago, whose log has its address; \
+             stop one of the two, and if the other is not yours, replace the keys",
+            report.received_at.elapsed().as_secs()
+        ))
+    }
+
     pub(super) fn check_anchor(&self) -> Option<String> {
         let peer_count = self.other_anchor_count;
         (peer_count + self.quorum > self.status.committee_size.into()).then(|| {

@@ -16,7 +16,8 @@ impl Observations {
 
     /// Only the wait behind lower heights counts, which a stall does not cause. A batch has until the next one.
     pub(super) fn check_finality_lag(&self) -> Option<String> {
-        let is_slow = self.finality_lag >= self.wait_duration + self.max_block_interval + self.timeout;
+        let is_slow =
+            self.finality_lag >= self.wait_duration + self.timing.max_block_interval + self.timing.timeout;
         (is_slow && self.is_certifying() && self.check_lag().is_none()).then(|| {
             format!(
                 "finality is {} s behind the chain node; look for overloaded members, slow links and packet loss",

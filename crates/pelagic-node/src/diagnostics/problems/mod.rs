@@ -10,7 +10,8 @@ mod tests;
 
 use std::time::Duration;
 
-use pelagic_protocol::{State, StatusReport};
+use pelagic_protocol::{FeedTiming, State, StatusReport};
+use pelagic_transport::DuplicateReport;
 
 use super::chain_feed::FeedReport;
 use crate::runtime::peer_checks::AnnouncementCounts;
@@ -28,12 +29,13 @@ const NO_KEY: &str = "no_key";
 const NO_SHARE: &str = "no_share";
 const RESTORING: &str = "restoring";
 const CONFIG_REFUSED: &str = "config_refused";
+const DUPLICATE_IDENTITY: &str = "duplicate_identity";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
 
 impl Problem {
     /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.
     pub(crate) fn affects_readiness(&self) -> bool {
-        ![UPGRADE_OVERDUE, CONFIG_REFUSED].contains(&self.code)
+        ![UPGRADE_OVERDUE, CONFIG_REFUSED, DUPLICATE_IDENTITY].contains(&self.code)
     }
 }
 
@@ -44,10 +46,8 @@ pub(super) fn compute_next_height(status: &StatusReport) -> u64 {
 pub(super) struct Observations {
     pub(super) status: StatusReport,
     pub(super) quorum: usize,
-    /// By how much a block or its finality may be overdue.
-    pub(super) timeout: Duration,
+    pub(super) timing: FeedTiming,
     pub(super) round_interval: Duration,
-    pub(super) max_block_interval: Duration,
     /// The time since the block that awaits finality was submitted.
     pub(super) finality_lag: Duration,
     pub(super) feed: FeedReport,
@@ -61,6 +61,7 @@ pub(super) struct Observations {
     pub(super) other_version_count: usize,
     pub(super) other_anchor_count: usize,
     pub(super) seeds: AnnouncementCounts,
+    pub(super) duplicate: Option<DuplicateReport>,
     pub(super) upgrade_problems: UpgradeProblems,
 }
 
@@ -78,6 +79,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
         let difference = "wire version; the log names both versions";
         node.check_wire_version().or_else(|| node.check_seeds(node.seeds.other_version_count, difference))
     }),
+    (DUPLICATE_IDENTITY, Observations::check_duplicate),
     (CATCHING_UP, |node| node.check_unready_reasons(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
     (BEHIND, |node| node.check_lag().or_else(|| node.check_unready_reasons(BEHIND))),
@@ -85,6 +87,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
     (NO_KEY, |node| node.check_unready_reasons(NO_KEY)),
     ("chain_diverged", |node| node.check_version().or_else(|| node.check_branch())),
     ("no_blocks", |node| node.check_blocks().or_else(|| node.check_first_block())),
+    ("late_blocks", Observations::check_late_blocks),
     ("roster_mismatch", Observations::check_roster),
     ("stalled", Observations::check_finality),
     ("slow_finality", Observations::check_finality_lag),
@@ -101,7 +104,7 @@ impl Observations {
     }
 
     fn is_stalled(&self) -> bool {
-        self.is_certifying() && self.wait_duration >= self.timeout
+        self.is_certifying() && self.wait_duration >= self.timing.timeout
     }
 
     fn is_certifying(&self) -> bool {

@@ -19,11 +19,11 @@ impl Observations {
 
     pub(super) fn check_quorum(&self) -> Option<String> {
         let quorum = self.quorum;
-        let margin = self.status.share_holder_margin + self.status.diagnostics.unready_holder_count as i32;
+        let surplus = self.status.diagnostics.holder_surplus;
         // A joiner or leaver that follows the chain needs no connections to a quorum yet.
         let needs_quorum = self.is_certifying()
             || (matches!(self.status.state, State::Joining | State::Active)
-                && self.final_age >= self.timeout);
+                && self.final_age >= self.timing.timeout);
         if needs_quorum && self.reachable_count < quorum {
             let advice = match self.status.diagnostics.has_silent_streams {
                 true => "; if the others run, check that the peer port is open for TCP",
@@ -40,8 +40,8 @@ impl Observations {
                     .into(),
             );
         }
-        ((self.is_stalled() || (needs_quorum && !self.is_certifying())) && margin < 0).then(|| {
-            let holder_count = quorum as i32 + margin;
+        ((self.is_stalled() || (needs_quorum && !self.is_certifying())) && surplus < 0).then(|| {
+            let holder_count = quorum as i32 + surplus;
             format!(
                 "{holder_count} members report a share, and the quorum is {quorum}; delete no data directory"
             )

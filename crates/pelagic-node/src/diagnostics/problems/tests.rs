@@ -1,10 +1,12 @@
-use pelagic_protocol::{FinalSubmission, UnreadyReason};
+use pelagic_protocol::{Config, FeedFault, UnreadyReason};
 use serde_json::json;
 
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+const IDLE: Option<FeedFault> = Some(FeedFault::Idle { duration: TIMEOUT });
+const LATE: Option<FeedFault> = Some(FeedFault::Late { duration: TIMEOUT });
 
 fn list_codes(change: impl FnOnce(&mut Observations)) -> Vec<&'static str> {
     list_problems(change).iter().map(|problem| problem.code).collect()
@@ -20,9 +22,8 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
     let mut node = Observations {
         status: serde_json::from_value(status).unwrap(),
         quorum: 5,
-        timeout: TIMEOUT,
+        timing: FeedTiming::new(&Config::default(), ROUND_INTERVAL),
         round_interval: ROUND_INTERVAL,
-        max_block_interval: ROUND_INTERVAL,
         finality_lag: Duration::ZERO,
         feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
         wait_duration: Duration::ZERO,
@@ -31,9 +32,9 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
         other_version_count: 0,
         other_anchor_count: 0,
         seeds: AnnouncementCounts::default(),
+        duplicate: None,
         upgrade_problems: UpgradeProblems::default(),
     };
-    node.status.diagnostics.final_submission = Some(FinalSubmission { height: 50, is_same_version: true });
     change(&mut node);
     node.list_problems()
 }
@@ -59,7 +60,7 @@ fn each_cause_has_one_code() {
     );
     assert_eq!(list_codes(|node| (node.reachable_count, node.wait_duration) = (4, TIMEOUT)), ["no_quorum"]);
     assert_eq!(
-        list_codes(|node| (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT)),
+        list_codes(|node| (node.status.diagnostics.holder_surplus, node.wait_duration) = (-1, TIMEOUT)),
         ["no_quorum"]
     );
     assert_eq!(list_codes(|node| node.wait_duration = TIMEOUT), ["stalled"]);
@@ -68,7 +69,16 @@ fn each_cause_has_one_code() {
         list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
         ["chain_diverged"]
     );
-    assert_eq!(list_codes(|node| node.feed.idle_duration = TIMEOUT + ROUND_INTERVAL), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = IDLE), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = LATE), ["late_blocks"]);
+    assert_eq!(
+        list_codes(|node| (node.status.diagnostics.feed_fault, node.feed.last_height) = (LATE, Some(30))),
+        ["no_blocks"]
+    );
+    assert_eq!(
+        list_codes(|node| (node.status.diagnostics.feed_fault, node.feed.orphan_duration) = (LATE, TIMEOUT)),
+        ["chain_diverged"]
+    );
     assert_eq!(list_codes(|node| node.feed.last_height = Some(30)), ["no_blocks"]);
     assert_eq!(list_codes(|node| node.feed.last_height = Some(70)), ["no_blocks"]);
     assert_eq!(list_codes(|node| node.finality_lag = TIMEOUT + ROUND_INTERVAL), ["slow_finality"]);
@@ -111,21 +121,19 @@ fn each_unready_reason_has_one_code() {
 #[test]
 fn holders_that_are_unready_still_make_a_quorum() {
     let codes = list_codes(|node| {
-        (node.status.share_holder_margin, node.wait_duration) = (-1, TIMEOUT);
-        node.status.diagnostics.unready_holder_count = 1;
+        (node.status.share_holder_margin, node.wait_duration) = (Some(-1), TIMEOUT);
     });
     assert_eq!(codes, ["stalled"]);
 }
 
 #[test]
 fn member_is_unready_until_a_submitted_block_is_final_in_the_same_version() {
-    assert_eq!(list_codes(|node| node.feed.last_height = None), ["no_blocks"]);
-    assert_eq!(list_codes(|node| node.status.diagnostics.final_submission = None), ["no_blocks"]);
-    let other_version = Some(FinalSubmission { height: 50, is_same_version: false });
     assert_eq!(
-        list_codes(|node| node.status.diagnostics.final_submission = other_version),
-        ["chain_diverged"]
+        list_codes(|node| node.status.diagnostics.feed_fault = Some(FeedFault::Untested)),
+        ["no_blocks"]
     );
+    let other_version = Some(FeedFault::OtherVersion { height: 50 });
+    assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = other_version), ["chain_diverged"]);
 }
 
 #[test]
@@ -150,7 +158,7 @@ fn leaver_has_no_quorum_in_a_stall_for_want_of_share_holders() {
         [(-1, TIMEOUT, &["no_quorum"][..]), (0, TIMEOUT, &[]), (-1, Duration::ZERO, &[])]
     {
         let codes = list_codes(|node| {
-            (node.status.member_index, node.status.share_holder_margin, node.final_age) =
+            (node.status.member_index, node.status.diagnostics.holder_surplus, node.final_age) =
                 (None, margin, final_age);
         });
         assert_eq!(codes, expected, "margin {margin}, final_age {final_age:?}");
@@ -167,10 +175,10 @@ fn wrong_wire_version_precedes_the_missing_quorum() {
 }
 
 #[test]
-fn batch_may_be_awaited_missed_or_unfinished_for_one_interval() {
+fn batch_may_be_missed_or_unfinished_for_one_interval() {
     let codes = list_codes(|node| {
-        node.max_block_interval = ROUND_INTERVAL * 32;
-        (node.feed.idle_duration, node.finality_lag) = (node.max_block_interval, node.max_block_interval);
+        node.timing.max_block_interval = ROUND_INTERVAL * 32;
+        node.finality_lag = node.timing.max_block_interval;
         node.feed.last_height = Some(50 - 32);
     });
     assert!(codes.is_empty(), "{codes:?}");
@@ -181,7 +189,7 @@ fn tolerated_faults_and_idle_non_members_have_none() {
     assert!(list_codes(|node| (node.reachable_count, node.other_anchor_count) = (5, 2)).is_empty());
     assert!(list_codes(|node| node.feed.orphan_count = 100).is_empty());
     assert!(
-        list_codes(|node| (node.status.member_index, node.feed.idle_duration) = (None, TIMEOUT * 2))
+        list_codes(|node| (node.status.member_index, node.status.diagnostics.feed_fault) = (None, IDLE))
             .is_empty()
     );
 }

@@ -104,6 +104,7 @@ impl StateMachine for ScriptedMachine {
             has_share: None,
             dealing: None,
             participation: None,
+            missed_vote_count: 0,
         });
         MemberList { epoch: 0, members: members.collect(), ..MemberList::default() }
     }
@@ -122,7 +123,7 @@ impl StateMachine for ScriptedMachine {
             leader_change_count: 0,
             collector_index: 0,
             collector_indices: vec![0],
-            share_holder_margin: -1,
+            share_holder_margin: Some(-1),
             carried_over: Some(false),
             sealed_epoch: Some(0),
             missing_height_count: 0,

@@ -64,6 +64,15 @@ pub(super) fn compute_window(context: &Context, header: &OpenHeader) -> Duration
     context.get_phase_window() * if is_genesis { context.config.genesis_window_count } else { 1 }
 }
 
+/// A member awaits a refresh, and a registration is one small message, so absent members get less time than in a handoff.
+fn compute_registration_window(context: &Context, header: &OpenHeader) -> Duration {
+    let window = compute_window(context, header);
+    match header.kind {
+        CeremonyKind::Refresh => window.min(context.config.refresh_registration_window),
+        CeremonyKind::Genesis | CeremonyKind::Handoff => window,
+    }
+}
+
 impl Registry {
     pub fn set_position(&mut self, position: LogPosition) {
         if position == self.position {
@@ -270,7 +279,7 @@ impl Registry {
             next_height,
             arrived_count,
             missing_count,
-            compute_window(context, &plan.header),
+            compute_registration_window(context, &plan.header),
         )
     }
 
@@ -291,7 +300,7 @@ impl Registry {
         let first_draft_at = *self.first_draft_at.get_or_insert(Timestamp::new(context, next_height));
         let (start, window) = (
             self.window.as_ref().and_then(|(_, window)| window.get_start()).unwrap_or(first_draft_at),
-            compute_window(context, &open.header),
+            compute_registration_window(context, &open.header),
         );
         let is_omitted = |(owner, key): (PeerId, &ReceiverKey)| {
             matches!(key, ReceiverKey::Inherited(_))

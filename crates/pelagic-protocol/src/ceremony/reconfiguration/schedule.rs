@@ -20,6 +20,9 @@ use crate::timer::Timer;
 /// For how many phase windows before the lead the receivers of a known roster register: enough for K8's growth.
 const EARLY_WINDOW_COUNT: u32 = 4;
 
+/// The gap between two refreshes has at most this many phase windows, so that it fits into a short epoch.
+const MAX_GAP_WINDOW_COUNT: u32 = 4;
+
 /// A sharing is overdue in every log whose distance from that of its ceremony is a multiple of this (R7).
 const OVERDUE_LOG_COUNT: u64 = 4;
 
@@ -122,11 +125,11 @@ pub(crate) fn poll_open_plan(
         }
         Some(_) => {
             let has_signed = current.has_finalized(&source) || next_height.0 == schedule.first_height;
-            let spacing = schedule.phase_window * log.get_refreshes().compute_spacing();
+            let gap = context.config.refresh_gap.min(schedule.phase_window * MAX_GAP_WINDOW_COUNT);
             let is_allowed = running_kind.is_none()
                 && has_signed
                 && current.refreshed_at.is_none_or(|time| {
-                    time <= recovered_at || context.poll_deadline(Timer::Control, time + spacing)
+                    time <= recovered_at || context.poll_deadline(Timer::Control, time + gap)
                 });
             is_allowed.then_some((CeremonyKind::Refresh, &current.committee))?
         }

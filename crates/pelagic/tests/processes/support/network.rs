@@ -55,6 +55,17 @@ impl Network {
         network
     }
 
+    /// Like [`Self::start`], where a pause of the chain is normal, and so lowers no margin.
+    pub fn start_with_pauses(member_count: usize) -> Self {
+        let mut network = Self::create(CURRENT_BINARY, member_count, None);
+        for node in &network.nodes {
+            node.edit_config(|config| config.max_block_interval_ms = Some(384_000));
+        }
+        network.start_nodes(0..member_count);
+        network.wait_for_shares(0..member_count);
+        network
+    }
+
     /// Makes keys and a genesis file with `binary`. The peer ports are free ones, or start at `peer_port`.
     pub fn create(binary: &str, member_count: usize, peer_port: Option<u16>) -> Self {
         let ports = PortBlock::reserve();

@@ -1,7 +1,6 @@
 //! Finds another process with the same identity that answers at this validator's listed address.
 //!
-//! Two such processes would vote twice, and replace each other's shares. The handshake authenticates the transport
-//! key, so only a holder of `identity_file` can stop a validator this way.
+//! The handshake authenticates the transport key, so only a holder of `identity_file` can stop a validator this way.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::PeerMonitor;
+use crate::error::TransportError;
 
 /// How long an address that accepts no connection delays the dialing of peers. Behind some NAT gateways, a node's
 /// own address never answers it.
@@ -48,11 +48,14 @@ pub async fn wait_for_duplicate(monitor: &PeerMonitor) -> String {
                 }
             }
         };
-        if let Some(stream) = stream
-            && monitor.is_duplicate_at(stream).await
-        {
+        let result = match stream {
+            Some(stream) => monitor.probe_own_address(stream).await,
+            None => Err(TransportError::create_timeout()),
+        };
+        if matches!(result, Err(TransportError::DuplicateIdentity)) {
             return listed_address;
         }
+        own_address.record_reachability(result.is_ok());
         own_address.confirm_address(&listed_address);
         let _ = timeout_at(next_check_at, own_address.wait_until_unchecked()).await;
     }

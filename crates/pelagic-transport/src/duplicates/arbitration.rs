@@ -1,0 +1,92 @@
+//! T12: keeps the connected process of an identity for as long as it answers, and refuses any other.
+//!
+//! ```text
+//! connected process  <-- challenge(new) --  this peer
+//!                    --- proof(new) ----->             --- proof(new), challenge(connected) -->  new process
+//!                    <-- proof(connected) --           <-- proof(connected) --------------------
+//! ```
+
+use std::sync::Arc;
+
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::DuplicateProof;
+use crate::datagram::Control;
+use crate::error::TransportError;
+use crate::session::handshake::Session;
+use crate::stream::framing::{Decoder, Encoder};
+use crate::stream::router::Router;
+
+/// Returns `session` unless another process with its identity answers on the lane of `certification`.
+pub(crate) async fn admit_session(
+    certification: &Arc<Router>,
+    session: Session,
+) -> Result<Session, TransportError> {
+    let (context, peer_id) = (&certification.context, session.peer_id);
+    // A low-priority thread must not take the lock of this lane.
+    let challenge = challenge_incumbent(certification.clone(), peer_id, session.announcement.instance_id);
+    let Ok(Some((incumbent_id, proof))) = context.handshake_runtime.spawn(challenge).await else {
+        return Ok(session);
+    };
+    let exchange = exchange_proofs(session, incumbent_id, proof);
+    if let Ok(Ok(proof)) = timeout(context.limits.acknowledgement_timeout, exchange).await {
+        let router = certification.clone();
+        context.handshake_runtime.spawn(async move { router.send_control(peer_id, Control::Proof(proof)) });
+    }
+    Err(TransportError::SecondProcess { peer_id })
+}
+
+/// Returns the `instance_id` of the connected process of `peer_id` and its proof for `instance_id`, if it is another process
+/// and answers. The connection of a host that has restarted ends at the first packet.
+async fn challenge_incumbent(
+    router: Arc<Router>,
+    peer_id: PeerId,
+    instance_id: u64,
+) -> Option<(u64, DuplicateProof)> {
+    let connection = router.access_table(|table| table.find_peer(peer_id)?.get_connection().cloned())?;
+    let incumbent_id = Some(connection.instance_id).filter(|id| *id != instance_id)?;
+    let mut proofs = connection.last_proof.subscribe();
+    // The channel closes with the connection.
+    drop(connection);
+    router.send_control(peer_id, Control::Challenge { instance_id });
+    let wait_for_proof = async {
+        loop {
+            proofs.changed().await.ok()?;
+            if let Some(proof) = proofs.borrow_and_update().filter(|proof| proof.subject == instance_id) {
+                return Some((incumbent_id, proof));
+            }
+        }
+    };
+    timeout(router.context.limits.acknowledgement_timeout, wait_for_proof).await.ok()?
+}
+
+/// Sends `proof` over `session`, and returns its proof for `incumbent_id`. Its other messages are discarded.
+async fn exchange_proofs(
+    Session { stream, cipher, unsent_bytes: mut bytes, .. }: Session,
+    incumbent_id: u64,
+    proof: DuplicateProof,
+) -> Result<DuplicateProof, TransportError> {
+    let (mut stream, mut encoder, mut decoder) =
+        (TcpStream::from_std(stream)?, Encoder::new(cipher.clone()), Decoder::new(cipher));
+    for control in [Control::Proof(proof), Control::Challenge { instance_id: incumbent_id }] {
+        encoder.encode_record(&control.encode(), 0, &mut bytes);
+    }
+    stream.write_all(&bytes).await?;
+    let mut buffer = vec![0; Lane::Certification.get_message_limit()];
+    loop {
+        let (size, mut messages) = (stream.read(&mut buffer).await?, Vec::new());
+        if size == 0 {
+            return Err(std::io::Error::from(std::io::ErrorKind::UnexpectedEof).into());
+        }
+        decoder.decode_bytes(&buffer[..size], buffer.len(), &mut messages)?;
+        for message in messages {
+            if let Some(Control::Proof(proof)) = Control::decode(&message) {
+                return Ok(proof);
+            }
+        }
+    }
+}

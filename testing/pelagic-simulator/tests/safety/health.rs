@@ -1,0 +1,78 @@
+//! The margin and the participation count only members whose chain nodes submit blocks in time.
+
+use std::time::Duration;
+
+use pelagic_protocol::FeedFault;
+use pelagic_simulator::{Parameters, Simulation};
+
+use crate::support::{TIMEOUT, is_ready, start_joiner};
+
+/// Returns seven members, whose quorum is five, after 10 s of blocks.
+fn create_simulation() -> Simulation {
+    let mut simulation = Simulation::new(Parameters {
+        committee_size: 7,
+        epoch_length: 4000,
+        ..Parameters::new_fault_free(1)
+    });
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() >= Some(20)));
+    assert_eq!(get_margin(&simulation, 0), Some(2));
+    simulation
+}
+
+fn get_margin(simulation: &Simulation, index: usize) -> Option<i32> {
+    simulation.nodes[index].get_status().unwrap().share_holder_margin
+}
+
+fn get_feed_fault(simulation: &Simulation, index: usize) -> Option<FeedFault> {
+    simulation.nodes[index].get_status().unwrap().diagnostics.feed_fault
+}
+
+#[test]
+fn margin_counts_a_restarted_member_only_once_its_chain_node_submits() {
+    let mut simulation = create_simulation();
+    for index in [5, 6] {
+        simulation.crash_node(index);
+        simulation.nodes[index].block_delay = None;
+        simulation.start_node(index);
+    }
+    simulation.advance_time(Duration::from_secs(20));
+    assert!(is_ready(&simulation, 5) && is_ready(&simulation, 6));
+    assert_eq!(get_margin(&simulation, 0), Some(0));
+    simulation.nodes[5].block_delay = Some(Duration::ZERO);
+    simulation.advance_time(Duration::from_secs(3));
+    assert_eq!(get_margin(&simulation, 0), Some(1));
+}
+
+#[test]
+fn margin_drops_a_running_member_whose_chain_node_stops_or_is_late() {
+    let mut simulation = create_simulation();
+    simulation.nodes[5].block_delay = None;
+    simulation.nodes[6].block_delay = Some(Duration::from_secs(2));
+    simulation.advance_time(Duration::from_secs(8));
+    assert!(matches!(get_feed_fault(&simulation, 5), Some(FeedFault::Idle { .. })));
+    assert!(matches!(get_feed_fault(&simulation, 6), Some(FeedFault::Late { .. })));
+    assert_eq!([0, 6].map(|index| get_margin(&simulation, index)), [Some(0); 2]);
+}
+
+/// The quorum of the other five always forms first, so neither member is in any bitmap.
+#[test]
+fn participation_counts_a_block_until_one_second_after_its_finality() {
+    let mut simulation = create_simulation();
+    simulation.nodes[5].block_delay = Some(Duration::from_millis(800));
+    simulation.nodes[6].block_delay = Some(Duration::from_secs(5));
+    simulation.advance_time(Duration::from_secs(40));
+    let members = simulation.list_member_reports(0).members;
+    let participation = Vec::from_iter(members.iter().map(|member| member.participation.unwrap()));
+    assert_eq!(participation, [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 0.0]);
+    assert!(members[5].last_vote_height < Some(30), "member 5 has voted: {:?}", members[5]);
+    assert!(members[5].missed_vote_count == 0 && members[6].missed_vote_count > 70, "{members:?}");
+    assert_eq!((get_feed_fault(&simulation, 5), get_margin(&simulation, 0)), (None, Some(1)));
+}
+
+#[test]
+fn non_member_reports_no_margin() {
+    let mut simulation = create_simulation();
+    let joiner = start_joiner(&mut simulation);
+    assert!(simulation.nodes[joiner].get_status().unwrap().final_height.is_some());
+    assert_eq!(get_margin(&simulation, joiner), None);
+}
