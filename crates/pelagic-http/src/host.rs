@@ -26,6 +26,11 @@ pub trait Host: Send + Sync + 'static {
         Err(ApiError::unknown_path("/v1/members"))
     }
 
+    /// Returns the body of `GET /v1/heights/{height}`. The default is a 404.
+    async fn explain_height(&self, _height: u64) -> Result<Value, ApiError> {
+        Err(ApiError::unknown_path("/v1/heights/{height}"))
+    }
+
     /// Returns the body of `GET /v1/evidence`. The default is a 404.
     async fn get_evidence(&self) -> Result<Value, ApiError> {
         Err(ApiError::unknown_path("/v1/evidence"))

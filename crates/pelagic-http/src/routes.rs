@@ -203,6 +203,11 @@ async fn route_resource(
             require_operator(permit, request)?;
             Ok(build_full_response(JSON, NO_STORE, state.host.get_members().await?.to_string()))
         }
+        ("heights", height) => {
+            require_operator(permit, request)?;
+            let document = state.host.explain_height(parse_integer("height", height)?).await?;
+            Ok(build_full_response(JSON, NO_STORE, document.to_string()))
+        }
         ("evidence", "") => {
             Ok(build_full_response(JSON, NO_STORE, state.host.get_evidence().await?.to_string()))
         }

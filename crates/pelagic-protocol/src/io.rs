@@ -19,6 +19,7 @@ use pelagic_types::identity::IdentityKeys;
 use pelagic_types::message::{Challenge, Lane};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::JournalWrite;
+use pelagic_types::report::HeightDelay;
 
 use crate::job::{Job, JobOutput};
 
@@ -135,8 +136,11 @@ pub enum Effect {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the field names are self-describing")]
 pub enum Event {
-    /// A height became final after this validator saw all its steps. The three durations are consecutive.
-    HeightFinal { height: u64, vote_step: Duration, sign_step: Duration, store_step: Duration },
+    /// A height that was open here became final. `step_durations` are consecutive, and exist if this validator signed
+    /// its vote and its certificate.
+    HeightFinal { height: u64, collectors: Vec<u16>, step_durations: Option<[Duration; 3]> },
+    /// The lowest open height is slow. It is reported again at each doubling of the wait.
+    HeightDelayed { height: u64, delay: HeightDelay },
     /// Recovery finished in the epoch of the next height, or in the sealed one, and the validator votes there.
     Recovered,
     /// Another collector leads.

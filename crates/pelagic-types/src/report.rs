@@ -266,6 +266,29 @@ pub enum UnreadyReason {
     UnseenVotes,
 }
 
+/// One of the three steps of a height.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Until the vote quorum.
+    Vote,
+    /// Until the certificate.
+    Sign,
+    /// Until the receipt.
+    Store,
+}
+
+/// What the lowest open height awaits, once it is slow. All indices are of that height's committee.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct HeightDelay {
+    pub step: Step,
+    /// For how long it has been the lowest open height.
+    pub waited_ms: u64,
+    pub collectors: Vec<u16>,
+    /// The members whose signatures of `step` have not arrived. Only a collector knows them.
+    pub missing_members: Option<Vec<u16>>,
+}
+
 /// Why a validator's votes do not count, although it may be ready.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum FeedFault {

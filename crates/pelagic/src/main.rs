@@ -7,6 +7,7 @@ mod client;
 mod devnet;
 mod evidence;
 mod exit;
+mod explain;
 mod hosts;
 mod keys;
 mod members;
@@ -68,6 +69,8 @@ enum Command {
     Status(client::StatusArguments),
     /// Show the reachability, share and participation of each member
     Members(members::MembersArguments),
+    /// Show how a node saw a recent or slow height become final, and which members it awaited
+    Explain(explain::ExplainArguments),
     /// List the evidence of misbehavior that a node holds, or print one proof
     Evidence(evidence::EvidenceArguments),
     /// Verify the history that a stopped node has stored
@@ -139,6 +142,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Get(arguments) => client::run_get(&arguments),
         Command::Watch(arguments) => client::run_watch(&arguments),
         Command::Status(arguments) => client::run_status(&arguments),
+        Command::Explain(arguments) => explain::run_explain(&arguments),
         Command::Members(arguments) => members::run_members(&arguments),
         Command::Evidence(arguments) => evidence::run_evidence(&arguments),
         Command::VerifyEvidence(arguments) => evidence::run_verify_evidence(&arguments),

@@ -19,6 +19,7 @@ use crate::api::chain_clock::ChainClock;
 use crate::diagnostics::{Diagnosis, DiagnosisCollector, HealthMonitor, MemberProber};
 use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::{DriverHandle, Stopped};
+use crate::telemetry::heights::HeightLog;
 use crate::telemetry::metrics::Metrics;
 
 /// How long the protocol thread may take to answer before `/healthz` and `/readyz` fail.
@@ -29,6 +30,7 @@ pub(crate) struct ClientApiHost {
     pub(crate) driver: DriverHandle,
     pub(crate) directory: Arc<DataDirectory>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) heights: Arc<HeightLog>,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain_clock: Arc<ChainClock>,
     pub(crate) health_monitor: Arc<HealthMonitor>,
@@ -147,6 +149,16 @@ impl Host for ClientApiHost {
 
     async fn get_members(&self) -> Result<Value, ApiError> {
         Ok(json!(*self.prober.list_members().await?))
+    }
+
+    async fn explain_height(&self, height: u64) -> Result<Value, ApiError> {
+        self.heights.find_record(height).map(|record| json!(record)).ok_or_else(|| {
+            let message = format!(
+                "this process has no record of height {height}: it took no part in it, the height is open and not yet \
+                 slow, or it is too old"
+            );
+            ApiError::not_found("unknown_height", message)
+        })
     }
 
     async fn get_evidence(&self) -> Result<Value, ApiError> {

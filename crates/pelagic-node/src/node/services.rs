@@ -22,6 +22,7 @@ use crate::runtime::commands::DriverHandle;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
 use crate::runtime::upgrade::{MembershipProver, Upgrade, UpgradeProblems, Upgrader};
+use crate::telemetry::heights::HeightLog;
 use crate::telemetry::metrics::Metrics;
 use crate::{NodeConfig, NodeError, create_random_generator};
 
@@ -36,6 +37,7 @@ pub(super) struct Services<'a> {
     driver: DriverHandle,
     credentials: Arc<Credentials>,
     pub(super) metrics: Arc<Metrics>,
+    pub(super) heights: Arc<HeightLog>,
     pub(super) chain_clock: Arc<ChainClock>,
     pub(super) feed: Arc<ChainFeed>,
     pub(super) challenges: Arc<Challenges>,
@@ -68,6 +70,7 @@ impl<'a> Services<'a> {
             driver,
             credentials,
             metrics: Arc::new(Metrics::new(config.wire_version)),
+            heights: Arc::default(),
             chain_clock: Arc::new(ChainClock::new(local.genesis.schedule.round_interval)),
             feed: Arc::new(ChainFeed::new()),
             final_height: watch::Sender::new(stored_height),
@@ -141,6 +144,7 @@ impl<'a> Services<'a> {
             driver: driver.clone(),
             directory: local.directory.clone(),
             metrics: self.metrics.clone(),
+            heights: self.heights.clone(),
             genesis: local.genesis.clone(),
             chain_clock: self.chain_clock.clone(),
             health_monitor,

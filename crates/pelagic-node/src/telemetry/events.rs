@@ -1,19 +1,35 @@
-//! Turns the protocol's events into log lines and metrics.
+//! Turns the protocol's events into log lines, metrics and the records of heights.
 
-use pelagic_protocol::Event;
+use pelagic_protocol::{Event, HeightDelay};
 use tracing::{debug, error, info, warn};
 
+use crate::telemetry::heights::HeightLog;
 use crate::telemetry::metrics::Metrics;
 
 /// Logs and counts `event`.
-pub(crate) fn report_event(event: Event, metrics: &Metrics) {
+pub(crate) fn report_event(event: Event, metrics: &Metrics, heights: &HeightLog) {
     match event {
-        Event::HeightFinal { height, vote_step, sign_step, store_step } => {
-            debug!(height, ?vote_step, ?sign_step, ?store_step, "the height is final");
-            for (histogram, duration) in metrics.step_durations.iter().zip([vote_step, sign_step, store_step])
+        Event::HeightFinal { height, collectors, step_durations } => {
+            debug!(height, ?step_durations, "the height is final");
+            for (histogram, duration) in
+                metrics.step_durations.iter().zip(step_durations.into_iter().flatten())
             {
                 histogram.observe(duration.as_secs_f64());
             }
+            heights.record_final(height, collectors, step_durations);
+        }
+        Event::HeightDelayed { height, delay } => {
+            let HeightDelay { step, waited_ms, collectors, missing_members } = &delay;
+            let missing_members = missing_members.as_ref().map(tracing::field::debug);
+            warn!(
+                height,
+                ?step,
+                waited_ms,
+                ?collectors,
+                missing_members,
+                "a height is slow; see `pelagic explain`"
+            );
+            heights.record_delay(height, delay);
         }
         Event::Recovered => info!("recovery is complete in the current epoch"),
         Event::LeaderChanged { leader } => debug!(%leader, "another collector leads"),

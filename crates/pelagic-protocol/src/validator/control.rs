@@ -21,6 +21,7 @@ impl Validator {
         self.start_downloads();
         self.advance_readiness();
         self.observer.store_observations(&mut self.context, &self.replica, &mut self.ceremonies);
+        self.certifier.report_delay(&mut self.context, &self.replica);
         self.update_signing_preferences();
     }
 

@@ -157,3 +157,25 @@ fn original_gets_a_share_again_after_a_copy_took_it_during_its_outage() {
             .then_some(())
     });
 }
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn slow_height_is_logged_and_explained_with_its_step_and_missing_members() {
+    let network = Network::start(4);
+    network.finalize_height(1);
+    let (node, block) = (&network.nodes[0], derive_main_block(2));
+    let format_command = |height: u64| format!("explain {height} --url {}", node.client_url);
+    network.nodes[..2].iter().for_each(|node| node.submit_block(&block));
+    wait_until("the node warns of height 2", TIMEOUT, || {
+        (count_warnings(node, "height=2 step=Vote") > 0 && count_warnings(node, "missing_members=[2, 3]") > 0)
+            .then_some(())
+    });
+    assert!(network.workspace.expect_success(&format_command(2)).contains("2, open"));
+
+    network.finalize_height(2);
+    let output = network.workspace.expect_success(&format_command(2));
+    for expected in ["2, final", "steps       vote ", "at the vote step; missing members: 2, 3"] {
+        assert!(output.contains(expected), "{output}");
+    }
+    network.workspace.expect_failure(&format_command(3), 1, "no record of height 3");
+}

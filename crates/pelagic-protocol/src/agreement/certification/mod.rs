@@ -22,6 +22,7 @@ use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
 use pelagic_types::message::{AgreementMessage, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate};
 use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::report::HeightDelay;
 use pelagic_types::statement::Value;
 use position_state::PositionState;
 
@@ -217,10 +218,10 @@ impl Certifier {
         for (position, position_state) in
             self.positions.extract_if(.., |position, _| !replica.is_open(*position))
         {
-            if let Position::Height(height) = position
-                && let Some(event) = position_state.build_timing_event(height.0, context.now)
-            {
-                context.report_event(event);
+            if let Position::Height(Height(height)) = position {
+                let (collectors, step_durations) =
+                    (self.collector.list_open_targets(position), position_state.measure_steps(context.now));
+                context.report_event(Event::HeightFinal { height, collectors, step_durations });
             }
         }
         self.collector.close_positions(context, |position| replica.is_open(*position));
@@ -228,6 +229,24 @@ impl Certifier {
         [Timer::Collection, Timer::Agreement, Timer::Control]
             .into_iter()
             .for_each(|timer| context.trigger_timer(timer));
+    }
+
+    /// Reports what the lowest open height awaits, if it is slow.
+    pub fn report_delay(&mut self, context: &mut Context, replica: &Replica) {
+        let height = self.final_height + 1;
+        let position = Position::Height(height);
+        let state = self.positions.get_mut(&position);
+        if let Some((step, duration)) =
+            state.and_then(|state| state.poll_delay(context, replica, self.finalized_at))
+        {
+            let delay = HeightDelay {
+                step,
+                waited_ms: duration.as_millis() as u64,
+                collectors: self.collector.list_open_targets(position),
+                missing_members: self.collector.list_missing_signers(position, step),
+            };
+            context.report_event(Event::HeightDelayed { height: height.0, delay });
+        }
     }
 
     /// Takes in the messages that arrived before the control log or the window had reached their position (C14).

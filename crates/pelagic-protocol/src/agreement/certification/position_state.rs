@@ -10,6 +10,7 @@ use pelagic_safety::{Delivery, SigningRequest};
 use pelagic_types::bytes::Hash;
 use pelagic_types::identifiers::{InstanceId, PeerId, Position, View};
 use pelagic_types::message::AgreementMessage;
+use pelagic_types::report::Step;
 use pelagic_types::statement::{Value, Vote};
 
 use super::pacemaker::Pacemaker;
@@ -21,6 +22,9 @@ use crate::context::Context;
 use crate::io::Event;
 use crate::replica::{Replica, VerifiedOutcome};
 use crate::timer::Timer;
+
+/// P6's limit.
+const MIN_REPORTED_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct PositionState {
@@ -39,6 +43,9 @@ pub(super) struct PositionState {
     sent: Vec<(SigningRequest, Vec<PeerId>)>,
     /// When this validator first signed a vote, the certificate and the receipt.
     step_times: [Option<Duration>; 3],
+    opened_at: Option<Duration>,
+    /// The wait at the last [`Self::poll_delay`] that reported one.
+    reported_delay: Duration,
 }
 
 /// Returns the sharings under which to sign, newest first. The first final height under a refreshed sharing erases the
@@ -78,16 +85,33 @@ impl PositionState {
         self.sent.retain(|(request, _)| !matches!(request, SigningRequest::Receipt { .. }));
     }
 
-    /// Returns the durations of the steps of `height`, which has just become final.
-    pub fn build_timing_event(&self, height: u64, now: Duration) -> Option<Event> {
+    /// Returns the durations of the steps of a height that has just become final.
+    pub fn measure_steps(&self, now: Duration) -> Option<[Duration; 3]> {
         let [voted_at, signed_at, stored_at] = self.step_times;
         let (voted_at, signed_at, stored_at) = (voted_at?, signed_at?, stored_at.unwrap_or(now));
-        Some(Event::HeightFinal {
-            height,
-            vote_step: signed_at.checked_sub(voted_at)?,
-            sign_step: stored_at.checked_sub(signed_at)?,
-            store_step: now - stored_at,
-        })
+        Some([signed_at.checked_sub(voted_at)?, stored_at.checked_sub(signed_at)?, now - stored_at])
+    }
+
+    /// Returns the step that the lowest open height awaits, and for how long it has been that, if a report is due.
+    pub fn poll_delay(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        finalized_at: Duration,
+    ) -> Option<(Step, Duration)> {
+        let (instance, started_at) = (self.instance?, self.opened_at?.max(finalized_at));
+        let threshold =
+            MIN_REPORTED_DELAY.max(context.config.max_round_trip * 8).max(self.reported_delay * 2);
+        if !context.poll_deadline(Timer::Control, started_at + threshold) {
+            return None;
+        }
+        self.reported_delay = context.now - started_at;
+        let step = match replica.find_certified(instance.get_position()) {
+            Some(_) => Step::Store,
+            None if replica.get_signer().get_state(&instance).get_current_quorum().is_some() => Step::Sign,
+            None => Step::Vote,
+        };
+        Some((step, self.reported_delay))
     }
 
     /// Follows `instance`. A position in a backlog has fewer targets (C9).
@@ -100,6 +124,7 @@ impl PositionState {
     ) {
         let position = instance.id.get_position();
         self.instance = Some(instance.id);
+        self.opened_at.get_or_insert(context.now);
         collector.open_position(context, position, instance.committee);
         self.pacemaker.start_timer(context.now);
         if is_in_backlog && !self.needs_all_targets {

@@ -3,6 +3,7 @@
 //! A threshold signature is the same whoever combines it, so all collectors work at once. Only a vote quorum's bitmap
 //! is a choice, and a hedging delay leaves that to the leader. `docs/protocol/collectors.md` has the rules C1 to C14.
 
+mod inspection;
 mod leadership;
 mod recipients;
 mod regional;
