@@ -74,9 +74,16 @@ fn agreement_rules_never_certify_two_forks() {
 
 #[test]
 fn successive_disk_losses_keep_every_invariant() {
-    let totals = run_attacks(34..40, |_| Attack::DiskLosses);
+    let mut totals = run_attacks(34..40, |_| Attack::DiskLosses);
+    // A change of the protocol redraws each seed's faults, so further seeds supply a kind that these lack.
+    let mut further_seeds = 40..50;
     for name in ["disk_wipes", "disk_rollbacks", "removed_secrets", "removed_journals", "damaged_files"] {
-        assert!(totals.contains_key(name), "no seed has {name}");
+        while !totals.contains_key(name) {
+            let seed = further_seeds.next().unwrap_or_else(|| panic!("no seed has {name}"));
+            for (name, count) in run_attacks([seed], |_| Attack::DiskLosses) {
+                *totals.entry(name).or_default() += count;
+            }
+        }
     }
     assert!(totals["restorations"] > 3, "no loss followed a restoration");
 }
