@@ -88,7 +88,7 @@ impl Dh for KeyPair {
         self.secret_key.len()
     }
 
-    /// Only the static key is set, and [`Resolver`] has supplied its `public_key`.
+    /// Only the static key is set, and `Resolver` has supplied its `public_key`.
     fn set(&mut self, secret_key: &[u8]) {
         self.secret_key.copy_from_slice(secret_key);
     }
