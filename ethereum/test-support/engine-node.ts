@@ -71,7 +71,6 @@ export async function startEngineNode(
   const options: Options = {
     gethGenesis: genesisFile,
     dataDir: join(directory, "data"),
-    logFile: "false",
     // With any other mode, it listens for peers on every interface.
     sync: "none",
     discDns: "false",

@@ -117,6 +117,8 @@ test("polls while its subscription is silent, without reading an unchanged block
   gateway.isSilent = true;
   await submitNextBlock();
   provider.requests.length = 0;
+  await waitUntil("a poll", () => countRequests(provider, "eth_blockNumber") > 0);
+  assert.doesNotMatch(adapter.output, /for lack of newHeads/);
   await waitUntil("polls", () => countRequests(provider, "eth_blockNumber") >= 15);
   assert.ok(countRequests(provider, "eth_getBlockByNumber") < 15);
 });

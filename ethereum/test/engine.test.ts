@@ -107,8 +107,8 @@ test("finalizes the head of a node that is behind the certificates, without movi
 });
 
 test("does not undo a head that the consensus client sets just before its own update", async (context) => {
-  await extendChain(1);
-  const { blockHash } = await producer.buildBlock(getHash(8));
+  await extendChain(2);
+  const { blockHash } = await producer.buildBlock(getHash(9));
   hashes.push(blockHash);
   certifiedHeight = 8;
   const updateForkChoice = node.engine.updateForkChoice.bind(node.engine);
@@ -130,9 +130,9 @@ test("sends nothing to a node whose consensus client bypasses the proxy, unless 
   certifiedHeight = 9;
   await assert.rejects(finalizer.advanceFinality(), { code: "engine_bypassed" });
   // The consensus client's zero hashes have reset the tags.
-  await assertTags(getHash(10), getHash(0), getHash(0));
+  await assertTags(getHash(11), getHash(0), getHash(0));
   await new Finalizer(node.engine, certificates, false).advanceFinality();
-  await assertTags(getHash(10), getHash(9), getHash(9));
+  await assertTags(getHash(11), getHash(9), getHash(9));
 });
 
 test("does not cancel the synchronization to a head that the node lacks", async () => {
@@ -169,7 +169,7 @@ test("forwards no request without a fresh token, and no update that it cannot ch
     assert.equal(error.code, -32600);
   }
   await sendRequest(JSON.stringify(update).replace("engine_", "\\u0065ngine_"));
-  assert.equal(await node.getTagHash("latest"), getHash(10));
+  assert.equal(await node.getTagHash("latest"), getHash(11));
 });
 
 test("refuses Engine API options that cannot work, and quotes no secret", async (context) => {
