@@ -4,7 +4,9 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { fetchResponse } from "pelagic-client/node";
 import { waitUntil } from "./helpers.ts";
+import type { TlsFiles } from "./https-proxy.ts";
 import { findFreePorts, PORT_COUNT } from "./ports.ts";
 
 if (!process.env.PELAGIC_BINARY) throw new Error("set PELAGIC_BINARY to the path of `pelagic`");
@@ -34,7 +36,10 @@ export class Devnet {
   }
 
   /** Starts a relay of `nodes`, and returns its URL once it is ready. */
-  async startRelay(nodes: readonly DevnetNode[] = this.listNodes()): Promise<string> {
+  async startRelay(
+    nodes: readonly DevnetNode[] = this.listNodes(),
+    tls?: TlsFiles,
+  ): Promise<string> {
     const port = this.#basePort + PORT_COUNT - this.#processes.length;
     const address = `127.0.0.1:${port}`;
     const upstreams = nodes.flatMap((node) => ["--upstream", node.client_url]);
@@ -47,14 +52,16 @@ export class Devnet {
       address,
       ...storage,
       ...upstreams,
+      ...(tls ? ["--tls-certificate", tls.certificateFile, "--tls-key", tls.keyFile] : []),
     ]);
+    const url = `${tls ? "https" : "http"}://${address}`;
     await waitUntil("the relay", () =>
-      fetch(`http://${address}/readyz`).then(
-        ({ ok }) => ok,
+      fetchResponse(`${url}/readyz`).then(
+        (response) => response.text().then(() => response.ok),
         () => false,
       ),
     );
-    return `http://${address}`;
+    return url;
   }
 
   listNodes(): DevnetNode[] {

@@ -3,7 +3,7 @@ import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createTemporaryDirectory, type Scope, waitUntil } from "./helpers.ts";
 
 const SITE_FILE = new URL("../../deploy/nginx/pelagic.conf", import.meta.url);
@@ -18,17 +18,31 @@ export interface HttpsProxies {
   readonly certificateFile: string;
 }
 
+export interface TlsFiles {
+  readonly certificateFile: string;
+  readonly keyFile: string;
+}
+
+/** Creates a self-signed certificate for 127.0.0.1, which lasts until `scope` ends. */
+export function createTlsFiles(scope: Scope): TlsFiles {
+  const directory = createTemporaryDirectory(scope);
+  execFileSync("openssl", OPENSSL_ARGUMENTS.split(" "), { cwd: directory, stdio: "pipe" });
+  return {
+    certificateFile: join(directory, "certificate.pem"),
+    keyFile: join(directory, "key.pem"),
+  };
+}
+
 /** Runs one nginx per loopback URL in `upstreamUrls`, until `scope` ends. */
 export async function startHttpsProxies(
   scope: Scope,
   upstreamUrls: readonly string[],
 ): Promise<HttpsProxies> {
-  const directory = createTemporaryDirectory(scope);
-  execFileSync("openssl", OPENSSL_ARGUMENTS.split(" "), { cwd: directory, stdio: "pipe" });
+  const { certificateFile } = createTlsFiles(scope);
   const urls: string[] = [];
   for (const upstreamUrl of upstreamUrls)
-    urls.push(await startNginx(scope, directory, upstreamUrl));
-  return { urls, certificateFile: join(directory, "certificate.pem") };
+    urls.push(await startNginx(scope, dirname(certificateFile), upstreamUrl));
+  return { urls, certificateFile };
 }
 
 async function startNginx(

@@ -1,17 +1,36 @@
 /** Loopback HTTP servers that play correct and dishonest endpoints. */
 import { once } from "node:events";
-import { createServer, type ServerResponse } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
+import { type WebSocket, WebSocketServer } from "ws";
 import type { Scope } from "./helpers.ts";
 import { listIntegers, type TestChain } from "./test-chain.ts";
 
 export type Handler = (url: URL, response: ServerResponse) => void;
+export type SocketHandler = (socket: WebSocket, request: IncomingMessage) => void;
 
-/** Serves `handleRequest` until the test ends, and returns the base URL. */
-export async function startServer(context: Scope, handleRequest: Handler): Promise<string> {
+/**
+ * Serves `handleRequest` until the test ends, and returns the base URL. Without `handleSocket`, it
+ * refuses WebSockets.
+ */
+export async function startServer(
+  context: Scope,
+  handleRequest: Handler,
+  handleSocket?: SocketHandler,
+): Promise<string> {
   const server = createServer((request, response) =>
     handleRequest(new URL(request.url ?? "", "http://127.0.0.1"), response),
   );
+  const sockets = new WebSocketServer({ server, verifyClient: () => handleSocket !== undefined });
+  sockets.on("connection", (socket, request) =>
+    handleSocket?.(
+      socket.on("error", () => undefined),
+      request,
+    ),
+  );
+  context.after(() => {
+    for (const socket of sockets.clients) socket.terminate();
+  });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;

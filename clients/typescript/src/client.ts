@@ -6,9 +6,10 @@
  * - The high-water mark is stored before the certificate that raised it is returned.
  * - `getLatest` never returns a height below one that the client returned earlier.
  */
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { TrustAnchor, type TrustAnchorJson } from "./anchor.ts";
 import type { FinalCertificate } from "./certificate.ts";
-import { parseUint64 } from "./encoding.ts";
+import { parseMilliseconds, parseUint64 } from "./encoding.ts";
 import { type EndpointOptions, EndpointSet } from "./endpoints.ts";
 import { EndpointsError, PelagicError } from "./errors.ts";
 import { Freshness, type FreshnessOptions } from "./freshness.ts";
@@ -33,6 +34,10 @@ const PAGE_SIZE = 100;
 const PROBE_DELAY_MS = 200;
 /** How often an endpoint is asked for `latest` if each answer expires during its request. */
 const MAX_LATEST_ATTEMPT_COUNT = 3;
+/** The longest interval that a server accepts. */
+const MAX_MIN_INTERVAL_MS = 3_600_000;
+/** By how much of its interval a newest-only result may be early, which allows for the network's jitter. */
+const INTERVAL_TOLERANCE = 0.1;
 
 export interface ClientOptions extends EndpointOptions {
   /** The pinned trust anchor. Obtain it out of band, never from an endpoint. */
@@ -50,6 +55,11 @@ export interface RequestOptions {
 export interface WatchOptions extends RequestOptions {
   /** The first height to yield. Default: the latest final height. */
   readonly from?: bigint | number;
+}
+
+export interface WatchLatestOptions extends RequestOptions {
+  /** The least time between two downloads, up to an hour. Default 0. */
+  readonly minIntervalMs?: number;
 }
 
 interface WatchState {
@@ -202,7 +212,12 @@ export class PelagicClient {
     try {
       for (;;) {
         if (nextHeight > backlogEndHeight)
-          stream ??= new MergedStream(this.anchor, this.#endpoints, nextHeight, parent);
+          stream ??= new MergedStream(
+            this.anchor,
+            this.#endpoints,
+            { from: nextHeight, minIntervalMs: undefined },
+            parent,
+          );
         const certificates = await (stream?.readBatch(this.#computeFreshDurationMs(), signal) ??
           this.#waitForPage(nextHeight, backlogEndHeight, parent, state));
         const backlogEnd = stream?.backlogEnd;
@@ -218,6 +233,48 @@ export class PelagicClient {
           yield certificate;
           state.resumedAtMs = performance.now();
         }
+      }
+    } finally {
+      signal?.removeEventListener("abort", closeStream);
+      closeStream();
+    }
+  }
+
+  /**
+   * Yields the latest certificate, and then each newer one, but downloads at most one per
+   * `minIntervalMs`. It skips heights, and never goes backward. It retries and throws like `watch`.
+   */
+  async *watchLatest({
+    minIntervalMs: givenIntervalMs = 0,
+    signal,
+  }: WatchLatestOptions = {}): AsyncGenerator<FinalCertificate, never> {
+    const minIntervalMs = Math.ceil(
+      parseMilliseconds(givenIntervalMs, "minIntervalMs", 0, MAX_MIN_INTERVAL_MS),
+    );
+    const state: WatchState = { signal, resumedAtMs: undefined };
+    let latest = await this.#waitForLatest(state);
+    const request = { from: latest.height + 1n, minIntervalMs };
+    const stream = new MergedStream(this.anchor, this.#endpoints, request, latest);
+    // Other calls of this client may have returned a higher certificate than the stream has.
+    const findNewer = (): FinalCertificate | undefined =>
+      (this.#highestStored?.height ?? -1n) > latest.height ? this.#highestStored : undefined;
+    const closeStream = (): void => stream.close();
+    signal?.addEventListener("abort", closeStream);
+    try {
+      for (;;) {
+        const resumeAtMs = performance.now() + minIntervalMs * (1 - INTERVAL_TOLERANCE);
+        signal?.throwIfAborted();
+        yield latest;
+        if (performance.now() < resumeAtMs) await sleep(resumeAtMs - performance.now(), signal);
+        state.resumedAtMs = performance.now();
+        let newer: FinalCertificate | undefined;
+        while (!newer) {
+          const timeoutMs = findNewer() ? -1 : this.#computeFreshDurationMs();
+          await this.#raiseHighWaterMark((await stream.readBatch(timeoutMs, signal)).at(-1));
+          if (this.#computeFreshDurationMs() < 0) await this.#waitForLatest(state);
+          newer = findNewer();
+        }
+        latest = newer;
       }
     } finally {
       signal?.removeEventListener("abort", closeStream);
@@ -320,8 +377,10 @@ export class PelagicClient {
         isConclusive:
           selectionCount > 1 || (freshness?.isCurrentRound(latest.round, gracePeriodMs) ?? false),
         verifyResult: async (isSuspect) => {
-          if (isSuspect) await screenCertificate(this.anchor, latest);
-          const verified = await verifySingle(this.anchor, latest);
+          const highest = this.#highestVerified;
+          const known = highest?.encoded === bytesToHex(latest.bytes) ? highest : undefined;
+          if (isSuspect && !known) await screenCertificate(this.anchor, latest);
+          const verified = known ?? (await verifySingle(this.anchor, latest));
           freshness?.requireFresh(verified, receivedAtMs);
           return verified;
         },

@@ -1,4 +1,4 @@
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { PelagicError } from "./errors.ts";
 
 const MAX_UINT64 = 2n ** 64n - 1n;
@@ -12,6 +12,11 @@ export function decodeHex(text: string, name: string): Uint8Array {
   } catch (cause) {
     throw new PelagicError("invalid_hex", `${name} is not an even number of hex digits`, { cause });
   }
+}
+
+/** Compares two hashes, each in either case and with or without `0x`, as Ethereum libraries return them. */
+export function isSameHash(first: string, second: string): boolean {
+  return bytesToHex(decodeHex(first, "first")) === bytesToHex(decodeHex(second, "second"));
 }
 
 /** Converts a bigint, a safe integer or a decimal string. An unsafe number may have been rounded. */

@@ -1,8 +1,10 @@
 /** The client's endpoints, with their settings and their record of invalid answers. */
 import { fetchResponse } from "#fetch";
+import { createWebSocket } from "#web-socket";
 import { parseBaseUrl } from "./base-url.ts";
 import { parseMilliseconds } from "./encoding.ts";
 import { type EndpointFailure, EndpointsError, PelagicError } from "./errors.ts";
+import type { Socket } from "./socket-stream.ts";
 import type { RequestContext } from "./transport.ts";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -19,6 +21,14 @@ export interface EndpointOptions {
   /** Receives each rejected response, including those that another endpoint compensates for. */
   readonly onEndpointFailure?: (failure: EndpointFailure) => void;
   readonly fetch?: typeof fetch;
+  /** Whether streams try a WebSocket. By default they do, unless that would bypass your own `fetch`. */
+  readonly usesWebSocket?: boolean;
+  /**
+   * Whether every endpoint sends every certificate. The failure of one then delays nothing, instead of
+   * up to a second. It is off because it multiplies the download by the number of endpoints. Turn it
+   * on where that is cheap, as on a server (`journal/design/client-streams.md`).
+   */
+  readonly racesEndpoints?: boolean;
 }
 
 export class EndpointSet {
@@ -26,11 +36,14 @@ export class EndpointSet {
   readonly urls: readonly string[];
   readonly gracePeriodMs: number;
   readonly timeoutMs: number;
+  readonly racesEndpoints: boolean;
   /** The endpoints whose last verified answer was invalid. */
   readonly suspects = new Set<string>();
   readonly #options: EndpointOptions;
   /** By URL, the `Authorization` header. */
   readonly #authorizations: ReadonlyMap<string, string | undefined>;
+  /** Whether `fetch` has returned a response without a body stream. It cannot read server-sent events then. */
+  #lacksBodyStreams = false;
 
   constructor(options: EndpointOptions) {
     const { endpoints, timeoutMs, gracePeriodMs } = options;
@@ -45,6 +58,7 @@ export class EndpointSet {
       0,
     );
     this.timeoutMs = parseMilliseconds(timeoutMs ?? DEFAULT_TIMEOUT_MS, "timeoutMs");
+    this.racesEndpoints = options.racesEndpoints ?? false;
     this.#options = options;
   }
 
@@ -53,9 +67,25 @@ export class EndpointSet {
       endpoint,
       authorization: this.#authorizations.get(endpoint),
       signal,
-      fetch: this.#options.fetch ?? fetchResponse,
+      fetch: async (url, options) => {
+        const response = await (this.#options.fetch ?? fetchResponse)(url, options);
+        this.#lacksBodyStreams ||= response.body === undefined;
+        return response;
+      },
       timeoutMs: this.timeoutMs,
     };
+  }
+
+  /** Returns a connecting WebSocket for `path`, unless the options or the platform rule that out. */
+  openSocket({ endpoint, authorization }: RequestContext, path: string): Socket | undefined {
+    const { fetch, usesWebSocket = !fetch || this.#lacksBodyStreams } = this.#options;
+    if (!usesWebSocket) return undefined;
+    try {
+      return createWebSocket(endpoint.replace(/^http/, "ws") + path, authorization);
+    } catch {
+      // A browser refuses some URLs at once, such as `ws:` on a secure page. `fetch` reports why.
+      return undefined;
+    }
   }
 
   /** Passes `error` to `onEndpointFailure`. Rethrows an error that the endpoint did not cause. */

@@ -11,8 +11,10 @@ export {
   type ClientOptions,
   PelagicClient,
   type RequestOptions,
+  type WatchLatestOptions,
   type WatchOptions,
 } from "./client.ts";
+export { isSameHash } from "./encoding.ts";
 export { type EndpointFailure, EndpointsError, type ErrorCode, PelagicError } from "./errors.ts";
 export { encodeCertificateArguments, encodeConstructorArguments, type PrefixedHex } from "./evm.ts";
 export type { FreshnessOptions } from "./freshness.ts";

@@ -1,10 +1,12 @@
-/** Subscribes to all endpoints, and verifies each height once, from whichever has it first. */
+/** Connects to all endpoints, downloads from the fastest, and verifies each height once, from whichever has it first. */
 import type { TrustAnchor } from "./anchor.ts";
 import type { FinalCertificate } from "./certificate.ts";
 import type { EndpointSet } from "./endpoints.ts";
 import type { EndpointFailure } from "./errors.ts";
 import { Condition } from "./scheduling.ts";
 import { verifySequence, verifySingle } from "./sequence.ts";
+import type { StreamRequest } from "./socket-stream.ts";
+import { SourceSelector } from "./source-selector.ts";
 import { Subscription } from "./subscription.ts";
 
 export class MergedStream {
@@ -15,20 +17,25 @@ export class MergedStream {
   readonly #subscriptions: readonly Subscription[];
   readonly #progress = new Condition();
   readonly #lastFailures = new Map<string, EndpointFailure>();
+  readonly #selector: SourceSelector;
+  readonly #isGapless: boolean;
   #parent: FinalCertificate | undefined;
 
-  /** `parent` is the certificate before height `from`, if it is known. */
+  /** `parent` is the last certificate below `request.from`, if one is known. */
   constructor(
     anchor: TrustAnchor,
     endpoints: EndpointSet,
-    from: bigint,
+    request: StreamRequest,
     parent?: FinalCertificate,
   ) {
     this.#anchor = anchor;
     this.#endpoints = endpoints;
     this.#parent = parent;
+    this.#isGapless = request.minIntervalMs === undefined;
+    const { minIntervalMs = 0 } = request;
+    this.#selector = new SourceSelector(endpoints.urls.length, minIntervalMs, performance.now());
     this.#subscriptions = endpoints.urls.map(
-      (endpoint) => new Subscription(endpoints, endpoint, from, this.#progress),
+      (_, source) => new Subscription(endpoints, source, request, this.#selector, this.#progress),
     );
   }
 
@@ -47,21 +54,33 @@ export class MergedStream {
       const retryDelaysMs = this.#subscriptions.map((subscription) => subscription.fillBuffer());
       const { source, batch } = this.#subscriptions
         .map((source) => ({ source, batch: source.peekBatch() }))
-        .reduce((longest, other) => (other.batch.length > longest.batch.length ? other : longest));
+        .reduce((highest, other) =>
+          (other.batch.at(-1)?.height ?? -1n) > (highest.batch.at(-1)?.height ?? -1n)
+            ? other
+            : highest,
+        );
+      const nowMs = performance.now();
       if (batch.length === 0) {
-        const remainingMs = deadlineMs - performance.now();
-        if (remainingMs < 0) return [];
+        // Only a waiting caller starts a check: the delay of a busy one says nothing about the leader.
+        if (nowMs >= this.#selector.findCheckTimeMs()) this.#selector.startCheck(nowMs);
+        this.#applyRoles();
+        if (nowMs > deadlineMs) return [];
+        const remainingMs = Math.min(deadlineMs, this.#selector.findCheckTimeMs()) - nowMs;
         await this.#progress.waitForNotification(Math.min(remainingMs, ...retryDelaysMs), signal);
         continue;
       }
       try {
-        const certificates = await verifySequence(this.#anchor, batch, this.#parent);
+        const parent = this.#isGapless ? this.#parent : undefined;
+        const certificates = await verifySequence(this.#anchor, batch, parent);
         const last = certificates.at(-1) as FinalCertificate;
         this.#parent = last;
         for (const subscription of this.#subscriptions) {
           subscription.skipToHeight(last.height + 1n);
           subscription.updateBatchLimit(subscription === source ? batch.length : 0);
         }
+        if (!this.#endpoints.racesEndpoints)
+          this.#selector.handleDelivery(this.#subscriptions.indexOf(source), last.round, nowMs);
+        this.#applyRoles();
         return certificates;
       } catch (error) {
         source.rejectBatch(error);
@@ -71,6 +90,10 @@ export class MergedStream {
 
   close(): void {
     for (const subscription of this.#subscriptions) subscription.closeConnection();
+  }
+
+  #applyRoles(): void {
+    for (const subscription of this.#subscriptions) subscription.applyRole();
   }
 
   async #verifyBacklog(source: Subscription): Promise<void> {

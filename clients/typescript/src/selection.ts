@@ -10,10 +10,12 @@
 import type { EndpointSet } from "./endpoints.ts";
 import { type EndpointFailure, PelagicError } from "./errors.ts";
 import { Backoff, Condition, RunningClock, sleep } from "./scheduling.ts";
-import { isOverload, type RequestContext } from "./transport.ts";
+import { getErrorField, isOverload, type RequestContext } from "./transport.ts";
 
 const MIN_HEDGE_DELAY_MS = 100;
-const STALE_RETRY_DURATION_MS = 1500;
+/** For how long a stale answer is requested again, unless `timeoutMs` is shorter. */
+const MAX_STALE_RETRY_DURATION_MS = 5000;
+const STALE_RETRY_DELAYS_MS = { minimum: 10, maximum: 160 };
 
 /** One endpoint's unverified answer. */
 export interface Answer<Result> {
@@ -246,21 +248,31 @@ export class Selection<Result> {
     const controller = new AbortController();
     this.#pending.set(endpoint, controller);
     const context = this.#endpoints.createContext(endpoint, controller.signal);
-    if ((await this.#recordAnswer(context)) !== "finished" && this.#waitForCatchUp) {
+    const outcome = await this.#recordAnswer(context);
+    if (outcome !== "finished") {
       this.#trailingEndpoints.add(endpoint);
       this.#completion.notifyWaiter();
-      if (await this.#waitForCatchUp(context)) await this.#retryRequest(context);
+      await this.#retryRequest(context, outcome === "stale");
     }
     this.#pending.delete(endpoint);
     this.#completion.notifyWaiter();
   }
 
-  /** A balancer can pass the wait to one server and the request to another, which is still stale. */
-  async #retryRequest(context: RequestContext): Promise<void> {
-    const [deadlineMs, backoff] = [performance.now() + STALE_RETRY_DURATION_MS, new Backoff()];
-    while ((await this.#recordAnswer(context)) === "stale" && performance.now() < deadlineMs) {
-      await sleep(backoff.takeDelayMs(false), context.signal).catch(() => undefined);
-      if (context.signal?.aborted) return;
+  /**
+   * A balancer can pass the wait to one server and the request to another, which is still stale. Each
+   * further request may reach a current server, and a lagging one catches up meanwhile.
+   */
+  async #retryRequest(context: RequestContext, isStale: boolean): Promise<void> {
+    const deadlineMs = performance.now() + Math.min(context.timeoutMs, MAX_STALE_RETRY_DURATION_MS);
+    if (!(await this.#waitForCatchUp?.(context)) && !isStale) return;
+    let delayMs = STALE_RETRY_DELAYS_MS.minimum;
+    while (
+      !context.signal.aborted &&
+      (await this.#recordAnswer(context)) === "stale" &&
+      performance.now() < deadlineMs
+    ) {
+      await sleep(delayMs, context.signal).catch(() => undefined);
+      delayMs = Math.min(2 * delayMs, STALE_RETRY_DELAYS_MS.maximum);
     }
   }
 
@@ -274,7 +286,9 @@ export class Selection<Result> {
     } catch (error) {
       if (isNotFinal(error))
         this.#firstAnswerMs = Math.min(this.#firstAnswerMs, this.#clock.measureTimeMs());
-      const isStale = error instanceof PelagicError && error.code === "stale_response";
+      const isStale =
+        (error instanceof PelagicError && error.code === "stale_response") ||
+        getErrorField(error, "code") === "behind_min_height";
       if (!isStale || !this.#trailingEndpoints.has(endpoint)) this.#errors.push([endpoint, error]);
       return isStale ? "stale" : "finished";
     }

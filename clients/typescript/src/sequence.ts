@@ -27,6 +27,13 @@ export function parseCertificateJson(
   if (typeof encoded !== "string") {
     throw new PelagicError("malformed_response", "encoded is missing or not a string");
   }
+  return parseCertificate(encoded, expectedHeight);
+}
+
+export function parseCertificate(
+  encoded: Uint8Array | string,
+  expectedHeight?: bigint,
+): UnverifiedCertificate {
   const { bytes } = splitCertificate(encoded);
   const { height, round } = readPosition(bytes);
   if (height !== (expectedHeight ?? height)) {

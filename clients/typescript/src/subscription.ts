@@ -1,17 +1,15 @@
 /** One endpoint's stream, read into a bounded buffer of unverified certificates. */
+import { Connection, type ConnectionListener } from "./connection.ts";
 import type { EndpointSet } from "./endpoints.ts";
-import { fetchCertificate } from "./queries.ts";
-import { applyJitter, Backoff, type Condition, sleep } from "./scheduling.ts";
-import { parseCertificateJson, type UnverifiedCertificate } from "./sequence.ts";
-import { isOverload, type RequestContext, streamJson } from "./transport.ts";
+import { applyJitter, Backoff, type Condition } from "./scheduling.ts";
+import type { UnverifiedCertificate } from "./sequence.ts";
+import type { StreamRequest } from "./socket-stream.ts";
+import type { Role, SourceSelector } from "./source-selector.ts";
+import { isOverload } from "./transport.ts";
 
-/** Every stream carries every height, so a longer backlog is read in pages instead. */
-const MAX_STREAM_BACKLOG = 32n;
 const MIN_BATCH_SIZE = 8;
 const MAX_BATCH_SIZE = 256;
 const BATCH_GROWTH_FACTOR = 4;
-/** A slower request for the latest height continues beside the stream. */
-const MAX_OPEN_DELAY_MS = 750;
 /** A connection that lasted this long resets the backoff. */
 const STABLE_DURATION_MS = 2000;
 const INVALID_BATCH_RETRY_DELAY_MS = 5000;
@@ -20,7 +18,13 @@ export class Subscription {
   readonly endpoint: string;
   readonly #endpoints: EndpointSet;
   readonly #progress: Condition;
-  /** Consecutive heights from `#firstHeight`. */
+  readonly #selector: SourceSelector;
+  /** The index of `endpoint`, and so its source in `#selector`. */
+  readonly #source: number;
+  readonly #minIntervalMs: number | undefined;
+  /** The role that `#connection` has been told, once it is open. */
+  #role: Role | undefined;
+  /** Consecutive heights from `#firstHeight`, or only the newest. */
   #buffer: UnverifiedCertificate[] = [];
   #firstHeight: bigint;
   /** Grows only while this endpoint supplies valid batches, to bound the cost of a forged one. */
@@ -31,23 +35,41 @@ export class Subscription {
   #retryAtMs = 0;
 
   /** Notifies `progress` of each new certificate or error. */
-  constructor(endpoints: EndpointSet, endpoint: string, from: bigint, progress: Condition) {
-    this.endpoint = endpoint;
+  constructor(
+    endpoints: EndpointSet,
+    source: number,
+    { from, minIntervalMs }: StreamRequest,
+    selector: SourceSelector,
+    progress: Condition,
+  ) {
+    this.endpoint = endpoints.urls[source] as string;
     this.#endpoints = endpoints;
+    this.#source = source;
     this.#firstHeight = from;
+    this.#minIntervalMs = minIntervalMs;
+    this.#selector = selector;
     this.#progress = progress;
   }
 
   /** Connects or resumes reading. Returns the time until a retry is due, which may be infinite. */
   fillBuffer(): number {
+    if (this.#isFull()) return Infinity;
     if (!this.#connection) {
       const remainingMs = this.#retryAtMs - performance.now();
       if (remainingMs > 0) return remainingMs;
-      const from = this.#firstHeight + BigInt(this.#buffer.length);
-      this.#connection = new Connection(this.#endpoints, this.endpoint, from, this.#progress);
+      const [request, listener] = [this.#buildRequest(), this.#createListener()];
+      this.#connection = new Connection(this.#endpoints, this.endpoint, request, listener);
     }
     if (!this.#connection.isReading) void this.#readUntilFull(this.#connection);
     return Infinity;
+  }
+
+  /** Tells the endpoint its role, if the selector has a new one. */
+  applyRole(): void {
+    const role = this.#selector.getRole(this.#source);
+    if (!this.#role || role === this.#role) return;
+    this.#role = role;
+    this.#connection?.replaceRequest(role.isActive ? this.#buildRequest() : undefined);
   }
 
   /** Returns the endpoint's latest certificate, if that is too far ahead for a stream. */
@@ -75,7 +97,7 @@ export class Subscription {
 
   /** Discards the heights below `height`, including those that have yet to arrive. */
   skipToHeight(height: bigint): void {
-    this.#buffer.splice(0, Number(height - this.#firstHeight));
+    this.#buffer = this.#buffer.filter((certificate) => certificate.height >= height);
     this.#firstHeight = height;
   }
 
@@ -85,17 +107,50 @@ export class Subscription {
 
   closeConnection(): void {
     this.#connection?.close();
-    this.#connection = undefined;
+    [this.#connection, this.#role] = [undefined, undefined];
+  }
+
+  /** The second batch arrives while the first is verified. */
+  #isFull(): boolean {
+    return this.#buffer.length >= 2 * MAX_BATCH_SIZE;
+  }
+
+  #buildRequest(): StreamRequest {
+    const last = this.#buffer.at(-1);
+    return {
+      from: last ? last.height + 1n : this.#firstHeight,
+      minIntervalMs: this.#minIntervalMs,
+    };
+  }
+
+  #createListener(): ConnectionListener {
+    return {
+      onOpen: () => {
+        this.#selector.activateSource(this.#source, performance.now());
+        this.#role = this.#selector.getRole(this.#source);
+      },
+      onClaim: (height) => {
+        if (height < this.#buildRequest().from) return;
+        this.#selector.activateSource(this.#source, performance.now());
+        this.applyRole();
+      },
+      onBacklog: () => this.#progress.notifyWaiter(),
+    };
   }
 
   async #readUntilFull(connection: Connection): Promise<void> {
     connection.isReading = true;
     try {
-      // The second batch arrives while the first is verified.
-      while (this.#buffer.length < 2 * MAX_BATCH_SIZE && !connection.backlogEnd) {
+      while (!this.#isFull() && !connection.backlogEnd) {
         const certificates = await connection.readCertificates();
         if (connection !== this.#connection) return;
-        this.#buffer.push(...certificates.filter(({ height }) => height >= this.#firstHeight));
+        if (!certificates) {
+          this.closeConnection();
+          return this.#progress.notifyWaiter();
+        }
+        for (const certificate of certificates)
+          if (certificate.height >= this.#buildRequest().from) this.#buffer.push(certificate);
+        if (this.#minIntervalMs !== undefined) this.#buffer = this.#buffer.slice(-1);
         this.#progress.notifyWaiter();
       }
     } catch (error) {
@@ -109,54 +164,9 @@ export class Subscription {
 
   #scheduleRetry(error: unknown, delayMs: number): void {
     this.closeConnection();
+    this.#selector.handleFailure(this.#source, performance.now());
     this.#errors.push(error);
     this.#retryAtMs = performance.now() + delayMs;
     this.#progress.notifyWaiter();
-  }
-}
-
-/** One stream request, whose heights must be consecutive. */
-class Connection {
-  readonly openedAtMs = performance.now();
-  isReading = false;
-  backlogEnd: UnverifiedCertificate | undefined;
-  readonly #controller = new AbortController();
-  readonly #events: AsyncGenerator<unknown[], never>;
-  readonly #preparation: Promise<void> | undefined;
-  #nextHeight: bigint;
-
-  constructor(endpoints: EndpointSet, endpoint: string, from: bigint, progress: Condition) {
-    const context = endpoints.createContext(endpoint, this.#controller.signal);
-    this.#events = streamJson(context, `/v1/certificates/stream?from=${from}`);
-    this.#nextHeight = from;
-    // A single stream carries each height once, however long the backlog is.
-    if (endpoints.urls.length === 1) return;
-    this.#preparation = Promise.race([
-      this.#fetchLatest(context, progress),
-      sleep(MAX_OPEN_DELAY_MS, context.signal),
-    ]);
-  }
-
-  async readCertificates(): Promise<UnverifiedCertificate[]> {
-    await this.#preparation;
-    if (this.backlogEnd) return [];
-    const { value: events } = await this.#events.next();
-    return events.map((json) => parseCertificateJson(json, this.#nextHeight++));
-  }
-
-  close(): void {
-    this.#controller.abort();
-  }
-
-  /** Fails only for an overload: an endpoint that is catching up has no latest height, but streams. */
-  async #fetchLatest(context: RequestContext, progress: Condition): Promise<void> {
-    try {
-      const latest = await fetchCertificate(context, "/v1/certificates/latest");
-      if (latest.height <= this.#nextHeight + MAX_STREAM_BACKLOG) return;
-      this.backlogEnd = latest;
-      progress.notifyWaiter();
-    } catch (error) {
-      if (isOverload(error)) throw error;
-    }
   }
 }

@@ -21,10 +21,12 @@ const API_ERROR_CODES: readonly unknown[] = [
   "method_not_allowed",
   "no_certificate",
   "not_final",
+  "operators_only",
   "rate_limited",
   "round_pending",
   "round_skipped",
   "storage_error",
+  "tls_required",
   "too_many_connections",
   "unknown_epoch",
   "unknown_evidence",
@@ -115,6 +117,11 @@ export async function* streamJson(
   try {
     const response = await exchange.sendRequest(path, "text/event-stream");
     await exchange.requireSuccess(response);
+    if (response.body === undefined)
+      throw new PelagicError(
+        "request_failed",
+        "the responses of fetch have no body stream, so this stream needs a WebSocket",
+      );
     let idleLength = 0;
     for await (const text of exchange.readChunks()) {
       parser.feed(text);
@@ -136,6 +143,7 @@ export async function* streamJson(
 class Exchange {
   readonly #context: RequestContext;
   readonly #controller = new AbortController();
+  #response: Response | undefined;
   #reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -181,6 +189,7 @@ class Exchange {
     const response = await this.#translateFailure(
       fetch(endpoint + path, { ...options, signal: this.#controller.signal }),
     );
+    this.#response = response;
     this.#reader = response.body?.getReader();
     return response;
   }
@@ -209,6 +218,11 @@ class Exchange {
   }
 
   async *readChunks(): AsyncGenerator<string> {
+    // React Native's `fetch` has no streams, so it limits the size only after the download.
+    if (this.#response && !this.#reader) {
+      yield await this.#translateFailure(this.#response.text());
+      return;
+    }
     const decoder = new TextDecoder();
     while (this.#reader) {
       const { done, value } = await this.#translateFailure(this.#reader.read());

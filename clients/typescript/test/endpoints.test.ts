@@ -370,10 +370,5 @@ async function assertReadsThroughBalancer(context: TestContext, staleCount: numb
 test("repeats a request that a balancer passes to a lagging server again", (context) =>
   assertReadsThroughBalancer(context, 2));
 
-test(
-  "reads a verified height although a busy balancer keeps selecting a lagging server",
-  {
-    todo: "expected to fail: the retries end after 1.5 s, in which the backoff allows fewer than 12 requests",
-  },
-  (context) => assertReadsThroughBalancer(context, 12),
-);
+test("reads a verified height although a busy balancer keeps selecting a lagging server", (context) =>
+  assertReadsThroughBalancer(context, 12));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::Incoming;
 use hyper::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, USER_AGENT};
-use hyper::{Request, StatusCode};
+use hyper::{HeaderMap, Request, Response, StatusCode};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Deserialize;
@@ -40,10 +40,12 @@ const API_ERROR_CODES: &[&str] = &[
     "method_not_allowed",
     "no_certificate",
     "not_final",
+    "operators_only",
     "rate_limited",
     "round_pending",
     "round_skipped",
     "storage_error",
+    "tls_required",
     "too_many_connections",
     "unknown_epoch",
     "unknown_evidence",
@@ -168,7 +170,7 @@ impl Endpoint {
         path: &str,
         media_type: &'static str,
     ) -> Result<Incoming, EndpointError> {
-        Ok(self.send_request(path, media_type).await??)
+        Ok(self.check_response(self.send_request(path, media_type, HeaderMap::new()).await?).await??)
     }
 
     /// Fetches the JSON body at `path`, or the details of an error response, with no timeout.
@@ -176,17 +178,21 @@ impl Endpoint {
         &self,
         path: &str,
     ) -> Result<Result<Bytes, ErrorDetails>, EndpointError> {
-        match self.send_request(path, "application/json").await? {
+        match self
+            .check_response(self.send_request(path, "application/json", HeaderMap::new()).await?)
+            .await?
+        {
             Ok(body) => collect_body(body, MAX_RESPONSE_SIZE, Duration::MAX).await.map(Ok),
             Err(details) => Ok(Err(details)),
         }
     }
 
-    async fn send_request(
+    pub(crate) async fn send_request(
         &self,
         path: &str,
         media_type: &'static str,
-    ) -> Result<Result<Incoming, ErrorDetails>, EndpointError> {
+        headers: HeaderMap,
+    ) -> Result<Response<Incoming>, EndpointError> {
         #[cfg(feature = "https")]
         crate::connector::check_root_certificates(&self.base_url.text)?;
         let mut request = Request::get(format!("{}{path}", self.base_url.text))
@@ -195,8 +201,15 @@ impl Endpoint {
             .body(Empty::new())
             .map_err(|error| EndpointError::from_transport(&error))?;
         request.headers_mut().extend(self.base_url.authorization.clone().map(|value| (AUTHORIZATION, value)));
-        let response =
-            self.pool.request(request).await.map_err(|error| EndpointError::from_transport(&error))?;
+        request.headers_mut().extend(headers);
+        self.pool.request(request).await.map_err(|error| EndpointError::from_transport(&error))
+    }
+
+    /// Returns the unread body of a 200 `response`, or the details of an error response.
+    pub(crate) async fn check_response(
+        &self,
+        response: Response<Incoming>,
+    ) -> Result<Result<Incoming, ErrorDetails>, EndpointError> {
         let status = response.status();
         if status == StatusCode::OK {
             // A maintenance page or a captive portal is an outage, and no answer of the endpoint.

@@ -12,10 +12,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::hedge_delay::MIN_HEDGE_DELAY;
 use crate::running_clock::{RunningClock, TICK_INTERVAL};
-use crate::{Backoff, ClientError, ClientOptions, Endpoint, EndpointError};
+use crate::{ClientError, ClientOptions, Endpoint, EndpointError};
 
-/// Below a server's wait for `min_height`, so that a request after an unsuccessful wait is not repeated.
-const STALE_RETRY_DURATION: Duration = Duration::from_millis(1500);
+/// For how long a stale answer is requested again, unless the request timeout is shorter.
+const MAX_STALE_RETRY_DURATION: Duration = Duration::from_secs(5);
+/// The first and the longest pause between those requests.
+const STALE_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(160));
 
 /// How good an answer is, in ascending order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -190,9 +192,10 @@ impl EndpointSet {
 
     fn send_request<Q: Query>(&self, requests: &mut Requests<Q>, query: &Q, index: usize, is_retry: bool) {
         let (query, endpoint) = (query.clone(), self.endpoints[index].clone());
+        let retry_duration = self.request_timeout.min(MAX_STALE_RETRY_DURATION);
         let request = async move {
             match is_retry {
-                true => (index, retry_request(&query, &endpoint).await),
+                true => (index, retry_request(&query, &endpoint, retry_duration).await),
                 false => (index, query.fetch_response(&endpoint, false).await),
             }
         };
@@ -216,14 +219,23 @@ impl EndpointSet {
 }
 
 /// Asks `endpoint` once it has caught up. A balancer can pass the wait to one server and the request to another, so an
-/// answer that is still stale is requested again.
-async fn retry_request<Q: Query>(query: &Q, endpoint: &Endpoint) -> Attempt<Q> {
-    let (start, mut backoff) = (Instant::now(), Backoff::default());
+/// answer that is still stale is requested again for `duration`. Each request may reach a current server, and a lagging
+/// one catches up meanwhile.
+async fn retry_request<Q: Query>(query: &Q, endpoint: &Endpoint, duration: Duration) -> Attempt<Q> {
+    let (start, (mut delay, max_delay)) = (Instant::now(), STALE_RETRY_DELAYS);
     let mut attempt = query.fetch_response(endpoint, true).await;
-    while attempt.is_err() && is_behind::<Q>(&attempt) && start.elapsed() < STALE_RETRY_DURATION {
-        backoff.record_failure(false);
-        backoff.wait_for_attempt().await;
-        attempt = query.fetch_response(endpoint, false).await;
+    let is_stale = |attempt: &Attempt<Q>| {
+        attempt
+            .as_ref()
+            .is_err_and(|error| is_behind::<Q>(attempt) || error.get_code() == Some("behind_min_height"))
+    };
+    while is_stale(&attempt) && start.elapsed() < duration {
+        sleep(delay).await;
+        delay = max_delay.min(2 * delay);
+        // The first error has the server's reason for the failed wait.
+        attempt = Some(query.fetch_response(endpoint, false).await)
+            .filter(|next| !is_stale(next))
+            .unwrap_or(attempt);
     }
     attempt
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_certificate::CertificateError;
 
-use crate::Endpoint;
+use crate::{Endpoint, MAX_MIN_INTERVAL};
 
 /// Why a client call failed.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,9 @@ pub enum ClientError {
     /// The requested height precedes the chain.
     #[error("height {height} is below first_height {first_height}")]
     HeightBelowFirst { height: u64, first_height: u64 },
+    /// The interval of a newest-only watcher exceeds [`MAX_MIN_INTERVAL`].
+    #[error("min_interval {min_interval:?} exceeds the limit {MAX_MIN_INTERVAL:?}")]
+    IntervalTooLong { min_interval: Duration },
     /// No endpoint gave a valid answer.
     #[error("{}", format_failures(failures))]
     AllEndpointsFailed { failures: Vec<(Endpoint, EndpointError)> },
@@ -133,6 +136,10 @@ impl EndpointError {
     pub(crate) fn from_transport(error: &dyn Error) -> Self {
         let cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         Self::Connection { message: cause.to_string() }
+    }
+
+    pub(crate) fn from_closed_stream() -> Self {
+        Self::Connection { message: "the server closed the stream".into() }
     }
 
     pub(crate) fn from_malformed(error: impl ToString) -> Self {

@@ -1,5 +1,6 @@
 //! Decodes server-sent events with bounded memory.
 
+pub(crate) const EVENT_MEDIA_TYPE: &str = "text/event-stream";
 /// Eight times the JSON of the largest certificate.
 pub(crate) const MAX_EVENT_SIZE: usize = 16 * 1024;
 

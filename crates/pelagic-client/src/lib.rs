@@ -1,20 +1,22 @@
 //! A verifying client for Pelagic nodes and relays.
 //!
 //! Endpoints are untrusted. The client returns only certificates that verify under its trust
-//! anchor. The default feature `https` adds TLS, through `rustls`.
+//! anchor. The default feature `https` adds TLS, through `rustls`, and WebSocket.
 //!
 //! # Invariants
 //! - Q1: every certificate returned is final, and is the one that was requested.
 //! - Q2: the *high-water mark* is the highest height returned. It is durable before that height is
 //!   returned, and an answer that implies a lower latest height is rejected as stale.
-//! - Q3: a [`Watcher`] yields consecutive heights, across reconnections and endpoints.
+//! - Q3: a [`Watcher`] yields consecutive heights, across reconnections and endpoints. One of
+//!   [`Client::watch_latest`] yields ascending heights.
 //! - Q4: an endpoint that is down, slow, behind or dishonest delays a query by at most the grace
-//!   period, a page by at most its hedge delay, and a stream not at all.
+//!   period, a page by at most its hedge delay, and a stream by 750 ms and two round trips.
 //! - Q5: with a [`Freshness`], every answer about the end of the chain rests on a certificate within
 //!   its `max_age`.
 //! - Q6: the credentials in an endpoint's URL go only to that endpoint, and appear in no error.
 //! - Q7: a download times out only if it stops progressing, and is repeated only if another endpoint
 //!   may be faster. A client that is far behind therefore downloads about one copy.
+//! - Q8: while one endpoint delivers on time, the others that offer a WebSocket send no certificate.
 //!
 //! ```no_run
 //! # async fn follow() -> Result<(), Box<dyn std::error::Error>> {
@@ -39,7 +41,6 @@ mod connector;
 mod endpoint;
 mod endpoint_set;
 mod error;
-mod event_stream;
 mod events;
 mod freshness;
 mod hedge_delay;
@@ -49,13 +50,17 @@ mod merged_stream;
 mod options;
 mod queries;
 mod running_clock;
+mod source_selector;
+mod subscription;
 mod tcp_connector;
 mod verifier;
 mod watcher;
+#[cfg_attr(not(feature = "https"), path = "no_web_socket.rs")]
+mod web_socket;
 
 pub use backoff::Backoff;
 pub use base_url::{InvalidEndpoint, redact_url};
-pub use client::{Client, PAGE_SIZE};
+pub use client::{Client, MAX_MIN_INTERVAL, PAGE_SIZE};
 pub use endpoint::Endpoint;
 pub use error::{ClientError, EndpointError};
 pub use events::{EventDecoder, EventTooLarge};

@@ -1,20 +1,22 @@
-//! Follows several endpoints at once, and verifies each height once, from whichever has it first (Q3, Q4).
+//! Follows several endpoints at once, and verifies each height once, from whichever has it first (Q3, Q4, Q8).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_certificate::{Certificate, FinalCertificate};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::endpoint::run_with_timeout;
-use crate::event_stream::EventStream;
+use crate::source_selector::{Role, SourceSelector};
+use crate::subscription::{STANDBY_HEARTBEAT_INTERVAL, StreamRequest, Subscription};
 use crate::verifier::Verifier;
 use crate::{Backoff, ClientError, ClientOptions, DEFAULT_GRACE_PERIOD, Endpoint, EndpointError};
 
-/// Every stream carries every height, so a longer backlog is read in pages instead (Q7).
+/// Every new stream carries every height, so a longer backlog is read in pages instead (Q7). It bounds bytes, and not time.
 pub(crate) const MAX_STREAM_BACKLOG: u64 = 32;
 
 pub(crate) struct MergedStream {
@@ -22,6 +24,7 @@ pub(crate) struct MergedStream {
     /// By endpoint index, the errors since the last certificate or the last error returned.
     failures: BTreeMap<usize, (Endpoint, EndpointError)>,
     endpoint_count: usize,
+    selector: watch::Sender<SourceSelector>,
     /// One per open stream. Dropping them closes the connections.
     _tasks: JoinSet<()>,
 }
@@ -51,6 +54,10 @@ struct Merger {
     /// balancer may have a server that follows the chain.
     is_heartbeat_progress: bool,
     stream_count: usize,
+    /// That of a newest-only stream.
+    min_interval: Option<Duration>,
+    /// Its sources are the tasks of [`Self::follow_sources`].
+    selector: watch::Sender<SourceSelector>,
     /// The first height not yet verified. Its lock is held until the verified heights are in `events`.
     next_height: Mutex<u64>,
     events: mpsc::Sender<Event>,
@@ -63,25 +70,34 @@ impl MergedStream {
         endpoints: &[Endpoint],
         verifier: Arc<Verifier>,
         options: ClientOptions,
-        from: u64,
+        StreamRequest { from, min_interval }: StreamRequest,
     ) -> Self {
-        let (sender, events) = mpsc::channel(1);
+        // A newest-only stream drops the events that do not fit, so it has room for a failure of each endpoint.
+        let (sender, events) = mpsc::channel(if min_interval.is_some() { endpoints.len() + 1 } else { 1 });
         let stream_count = options.max_stream_count.get().min(endpoints.len());
         let create_source = |(index, endpoint)| Source { index, endpoint, backoff: Backoff::default() };
+        let selector = watch::Sender::new(SourceSelector::new(
+            stream_count,
+            min_interval.unwrap_or_default(),
+            Instant::now(),
+        ));
         let merger = Arc::new(Merger {
             verifier,
             options,
             is_heartbeat_progress: endpoints.len() == 1,
             stream_count,
+            min_interval,
+            selector: selector.clone(),
             next_height: Mutex::new(from),
             events: sender,
             idle_sources: Mutex::new(endpoints.iter().cloned().enumerate().map(create_source).collect()),
         });
-        let mut tasks: JoinSet<_> = (0..stream_count).map(|_| Arc::clone(&merger).follow_sources()).collect();
+        let mut tasks: JoinSet<_> =
+            (0..stream_count).map(|slot| Arc::clone(&merger).follow_sources(slot)).collect();
         if stream_count < endpoints.len() {
             tasks.spawn(merger.poll_idle_sources());
         }
-        Self { events, endpoint_count: endpoints.len(), failures: BTreeMap::new(), _tasks: tasks }
+        Self { events, endpoint_count: endpoints.len(), failures: BTreeMap::new(), selector, _tasks: tasks }
     }
 
     /// Returns the next heights, or an error once every endpoint has failed. Cancelling it loses nothing.
@@ -89,8 +105,18 @@ impl MergedStream {
     /// An empty result ends the stream: the caller must read the backlog in pages.
     pub(crate) async fn read_certificates(&mut self) -> Result<Vec<FinalCertificate>, ClientError> {
         while self.failures.len() < self.endpoint_count {
-            // The tasks end only when the runtime stops, which drops this future too.
-            let Some(event) = self.events.recv().await else { return std::future::pending().await };
+            // Only a waiting caller starts a check, since the delay of a busy one says nothing about the leader.
+            let mut selector = self.selector.subscribe();
+            let check_time = selector.borrow().find_check_time();
+            let event = tokio::select! {
+                biased;
+                Some(event) = self.events.recv() => event,
+                _ = selector.changed() => continue,
+                () = sleep_until(check_time.unwrap_or_else(Instant::now)), if check_time.is_some() => {
+                    self.selector.send_modify(|selector| selector.start_check(Instant::now()));
+                    continue;
+                }
+            };
             match event {
                 Event::Certificates(certificates) => {
                     self.failures.clear();
@@ -108,17 +134,19 @@ impl MergedStream {
 
 impl Merger {
     /// Follows one endpoint at a time: the one that has been idle longest.
-    async fn follow_sources(self: Arc<Self>) {
+    async fn follow_sources(self: Arc<Self>, slot: usize) {
         let mut source = self.idle_sources.lock().await.pop_front().expect("each task has an endpoint");
         loop {
             source.backoff.wait_for_attempt().await;
-            let Err(error) = self.follow_endpoint(&source.endpoint).await else {
+            let result = self.follow_endpoint(slot, &source.endpoint).await;
+            self.selector.send_modify(|selector| selector.handle_failure(slot, Instant::now()));
+            let Err(error) = result else {
                 source.backoff.record_failure(false);
                 continue;
             };
             source.backoff.record_failure(error.is_overload());
             let failure = Event::Failure { index: source.index, endpoint: source.endpoint.clone(), error };
-            let _ = self.events.send(failure).await;
+            self.send_event(failure).await;
             let mut idle_sources = self.idle_sources.lock().await;
             idle_sources.push_back(source);
             source = idle_sources.pop_front().expect("a source was just added");
@@ -136,12 +164,12 @@ impl Merger {
         }
     }
 
-    async fn follow_endpoint(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
-        if self.stream_count == 1 {
-            return self.follow_stream(endpoint).await;
+    async fn follow_endpoint(&self, slot: usize, endpoint: &Endpoint) -> Result<(), EndpointError> {
+        if self.stream_count == 1 || self.min_interval.is_some() {
+            return self.follow_stream(slot, endpoint).await;
         }
         let (mut check, mut stream) =
-            (pin!(self.check_backlog(endpoint)), pin!(self.follow_stream(endpoint)));
+            (pin!(self.check_backlog(endpoint)), pin!(self.follow_stream(slot, endpoint)));
         // A slow check continues beside the stream.
         match timeout(DEFAULT_GRACE_PERIOD, &mut check).await {
             Ok(result) => result?,
@@ -166,40 +194,100 @@ impl Merger {
             && latest.body.height > max_height
             && self.verifier.verify_certificate(latest).is_ok()
         {
-            let _ = self.events.send(Event::Backlog).await;
-            return std::future::pending().await;
+            self.send_event(Event::Backlog).await;
+            if self.min_interval.is_none() {
+                return std::future::pending().await;
+            }
         }
         Ok(())
     }
 
-    async fn follow_stream(&self, endpoint: &Endpoint) -> Result<(), EndpointError> {
+    /// Returns `Ok` if the stream must be reopened without a failure.
+    async fn follow_stream(&self, slot: usize, endpoint: &Endpoint) -> Result<(), EndpointError> {
         let ClientOptions { request_timeout, stall_timeout, .. } = self.options;
-        let (anchor, from) = (self.verifier.get_anchor(), *self.next_height.lock().await);
-        let mut stream = run_with_timeout(request_timeout, EventStream::open(endpoint, from)).await?;
+        let mut subscription =
+            run_with_timeout(request_timeout, Subscription::open(endpoint, self.build_request().await))
+                .await?;
+        self.activate_source(slot);
+        let mut selector = self.selector.subscribe();
+        let mut role = selector.borrow().get_role(slot);
         loop {
-            let certificates = stream.read_certificates(anchor, stall_timeout).await?;
-            if certificates.is_empty() {
-                return self
-                    .is_heartbeat_progress
-                    .then_some(())
-                    .ok_or(EndpointError::Timeout { timeout: stall_timeout });
+            let timeout = match subscription.is_on_standby() {
+                true => STANDBY_HEARTBEAT_INTERVAL.saturating_add(request_timeout),
+                false => stall_timeout.saturating_add(2 * self.min_interval.unwrap_or_default()),
+            };
+            let mut has_heartbeat = false;
+            let read_certificates = async {
+                loop {
+                    let batch = subscription.read_batch(self.verifier.get_anchor()).await?;
+                    if !batch.certificates.is_empty() || subscription.is_on_standby() {
+                        return Ok(batch);
+                    }
+                    has_heartbeat = true;
+                }
+            };
+            let await_role = async {
+                let changed = selector.wait_for(|selector| selector.get_role(slot) != role).await;
+                changed.expect("`self` has a sender").get_role(slot)
+            };
+            let batch = tokio::select! {
+                biased;
+                new_role = await_role => {
+                    role = new_role;
+                    let request = if matches!(role, Role::Active(_)) { Some(self.build_request().await) } else { None };
+                    run_with_timeout(request_timeout, subscription.replace_request(request)).await?;
+                    continue;
+                }
+                result = run_with_timeout(timeout, read_certificates) => match result {
+                    Err(EndpointError::Timeout { .. }) if has_heartbeat && self.is_heartbeat_progress => return Ok(()),
+                    result => result?,
+                },
+            };
+            if batch.claimed_height >= Some(*self.next_height.lock().await) {
+                self.activate_source(slot);
             }
-            self.merge_certificates(&certificates).await?;
+            self.merge_certificates(slot, &batch.certificates).await?;
+        }
+    }
+
+    async fn build_request(&self) -> StreamRequest {
+        StreamRequest { from: *self.next_height.lock().await, min_interval: self.min_interval }
+    }
+
+    fn activate_source(&self, slot: usize) {
+        self.selector.send_modify(|selector| selector.activate_source(slot, Instant::now()));
+    }
+
+    /// A newest-only watcher takes its result from the verifier, so its events need not wait for a busy caller.
+    async fn send_event(&self, event: Event) {
+        match self.min_interval {
+            Some(_) => drop(self.events.try_send(event)),
+            None => drop(self.events.send(event).await),
         }
     }
 
     /// Delivers the new heights among `certificates`, up to the first invalid one.
-    async fn merge_certificates(&self, certificates: &[Certificate]) -> Result<(), EndpointError> {
+    async fn merge_certificates(
+        &self,
+        slot: usize,
+        certificates: &[Certificate],
+    ) -> Result<(), EndpointError> {
         let mut next_height = self.next_height.lock().await;
         let mut unverified =
             &certificates[certificates.partition_point(|item| item.body.height < *next_height)..];
         let mut batch_size = unverified.len();
         while !unverified.is_empty() {
             let (batch, rest) = unverified.split_at(batch_size.min(unverified.len()));
-            match self.verifier.verify_sequence(batch.to_vec(), *next_height).await {
+            let from = if self.min_interval.is_some() { batch[0].body.height } else { *next_height };
+            match self.verifier.verify_sequence(batch.to_vec(), from).await {
                 Ok(verified) => {
-                    *next_height = next_height.saturating_add(batch.len() as u64);
-                    let _ = self.events.send(Event::Certificates(verified)).await;
+                    *next_height = from.saturating_add(batch.len() as u64);
+                    if !self.options.races_endpoints {
+                        let round = batch[batch.len() - 1].body.round;
+                        self.selector
+                            .send_modify(|selector| selector.handle_delivery(slot, round, Instant::now()));
+                    }
+                    self.send_event(Event::Certificates(verified)).await;
                     unverified = rest;
                 }
                 Err(error) if batch.len() == 1 => return Err(error),

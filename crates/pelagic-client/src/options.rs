@@ -23,11 +23,15 @@ pub struct ClientOptions {
     /// "not final". A slow first answer extends it by up to its own duration. The default is 750 ms.
     pub grace_period: Duration,
     /// How long a stream may carry no certificate before it is reopened. That counts as a failure, unless
-    /// there is one endpoint and it sends heartbeats. The default is 5 s.
+    /// there is one endpoint and it sends heartbeats. The default is 5 s. A newest-only stream gets two intervals more.
     pub stall_timeout: Duration,
     /// How many endpoints a [`Watcher`](crate::Watcher) follows at once. Further endpoints, in order,
     /// replace those that fail. The default is 16.
     pub max_stream_count: NonZeroUsize,
+    /// Whether every followed endpoint sends every certificate. The failure of one then delays nothing, instead of up to
+    /// a second. It is off because it multiplies the download by the number of endpoints. Turn it on where that is
+    /// cheap, as on a server (`journal/design/client-streams.md`).
+    pub races_endpoints: bool,
 }
 
 impl Default for ClientOptions {
@@ -39,6 +43,7 @@ impl Default for ClientOptions {
             grace_period: DEFAULT_GRACE_PERIOD,
             stall_timeout: Duration::from_secs(5),
             max_stream_count: const { NonZeroUsize::new(16).unwrap() },
+            races_endpoints: false,
         }
     }
 }

@@ -1,24 +1,29 @@
-//! Yields consecutive heights (Q3) while the client holds a fresh certificate (Q5).
+//! Yields consecutive or the newest heights (Q3) while the client holds a fresh certificate (Q5).
 
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use pelagic_certificate::FinalCertificate;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::endpoint_set::join_next_task;
 use crate::merged_stream::MergedStream;
+use crate::subscription::StreamRequest;
 use crate::{Backoff, Client, ClientError};
 
 /// How soon an endpoint that failed is asked again during an outage, if a silent one keeps the query open.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Yields verified certificates at consecutive heights. [`Client::watch`] creates one.
+/// Yields verified certificates at ascending heights. [`Client::watch`] and [`Client::watch_latest`] create one.
 pub struct Watcher {
     client: Client,
     /// The height after those in `verified`. `None` until an endpoint has named the latest height.
     next_height: Option<u64>,
+    /// With it, the watcher yields only the newest certificate.
+    min_interval: Option<Duration>,
+    /// Before this time, it yields no further one.
+    resume_time: Instant,
     /// The heights below this one are read in pages, and the later ones from `stream`.
     backlog_end: u64,
     stream: Option<MergedStream>,
@@ -34,10 +39,12 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    pub(crate) fn new(client: Client, from: Option<u64>) -> Self {
+    pub(crate) fn new(client: Client, from: Option<u64>, min_interval: Option<Duration>) -> Self {
         Self {
             client,
             next_height: from,
+            min_interval,
+            resume_time: Instant::now(),
             backlog_end: 0,
             stream: None,
             verified: VecDeque::new(),
@@ -69,6 +76,9 @@ impl Watcher {
 
     async fn wait_for_certificates(&mut self) -> Result<(), ClientError> {
         self.next_height.map_or(Ok(()), |height| self.client.check_height(height))?;
+        if self.verified.is_empty() && self.resume_time > Instant::now() {
+            sleep_until(self.resume_time).await;
+        }
         while self.verified.is_empty() {
             let wait_start = *self.wait_start.get_or_insert_with(Instant::now);
             let (Some(from), Some(fresh_duration)) = (self.next_height, self.client.get_fresh_duration())
@@ -85,7 +95,10 @@ impl Watcher {
             };
             if let Ok(result) = timeout(fresh_duration, self.read_certificates(from)).await {
                 self.verified = result?.into();
-                self.next_height = Some(from.saturating_add(self.verified.len() as u64));
+                if let Some(last) = self.verified.back() {
+                    self.next_height = Some(last.body.height.saturating_add(1));
+                    self.resume_time = Instant::now() + self.min_interval.unwrap_or_default() * 9 / 10;
+                }
             }
         }
         (self.has_delivered, self.wait_start) = (true, None);
@@ -117,23 +130,36 @@ impl Watcher {
 
     /// Returns zero or more certificates from height `from`. Cancelling it loses nothing.
     async fn read_certificates(&mut self, from: u64) -> Result<Vec<FinalCertificate>, ClientError> {
+        if self.min_interval.is_some() {
+            loop {
+                // The stream keeps running while the caller is busy, and other calls may have verified a higher one.
+                match self.client.verifier.get_highest() {
+                    Some(highest) if highest.body.height >= from => return Ok(vec![highest]),
+                    _ => self.open_stream(from).read_certificates().await?,
+                };
+            }
+        }
         if from < self.backlog_end {
             let (client, limit) =
                 (self.client.clone(), (self.backlog_end - from).try_into().unwrap_or(usize::MAX));
             let query = async move { client.query_page(from, limit).await };
             return run_query(&mut self.page_query, &mut self.query_backoff, query).await;
         }
-        let Client { endpoints, verifier, options, .. } = &self.client;
-        let stream = self.stream.get_or_insert_with(|| {
-            MergedStream::start(endpoints.get_endpoints(), verifier.clone(), options.clone(), from)
-        });
-        let certificates = stream.read_certificates().await?;
+        let certificates = self.open_stream(from).read_certificates().await?;
         if certificates.is_empty() {
             self.stream = None;
             self.backlog_end =
-                verifier.get_highest().map_or(0, |highest| highest.body.height.saturating_add(1));
+                self.client.verifier.get_highest().map_or(0, |highest| highest.body.height.saturating_add(1));
         }
         Ok(certificates)
+    }
+
+    fn open_stream(&mut self, from: u64) -> &mut MergedStream {
+        let (Client { endpoints, verifier, options, .. }, min_interval) = (&self.client, self.min_interval);
+        self.stream.get_or_insert_with(|| {
+            let request = StreamRequest { from, min_interval };
+            MergedStream::start(endpoints.get_endpoints(), verifier.clone(), options.clone(), request)
+        })
     }
 }
 

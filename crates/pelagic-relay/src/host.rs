@@ -171,7 +171,10 @@ impl Host for RelayHost {
         };
         self.members.get_document(path, &upstreams, is_valid).await.map_err(|error| match error {
             ProxyError::NotFound => ApiError::not_found("unknown_path", format!("no upstream serves {path}")),
-            ProxyError::Unavailable => build_unavailable_error(path),
+            ProxyError::Unavailable => ApiError::unavailable(
+                "upstream_unavailable",
+                format!("no live upstream has given {path}; each serves it only to its operator networks"),
+            ),
         })
     }
 

@@ -7,7 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use pelagic_certificate::{FinalCertificate, TrustAnchor, encode_hex};
-use pelagic_client::{Client, ClientError, ClientOptions, Endpoint, EndpointError, Freshness, RoundOutcome};
+use pelagic_client::{
+    Client, ClientError, ClientOptions, Endpoint, EndpointError, Freshness, MAX_MIN_INTERVAL, RoundOutcome,
+    Watcher,
+};
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_devnet::deployment::{ANCHOR_FILE, MANIFEST_FILE};
 use pelagic_devnet::files::encode_json;
@@ -15,6 +18,7 @@ use pelagic_devnet::manifest::Manifest;
 use pelagic_node::files::{read_anchor_file, read_json_file};
 use serde_json::Value;
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::devnet::DEFAULT_DIRECTORY;
 use crate::exit::UsageContext;
@@ -25,6 +29,10 @@ use crate::runtime::listen_for_shutdown;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the first server is the only one asked for its status.
 const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// How long `get` waits for a status after the latest certificate.
+const STALL_CHECK_TIMEOUT: Duration = Duration::from_millis(100);
+/// A pause that exceeds the chain's longest normal one by this much is a stall.
+const STALL_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Args, Clone)]
 pub struct ServerArguments {
@@ -108,6 +116,12 @@ pub struct WatchArguments {
     /// The first height [default: the latest]
     #[arg(long, value_name = "HEIGHT")]
     from: Option<u64>,
+    /// Skip heights: print only the latest certificate, and never go backward
+    #[arg(long, conflicts_with = "from")]
+    latest: bool,
+    /// For --latest: download at most one certificate in this time [default: 0]
+    #[arg(long, value_name = "MS", requires = "latest", value_parser = clap::value_parser!(u64).range(..=MAX_MIN_INTERVAL.as_millis() as u64))]
+    min_interval_ms: Option<u64>,
     /// Exit after this many certificates
     #[arg(long, value_name = "COUNT")]
     count: Option<u64>,
@@ -186,6 +200,19 @@ impl ClientArguments {
     }
 }
 
+impl WatchArguments {
+    fn create_watcher(
+        &self,
+        anchor: &TrustAnchor,
+        endpoints: &[Endpoint],
+        from: Option<u64>,
+    ) -> Result<Watcher> {
+        let client = self.client.create_client(anchor, endpoints.to_vec())?;
+        let min_interval = Duration::from_millis(self.min_interval_ms.unwrap_or(0));
+        Ok(if self.latest { client.watch_latest(min_interval)? } else { client.watch(from) })
+    }
+}
+
 /// Runs `future`, and then abandons its requests: a name lookup can block for many seconds.
 fn run_requests<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
@@ -213,10 +240,18 @@ fn print_certificate(certificate: &FinalCertificate, anchor: &TrustAnchor, forma
     Ok(output.flush()?)
 }
 
+/// Returns for how long the unsigned `status` has had `height` as its final one, if that is abnormal.
+fn find_stall_duration(status: &Value, height: u64) -> Option<Duration> {
+    let [age, max_block_interval] = ["final_age_ms", "max_block_interval_ms"]
+        .map(|field| Duration::from_millis(status[field].as_u64().unwrap_or(0)));
+    (status["final_height"] == height && age > max_block_interval + STALL_DURATION).then_some(age)
+}
+
 pub fn run_get(arguments: &GetArguments) -> Result<()> {
     let anchor = arguments.client.read_anchor()?;
     let certificate = run_requests(async {
-        let client = arguments.client.create_client(&anchor, arguments.client.servers.list_endpoints()?)?;
+        let endpoints = arguments.client.servers.list_endpoints()?;
+        let client = arguments.client.create_client(&anchor, endpoints.clone())?;
         match (arguments.round, arguments.height) {
             (Some(round), _) => match client.get_round(round).await? {
                 RoundOutcome::Certified(certificate) => Ok(certificate),
@@ -227,7 +262,20 @@ pub fn run_get(arguments: &GetArguments) -> Result<()> {
                 .get_certificate(height)
                 .await?
                 .with_context(|| format!("height {height} is not final yet")),
-            (None, HeightChoice::Latest) => Ok(client.get_latest().await?),
+            (None, HeightChoice::Latest) => {
+                let status = tokio::spawn(fetch_first_document(endpoints, "status"));
+                let latest = client.get_latest().await?;
+                if let Ok(Ok(Ok((endpoint, status)))) = timeout(STALL_CHECK_TIMEOUT, status).await
+                    && let Some(age) = find_stall_duration(&status, latest.body.height)
+                {
+                    let (height, seconds) = (latest.body.height, age.as_secs());
+                    tracing::warn!(
+                        "{endpoint} reports no height after {height} for {seconds} s: the chain has stalled, or the server \
+                         is stale. `pelagic status` shows why, and --max-age-ms makes this an error"
+                    );
+                }
+                Ok(latest)
+            }
         }
     })?;
     print_certificate(&certificate, &anchor, arguments.format)
@@ -249,11 +297,13 @@ pub fn run_watch(arguments: &WatchArguments) -> Result<()> {
 async fn print_stream(arguments: &WatchArguments, anchor: &TrustAnchor) -> Result<()> {
     let mut endpoints = arguments.client.servers.list_endpoints()?;
     let mut next_height = arguments.from;
-    let mut watcher = arguments.client.create_client(anchor, endpoints.clone())?.watch(next_height);
+    let mut watcher = arguments.create_watcher(anchor, &endpoints, next_height)?;
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     let mut has_printed = false;
     while remaining_count > 0 {
         match watcher.next_certificate().await {
+            // A new newest-only watcher starts at the latest height, which may have been printed.
+            Ok(certificate) if Some(certificate.body.height) < next_height => {}
             Ok(certificate) => {
                 print_certificate(&certificate, anchor, arguments.format)?;
                 next_height = Some(certificate.body.height + 1);
@@ -271,7 +321,7 @@ async fn print_stream(arguments: &WatchArguments, anchor: &TrustAnchor) -> Resul
                     .eq(endpoints.iter().map(Endpoint::to_string))
                 {
                     endpoints = current_endpoints;
-                    watcher = arguments.client.create_client(anchor, endpoints.clone())?.watch(next_height);
+                    watcher = arguments.create_watcher(anchor, &endpoints, next_height)?;
                 }
             }
         }

@@ -5,6 +5,7 @@ mod freshness;
 mod high_water_mark;
 mod redundancy;
 mod slow_link;
+mod streams;
 
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
@@ -332,9 +333,7 @@ async fn repeats_a_request_that_a_balancer_passes_to_a_lagging_server_again() {
     assert_reads_through_balancer(2).await;
 }
 
-/// Expected to fail: the retries end after 1.5 s, in which the backoff allows fewer than 12 requests.
 #[tokio::test]
-#[should_panic(expected = "Stale { height: 5, high_water_mark: 5 }")]
 async fn reads_a_verified_height_although_a_busy_balancer_keeps_selecting_a_lagging_server() {
     assert_reads_through_balancer(12).await;
 }

@@ -42,6 +42,48 @@ fn commands_use_the_current_server_among_stale_and_silent_ones() {
 }
 
 #[test]
+fn watch_prints_only_the_latest_height_on_request() {
+    let workspace = Workspace::new();
+    let (chain, origin) = start_origin(&workspace, 3);
+    let arguments = format!(
+        "watch --latest --format json --anchor anchor.json --high-water-mark mark --url {}",
+        origin.url
+    );
+    let mut watch = workspace.spawn_command(&format!("{arguments} --min-interval-ms 100"), "watch.log");
+    watch.wait_for_output("\"height\":3,");
+    origin.publish_certificates(&chain.sign_range(4..=9));
+    watch.wait_for_output("\"height\":9,");
+    assert_eq!(std::fs::read_to_string(workspace.join("watch.log")).unwrap().lines().count(), 2);
+    workspace.expect_failure(&format!("{arguments} --from 1"), 2, "cannot be used with");
+    workspace.expect_failure(&format!("{arguments} --min-interval-ms 3600001"), 2, "3600000");
+}
+
+#[test]
+fn get_warns_if_the_server_reports_a_stall() {
+    let workspace = Workspace::new();
+    let (chain, _) = start_origin(&workspace, 1);
+    for (age_ms, expected) in [(17_000, false), (30_000, true)] {
+        let chain = chain.clone();
+        let server = MockServer::start(move |target| match target {
+            "/v1/status" => MockResponse::from_body(format!(
+                r#"{{"final_height": 1, "final_age_ms": {age_ms}, "max_block_interval_ms": 12000}}"#
+            )),
+            // The status arrives first.
+            _ => MockResponse::from_body(chain.sign_height(1).encode())
+                .send_in_parts(100, std::time::Duration::from_millis(200)),
+        });
+        let output = workspace
+            .run_command(&format!("get --anchor anchor.json --high-water-mark mark --url {}", server.url));
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(
+            String::from_utf8_lossy(&output.stderr).contains("no height after 1 for"),
+            expected,
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
 fn status_prints_no_document_that_is_not_a_status() {
     let gateway = MockServer::start(|_| MockResponse::from_body(r#"{"detail": "denied user:secret"}"#));
     for command in ["status", "status --json"] {

@@ -1,0 +1,17 @@
+/** WebSockets in Node.js, through the same agents and lookups as `fetchResponse`. */
+import http from "node:http";
+import https from "node:https";
+import { WebSocket } from "ws";
+import { lookUpHost } from "./lookup-node.ts";
+import { MAX_MESSAGE_SIZE, type Socket, type SocketFactory } from "./socket-stream.ts";
+
+export const createWebSocket: SocketFactory = (url, authorization) => {
+  const connectOptions = { lookup: lookUpHost };
+  return new WebSocket(url, {
+    ...connectOptions,
+    agent: (url.startsWith("wss:") ? https : http).globalAgent,
+    headers: { "user-agent": "pelagic-client", ...(authorization && { authorization }) },
+    maxPayload: MAX_MESSAGE_SIZE,
+    perMessageDeflate: false,
+  }) as unknown as Socket;
+};
