@@ -1,6 +1,6 @@
 //! What the server needs from the node or relay that embeds it.
 
-use pelagic_progress::{Progress, ProgressRequest};
+use pelagic_progress::{ClientUrls, Progress, ProgressRequest};
 use serde_json::Value;
 
 use crate::ApiError;
@@ -16,6 +16,11 @@ pub trait Host: Send + Sync + 'static {
     /// Returns the body of `GET /v1/certificates/progress`. The default is a 404.
     async fn get_progress(&self, _request: ProgressRequest) -> Result<Progress, ApiError> {
         Err(ApiError::unknown_path(pelagic_progress::PROGRESS_PATH))
+    }
+
+    /// Returns the body of `GET /v1/client-urls`. The default is a 404.
+    async fn get_client_urls(&self) -> Result<ClientUrls, ApiError> {
+        Err(ApiError::unknown_path(pelagic_progress::CLIENT_URLS_PATH))
     }
 
     /// Returns the body of `GET /v1/epochs/{epoch}`.

@@ -197,6 +197,11 @@ async fn route_resource(
             SHARED_ONE_SECOND,
             state.chain.get_history()?.get_anchor().to_json(),
         )),
+        ("client-urls", "") => {
+            let urls = state.host.get_client_urls().await?;
+            permit.add_request_cost(urls.client_urls.len() / CERTIFICATES_PER_REQUEST as usize);
+            Ok(build_full_response(JSON, SHARED_ONE_SECOND, json!(urls).to_string()))
+        }
         ("history", "") => serve_stored_ranges(state),
         ("status", "") => Ok(serve_status(state).await),
         ("members", "") => {

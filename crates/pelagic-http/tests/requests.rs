@@ -254,14 +254,15 @@ fn openapi_document_matches_the_routes_and_the_certificate() {
     let (_, origin) = start_origin(1);
     let document = fetch_path(&origin, "/v1/openapi.json").parse_json();
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 21);
+    assert_eq!(paths.len(), 22);
     for (template, item) in paths {
         let path = ["{height}", "{round}", "{epoch}"]
             .iter()
             .fold(template.clone(), |path, name| path.replace(name, "1"));
         let status = fetch_response("HEAD", &format!("{}{path}?from=1", origin.url), &[]).status;
-        let is_from_host =
-            ["epochs", "members", "heights", "evidence"].iter().any(|name| template.contains(name));
+        let is_from_host = ["epochs", "members", "heights", "evidence", "client-urls"]
+            .iter()
+            .any(|name| template.contains(name));
         assert_eq!(status, if is_from_host { 404 } else { 200 }, "{template}");
         assert!(item["get"]["responses"][status.to_string()].is_object(), "{template}");
     }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pelagic_client::{Endpoint, redact_url};
+use pelagic_progress::{MAX_CLIENT_URL_LENGTH, is_valid_client_url};
 use pelagic_protocol::{Config, PeerId, WIRE_VERSION, is_valid_address};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,9 @@ pub struct NodeConfig {
     pub peer_listen: SocketAddr,
     /// The address of the client API.
     pub client_listen: SocketAddr,
+    /// The URL at which relays that discover validators reach the client API. By default it is `client_listen`, if that
+    /// has the same specific IP address as `peer_listen`. An empty one invites no relay.
+    pub client_url: Option<String>,
     /// The networks that may read each member's health. By default they are the loopback and private ones.
     pub operator_networks: Option<Vec<pelagic_http::IpNet>>,
     /// The address of the chain API.
@@ -93,6 +97,7 @@ impl Default for NodeConfig {
             data_directory: "data".into(),
             peer_listen: (Ipv6Addr::UNSPECIFIED, 7400).into(),
             client_listen: (Ipv4Addr::LOCALHOST, 7401).into(),
+            client_url: None,
             operator_networks: None,
             chain_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
             seeds: Vec::new(),
@@ -187,6 +192,15 @@ impl NodeConfig {
         }
     }
 
+    /// Returns the value or the default of `client_url`, unless it is empty.
+    pub(crate) fn find_client_url(&self) -> Option<String> {
+        let is_beside_peers =
+            self.client_listen.ip() == self.peer_listen.ip() && !self.peer_listen.ip().is_unspecified();
+        let url = self.client_url.as_ref().map(|url| url.trim().trim_end_matches('/').to_owned());
+        url.or(is_beside_peers.then(|| format!("http://{}", self.client_listen)))
+            .filter(|url| !url.is_empty())
+    }
+
     /// Returns `relays` as endpoints.
     pub(crate) fn parse_relays(&self) -> Result<Vec<Endpoint>, String> {
         let parse_relay = |url: &String| url.parse().map_err(|error| format!("`relays`: {error}"));
@@ -202,6 +216,15 @@ impl NodeConfig {
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {
+        if self.client_url.is_some()
+            && self
+                .find_client_url()
+                .is_some_and(|url| !is_valid_client_url(&url) || url.parse::<Endpoint>().is_err())
+        {
+            return Err(format!(
+                "`client_url`: expected http://HOST[:PORT] or the same with https, of at most {MAX_CLIENT_URL_LENGTH} bytes"
+            ));
+        }
         if let Some(value) = self.max_round_trip_ms.filter(|value| !MAX_ROUND_TRIP_RANGE_MS.contains(value)) {
             let (minimum, maximum) = MAX_ROUND_TRIP_RANGE_MS.into_inner();
             return Err(format!("`max_round_trip_ms` is {value}; it must be from {minimum} to {maximum}"));

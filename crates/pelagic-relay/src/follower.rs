@@ -38,7 +38,9 @@ pub(crate) async fn follow_upstream(
         };
         backoff.record_failure(error.is_overload());
         store.upstreams.count_error(error.is_invalid_response());
-        if upstream.set_connected(false) {
+        // A relay without a network tries another validator every half second.
+        let was_connected = upstream.is_connected();
+        if upstream.set_connected(false) && (was_connected || !upstream.is_discovered) {
             tracing::warn!(upstream = %upstream.endpoint, %error, "upstream failed; retrying");
         }
         backoff.wait_for_attempt().await;
@@ -57,7 +59,9 @@ async fn follow_connection(
         Err(error) if has_no_latest(&error) => None,
         result => Some(result?),
     };
-    upstream.set_connected(true);
+    if upstream.set_connected(true) && upstream.is_discovered {
+        tracing::info!(upstream = %upstream.endpoint, "following a discovered validator");
+    }
     if let Some(latest) = latest {
         catch_up_in_order(store, source, latest).await?;
     }

@@ -171,8 +171,16 @@ impl Freshness {
 
     /// Returns whether `upstream` has recently claimed to follow the chain, at about the relay's height.
     pub(crate) fn is_live(&self, upstream: UpstreamId, now: Instant) -> bool {
+        self.is_live_within(upstream, LIVENESS_TIMEOUT, now)
+    }
+
+    pub(crate) fn is_live_within(&self, upstream: UpstreamId, max_age: Duration, now: Instant) -> bool {
         let live_time = self.upstreams.get(&upstream).and_then(|claims| claims.live_time);
-        live_time.is_some_and(|time| now - time <= LIVENESS_TIMEOUT)
+        live_time.is_some_and(|time| now - time <= max_age)
+    }
+
+    pub(crate) fn remove_upstream(&mut self, upstream: UpstreamId) {
+        self.upstreams.remove(&upstream);
     }
 
     /// Returns whether `upstream` claims a higher height, although none has arrived for [`MAX_LAG`].

@@ -198,12 +198,15 @@ impl Host for RelayHost {
             .find_forwarded_status()
             .map(|status| status.get_max_block_interval())
             .unwrap_or_default();
+        let discovered_count =
+            snapshot.upstreams.iter().filter(|(upstream, _)| upstream.is_discovered).count();
         let gauges = [
             ("ready", "1 if the relay has caught up and follows the chain", u64::from(is_ready)),
             ("final_height", "The highest stored height", snapshot.final_height.unwrap_or(0)),
             ("final_height_age_seconds", "Time since the final height advanced", final_age.as_secs()),
             ("max_block_interval_seconds", "An upstream's longest normal pause", block_interval.as_secs()),
-            ("upstreams", "Configured upstreams", snapshot.upstreams.len() as u64),
+            ("upstreams", "Configured upstreams", (snapshot.upstreams.len() - discovered_count) as u64),
+            ("discovered_upstreams", "Validators that discovery has added", discovered_count as u64),
             ("connected_upstreams", "Upstreams that answer", snapshot.count_connected_upstreams() as u64),
             (
                 "live_upstreams",

@@ -11,8 +11,10 @@
 //! - U4: the relay is ready only while new heights arrive, or some upstream is *live*: its progress document leads
 //!   to a validator that follows the chain.
 //! - U5: an upstream repeats the page of another only after twice the time that its own last page took.
+//! - U6: it connects only to its configured upstreams, and to URLs that a member of a certified committee has signed.
 
 mod backfill;
+mod discovery;
 mod document_proxy;
 mod epochs;
 mod follower;

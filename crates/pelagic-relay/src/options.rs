@@ -31,6 +31,12 @@ pub struct RelayOptions {
     )]
     pub upstreams: Vec<Endpoint>,
 
+    /// Keep this many upstreams live, by adding validators of the current committee
+    // It outlasts the turnover of the committee. It is off because it connects to addresses that the operator has not listed,
+    // and validators can carry few relays. Turn it on in the tier that follows validators (journal/design/relay-discovery.md).
+    #[arg(long, value_name = "COUNT")]
+    pub discover_validators: Option<NonZeroUsize>,
+
     /// The address of the client API, such as 127.0.0.1:8080
     #[arg(long, value_name = "ADDRESS")]
     pub listen: SocketAddr,
@@ -77,6 +83,7 @@ impl RelayOptions {
     pub fn new(upstreams: Vec<Endpoint>, listen: SocketAddr, data_directory: PathBuf) -> Self {
         Self {
             upstreams,
+            discover_validators: None,
             listen,
             data_directory,
             tls_certificate: None,
@@ -96,8 +103,11 @@ impl RelayOptions {
             rlimit::increase_nofile_limit(MAX_DESCRIPTOR_COUNT).map_err(RelayError::Start)?;
         let core_count = std::thread::available_parallelism().map_err(RelayError::Start)?;
         let thread_count = self.threads.unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT));
+        let upstream_count =
+            self.upstreams.len().saturating_add(self.discover_validators.map_or(0, NonZeroUsize::get));
         let capacity = (descriptor_limit as usize)
-            .saturating_sub(FIXED_DESCRIPTOR_COUNT + DESCRIPTORS_PER_UPSTREAM * self.upstreams.len())
+            .saturating_sub(FIXED_DESCRIPTOR_COUNT)
+            .saturating_sub(DESCRIPTORS_PER_UPSTREAM.saturating_mul(upstream_count))
             .saturating_sub(DESCRIPTORS_PER_THREAD.saturating_mul(thread_count.get()));
         let max_connections = self.max_connections.map_or(capacity.max(1), NonZeroUsize::get);
         if max_connections > capacity {

@@ -3,25 +3,31 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pelagic_certificate::TrustAnchor;
 use pelagic_client::ClientError;
 use pelagic_history::{History, HistoryError};
 use pelagic_http::{Server, bind_listener};
 use pelagic_progress::Hex;
+use tokio::time::MissedTickBehavior;
 
 use crate::RelayOptions;
 use crate::backfill::backfill_history;
+use crate::discovery::{Discovery, UPDATE_INTERVAL};
 use crate::follower::follow_upstream;
 use crate::freshness::Freshness;
 use crate::host::RelayHost;
 use crate::monitor::{poll_progress, poll_status};
 use crate::pages::{PageClaims, PageSource};
 use crate::store::Store;
-use crate::upstream::Upstreams;
+use crate::upstream::{Upstream, Upstreams};
 
 /// Why a relay did not start, or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +58,7 @@ pub async fn run_relay(anchor: TrustAnchor, options: RelayOptions) -> Result<Inf
 /// A relay that is listening. It serves its stored heights, and follows its upstreams once it runs.
 pub struct Relay {
     store: Store,
+    discovery: Option<Discovery>,
 }
 
 impl Relay {
@@ -75,7 +82,9 @@ impl Relay {
         let server = Server::start(listener, config, Arc::new(host)).map_err(RelayError::Start)?;
         server.attach_history(Arc::clone(&history));
         tracing::info!(address = %server.get_local_address(), final_height, "relay is listening");
-        Ok(Self { store: Store { history, server, freshness, upstreams } })
+        let discovery =
+            options.discover_validators.map(|count| Discovery::open(&options.data_directory, count.get()));
+        Ok(Self { store: Store { history, server, freshness, upstreams }, discovery })
     }
 
     /// Returns the address of the client API.
@@ -86,21 +95,37 @@ impl Relay {
     /// Follows the upstreams and backfills the history until storage fails.
     pub async fn run(self) -> Result<Infallible, RelayError> {
         let (store, claims) = (&self.store, &PageClaims::default());
-        let upstream_tasks = store.upstreams.list_upstreams().into_iter().map(|upstream| {
-            Box::pin(async move {
-                let source = &PageSource::new(store, claims, &upstream);
-                tokio::select! {
-                    result = follow_upstream(store, &upstream, source) => result,
-                    result = backfill_history(store, &upstream, source) => result,
-                    never = poll_progress(store, &upstream) => Ok(never),
-                    never = poll_status(&upstream) => Ok(never),
+        let run_upstream = |upstream| self.run_upstream(claims, upstream);
+        let mut tasks: FuturesUnordered<_> =
+            store.upstreams.list_upstreams().into_iter().map(run_upstream).collect();
+        let (mut scrub, mut ticks) = (pin!(store.scrub_history()), tokio::time::interval(UPDATE_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                Some(result) = tasks.next() => result?,
+                Err(error) = &mut scrub => return Err(error.into()),
+                _ = ticks.tick(), if self.discovery.is_some() => {
+                    let upstream = self.discovery.as_ref().and_then(|discovery| discovery.update_upstreams(store, Instant::now()));
+                    tasks.extend(upstream.map(run_upstream));
                 }
-            })
-        });
-        let Err(error) = tokio::select! {
-            (result, ..) = futures_util::future::select_all(upstream_tasks) => result,
-            result = store.scrub_history() => result,
-        };
-        Err(error.into())
+            }
+        }
+    }
+
+    /// Runs the tasks of `upstream` until it is removed, or storage fails.
+    async fn run_upstream(&self, claims: &PageClaims, upstream: Arc<Upstream>) -> Result<(), HistoryError> {
+        let (store, upstream) = (&self.store, &*upstream);
+        let source = &PageSource::new(store, claims, upstream);
+        let collection = OptionFuture::from(
+            self.discovery.as_ref().map(|discovery| discovery.collect_candidates(store, upstream)),
+        );
+        tokio::select! {
+            Err(error) = follow_upstream(store, upstream, source) => Err(error),
+            Err(error) = backfill_history(store, upstream, source) => Err(error),
+            never = poll_progress(store, upstream) => match never {},
+            never = poll_status(upstream) => match never {},
+            Some(never) = collection => match never {},
+            () = upstream.removal.notified() => Ok(()),
+        }
     }
 }

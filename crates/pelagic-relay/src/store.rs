@@ -78,7 +78,7 @@ impl Store {
     }
 }
 
-async fn access_disk<T: Send + 'static>(
+pub(crate) async fn access_disk<T: Send + 'static>(
     operation: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, JoinError> {
     spawn_blocking(|| monitor_access(operation)).await

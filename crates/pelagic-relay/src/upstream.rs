@@ -1,11 +1,13 @@
 //! The upstreams, and what the relay has observed of each.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use pelagic_certificate::TrustAnchor;
 use pelagic_client::{Client, ClientOptions, Endpoint};
+use tokio::sync::Notify;
 
 use crate::freshness::UpstreamId;
 use crate::upstream_status::UpstreamStatus;
@@ -13,6 +15,10 @@ use crate::upstream_status::UpstreamStatus;
 pub(crate) struct Upstream {
     pub(crate) id: UpstreamId,
     pub(crate) endpoint: Endpoint,
+    pub(crate) is_discovered: bool,
+    pub(crate) added_at: Instant,
+    /// Ends its tasks.
+    pub(crate) removal: Notify,
     /// Has only `endpoint`.
     pub(crate) client: Client,
     /// For proxied documents. Request threads drive its connections, so it must not share the followers' pool.
@@ -23,9 +29,10 @@ pub(crate) struct Upstream {
     pub(crate) status: Mutex<Option<Arc<UpstreamStatus>>>,
 }
 
-#[derive(Default)]
 pub(crate) struct Upstreams {
-    list: Vec<Arc<Upstream>>,
+    anchor: TrustAnchor,
+    list: Mutex<Vec<Arc<Upstream>>>,
+    next_id: AtomicUsize,
     pub(crate) error_count: AtomicU64,
     pub(crate) invalid_response_count: AtomicU64,
 }
@@ -33,6 +40,10 @@ pub(crate) struct Upstreams {
 impl Upstream {
     pub(crate) fn is_connected(&self) -> bool {
         *self.is_connected.lock() == Some(true)
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        *self.is_connected.lock() == Some(false)
     }
 
     /// Returns whether that is a change.
@@ -43,22 +54,43 @@ impl Upstream {
 
 impl Upstreams {
     pub(crate) fn new(anchor: &TrustAnchor, endpoints: &[Endpoint]) -> Self {
-        let create_upstream = |(id, endpoint): (UpstreamId, &Endpoint)| {
-            let client = Client::new(anchor.clone(), vec![endpoint.clone()], ClientOptions::default());
-            Arc::new(Upstream {
-                id,
-                endpoint: endpoint.clone(),
-                client: client.expect("the client has an endpoint, and no file"),
-                document_endpoint: endpoint.clone_with_new_pool(),
-                is_connected: Mutex::default(),
-                status: Mutex::default(),
-            })
+        let upstreams = Self {
+            anchor: anchor.clone(),
+            list: Mutex::default(),
+            next_id: AtomicUsize::default(),
+            error_count: AtomicU64::default(),
+            invalid_response_count: AtomicU64::default(),
         };
-        Self { list: endpoints.iter().enumerate().map(create_upstream).collect(), ..Self::default() }
+        endpoints.iter().for_each(|endpoint| drop(upstreams.add_upstream(endpoint.clone(), false)));
+        upstreams
+    }
+
+    pub(crate) fn add_upstream(&self, endpoint: Endpoint, is_discovered: bool) -> Arc<Upstream> {
+        let client = Client::new(self.anchor.clone(), vec![endpoint.clone()], ClientOptions::default());
+        let upstream = Arc::new(Upstream {
+            id: self.next_id.fetch_add(1, Ordering::Relaxed),
+            is_discovered,
+            added_at: Instant::now(),
+            removal: Notify::new(),
+            client: client.expect("the client has an endpoint, and no file"),
+            document_endpoint: endpoint.clone_with_new_pool(),
+            endpoint,
+            is_connected: Mutex::default(),
+            status: Mutex::default(),
+        });
+        self.list.lock().push(Arc::clone(&upstream));
+        upstream
+    }
+
+    pub(crate) fn remove_upstream(&self, id: UpstreamId) {
+        self.list
+            .lock()
+            .extract_if(.., |upstream| upstream.id == id)
+            .for_each(|upstream| upstream.removal.notify_one());
     }
 
     pub(crate) fn list_upstreams(&self) -> Vec<Arc<Upstream>> {
-        self.list.clone()
+        self.list.lock().clone()
     }
 
     pub(crate) fn count_error(&self, is_invalid_response: bool) {

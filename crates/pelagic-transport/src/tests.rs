@@ -40,6 +40,7 @@ impl TestNode {
 
     fn start_with_round_trip(key_byte: u8, max_round_trip: Duration) -> Self {
         let credentials = Arc::new(Credentials {
+            client_url: None,
             key_pair: KeyPair::new(&X25519SecretKey::from_bytes([key_byte; 32])),
             genesis_hash: [0; 32],
             version: Version::new(1),

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_http::{ApiError, Host, encode_metrics};
-use pelagic_progress::{Progress, ProgressRequest};
+use pelagic_progress::{ClientUrls, Hex, Progress, ProgressRequest, SignedClientUrl, is_valid_client_url};
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
 use pelagic_storage::DataDirectory;
+use pelagic_transport::{Credentials, PeerMonitor};
 use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -36,6 +37,8 @@ pub(crate) struct ClientApiHost {
     pub(crate) health_monitor: Arc<HealthMonitor>,
     pub(crate) prober: Arc<MemberProber>,
     pub(crate) challenges: Arc<Challenges>,
+    pub(crate) monitor: Arc<PeerMonitor>,
+    pub(crate) credentials: Arc<Credentials>,
     /// Serializes the reads of stored documents, each of which may load a committee into memory.
     pub(crate) read_lock: Mutex<()>,
 }
@@ -115,6 +118,21 @@ impl Host for ClientApiHost {
             is_partitioned: diagnosis.is_partitioned,
             proofs,
         })
+    }
+
+    async fn get_client_urls(&self) -> Result<ClientUrls, ApiError> {
+        let own = self.credentials.client_url.clone().map(|url| (self.credentials.get_peer_id(), url));
+        let peers = self.monitor.list_peers().await.into_iter().filter(|peer| peer.is_connected);
+        let announced = peers.filter_map(|peer| Some((peer.id, *peer.announcement?.client_url?)));
+        let urls = announced.chain(own).filter(|(_, (url, _))| is_valid_client_url(url));
+        let client_urls = urls
+            .map(|(peer, (url, signature))| SignedClientUrl {
+                transport_key: Hex(peer.0),
+                url,
+                signature: Hex(signature),
+            })
+            .collect();
+        Ok(ClientUrls { client_urls })
     }
 
     async fn check_health(&self) -> Result<(), ApiError> {

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use pelagic_http::{Server, ServerConfig};
+use pelagic_progress::SignedClientUrl;
 use pelagic_transport::{
     AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, Transport, TransportConfig,
     Version,
@@ -53,7 +54,16 @@ impl<'a> Services<'a> {
         driver: DriverHandle,
         upgrade_height: Option<u64>,
     ) -> Self {
+        let client_url = config.find_client_url().map(|url| {
+            SignedClientUrl::sign(
+                &local.genesis.chain_id,
+                url,
+                local.owner.transport_key.0,
+                &local.keys.vote_key,
+            )
+        });
         let credentials = Arc::new(Credentials {
+            client_url: client_url.map(|signed| (signed.url, signed.signature.0)),
             key_pair: KeyPair::new(&local.keys.transport_key),
             genesis_hash: local.owner.genesis_hash.0,
             version: Version::new(config.wire_version),
@@ -150,6 +160,8 @@ impl<'a> Services<'a> {
             health_monitor,
             prober,
             challenges: self.challenges.clone(),
+            monitor: monitor.clone(),
+            credentials: self.credentials.clone(),
             read_lock: Default::default(),
         };
         let max_connections = local.connection_limits.client_connections;

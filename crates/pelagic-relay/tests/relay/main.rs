@@ -1,5 +1,6 @@
 //! Runs relays between honest, failing and lying upstreams and an independent HTTP client.
 
+mod discovery;
 mod freshness;
 mod upstreams;
 
@@ -27,7 +28,11 @@ struct RunningRelay {
 
 impl RunningRelay {
     fn start(directory: impl AsRef<Path>, upstream_urls: &[&str]) -> Self {
-        let relay = Relay::start(&CHAIN.anchor, &build_options(directory.as_ref(), upstream_urls)).unwrap();
+        Self::start_with(&build_options(directory.as_ref(), upstream_urls))
+    }
+
+    fn start_with(options: &RelayOptions) -> Self {
+        let relay = Relay::start(&CHAIN.anchor, options).unwrap();
         let url = format!("http://{}", relay.get_local_address());
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();

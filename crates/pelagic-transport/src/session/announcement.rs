@@ -56,6 +56,9 @@ pub struct Announcement {
     /// Places the sender in the committee of `final_certificate`. Wire versions below 5 omit the field.
     #[borsh(deserialize_with = "deserialize_appended_option")]
     pub membership_proof: Option<Box<MembershipProof>>,
+    /// The URL of the sender's client API, and its unverified signature. Wire versions below 7 omit the field.
+    #[borsh(deserialize_with = "deserialize_appended_option")]
+    pub client_url: Option<Box<(String, [u8; 48])>>,
 }
 
 /// The unverified certificate that an authenticated peer has announced.

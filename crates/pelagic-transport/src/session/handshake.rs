@@ -58,6 +58,8 @@ pub struct Credentials {
     pub instance_id: u64,
     /// See [`Announcement::upgrade_height`].
     pub upgrade_height: Mutex<Option<u64>>,
+    /// See [`Announcement::client_url`].
+    pub client_url: Option<(String, [u8; 48])>,
     /// The source of the other announced fields.
     pub chain: Arc<dyn ChainState>,
 }
@@ -153,6 +155,7 @@ impl Credentials {
                 .and_then(|certificate| self.chain.prove_membership(certificate).map(Box::new)),
             final_certificate,
             instance_id: self.instance_id,
+            client_url: self.client_url.clone().map(Box::new),
         };
         borsh::to_vec(&announcement).expect("writing to a Vec is infallible")
     }

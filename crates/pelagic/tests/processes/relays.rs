@@ -3,8 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use pelagic_test_support::fetch_url;
+use pelagic_test_support::{fetch_metric, fetch_url};
+use rustix::process::Signal;
 
+use crate::support::devnet::Devnet;
 use crate::support::network::Network;
 use crate::support::node::fetch_json;
 use crate::support::process::Process;
@@ -57,4 +59,32 @@ fn wiped_tree_of_relays_serves_latest_in_a_stall_but_only_with_a_quorum() {
     }
     network.start_nodes([2]);
     assert_eq!(lower.wait_for_height("latest"), 2);
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn discovering_relay_outlasts_its_upstream_also_across_a_restart() {
+    let devnet = Devnet::start("--validators 4 --churn 1 --round-interval-ms 100 --epoch-length 60");
+    let address = format!("127.0.0.1:{}", devnet.ports.base_port + 91);
+    let arguments = format!(
+        "relay --anchor devnet/anchor.json --data-directory relay --listen {address} --discover-validators 2 --upstream {}",
+        devnet.list_nodes()[0].client_url
+    );
+    let wait_for_current_height = |handoff_count| {
+        let node = devnet.wait_for_handoffs(handoff_count).remove(1);
+        let url =
+            format!("http://{address}/v1/certificates/latest?min_height={}", node.wait_for_height(1) + 5);
+        wait_until("the relay follows the chain", TIMEOUT, || fetch_json(&url));
+    };
+    let mut relay = devnet.workspace.spawn_command(&arguments, "relay.log");
+    wait_for_current_height(2);
+    assert!(relay.stop(Signal::TERM).success());
+    let _relay = devnet.workspace.spawn_command(&arguments, "restarted.log");
+    wait_for_current_height(2);
+    wait_until("two discovered upstreams are live", TIMEOUT, || {
+        let counts = ["live", "discovered"].map(|kind| {
+            fetch_metric(&format!("http://{address}"), &format!("pelagic_relay_{kind}_upstreams"))
+        });
+        (counts == [2, 2]).then_some(())
+    });
 }

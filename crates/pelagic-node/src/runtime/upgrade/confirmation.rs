@@ -113,6 +113,7 @@ impl Confirmation<'_> {
         verify: impl Fn(Vec<u8>) -> Option<FinalCertificate>,
     ) -> Result<FinalCertificate, NodeError> {
         let credentials = Arc::new(Credentials {
+            client_url: None,
             key_pair: KeyPair::new(&self.keys.transport_key),
             genesis_hash: self.genesis.hash.0,
             version: Version::new(PROBE_WIRE_VERSION),
