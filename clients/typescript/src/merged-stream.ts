@@ -79,7 +79,7 @@ export class MergedStream {
           subscription.updateBatchLimit(subscription === source ? batch.length : 0);
         }
         if (!this.#endpoints.racesEndpoints)
-          this.#selector.handleDelivery(this.#subscriptions.indexOf(source), last.round, nowMs);
+          this.#selector.handleDelivery(this.#subscriptions.indexOf(source), last, nowMs);
         this.#applyRoles();
         return certificates;
       } catch (error) {

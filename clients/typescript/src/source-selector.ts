@@ -19,6 +19,7 @@ export type Role =
 
 interface Arrival {
   readonly timeMs: number;
+  readonly height: bigint;
   readonly round: bigint;
 }
 
@@ -30,6 +31,8 @@ export class SourceSelector {
   #checkedAtMs: number;
   // Rounds are evenly spaced, so their arrivals show a leader that falls behind although it delivers.
   #last: Arrival | undefined;
+  /** The first arrival. */
+  #origin: Arrival | undefined;
   /** `#last` at the first check. */
   #first: Arrival | undefined;
   /** When `#last` would have arrived without the delay that has built up since the last check. */
@@ -47,9 +50,21 @@ export class SourceSelector {
     return this.#roles[source] as Role;
   }
 
-  /** Records that `source` has connected, or has claimed a height that the client lacks. */
+  /** Records that `source` has connected. */
   activateSource(source: number, nowMs: number): void {
     this.#roles[source] = { isActive: true, startMs: nowMs };
+  }
+
+  /** Takes in the answer of `source` to a check. */
+  handleClaim(source: number, height: bigint, nowMs: number): void {
+    const [origin, last] = [this.#origin, this.#last];
+    if (!origin || !last) return;
+    // Between two certificates of a newest-only subscription, every server is ahead by what has become final since.
+    const elapsedMs = nowMs - last.timeMs;
+    const isInInterval = this.#minIntervalMs > 0 && elapsedMs < this.#minIntervalMs + MAX_DELAY_MS;
+    const heightsPerMs = Number(last.height - origin.height) / Math.max(last.timeMs - origin.timeMs, 1);
+    const expectedCount = isInInterval ? heightsPerMs * (elapsedMs + MAX_DELAY_MS) : 0;
+    if (Number(height - last.height) > expectedCount) this.activateSource(source, nowMs);
   }
 
   /** Records that the connection of `source` has failed. */
@@ -61,11 +76,12 @@ export class SourceSelector {
     );
   }
 
-  /** Records that `source` was the first with a valid certificate of `round`. */
-  handleDelivery(source: number, round: bigint, nowMs: number): void {
+  /** Records that `source` was the first with a valid certificate of `height` and `round`. */
+  handleDelivery(source: number, { height, round }: Omit<Arrival, "timeMs">, nowMs: number): void {
     const durationMs = Number(round - (this.#last?.round ?? round)) * this.#roundIntervalMs;
     this.#punctualTimeMs = Math.min(nowMs, this.#punctualTimeMs + durationMs);
-    this.#last = { timeMs: nowMs, round };
+    this.#last = { timeMs: nowMs, height, round };
+    this.#origin ??= this.#last;
     // A certificate can still be on its way when its source goes on standby.
     if (!this.getRole(source).isActive) return;
     this.#leader = source;

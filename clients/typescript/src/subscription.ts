@@ -131,7 +131,7 @@ export class Subscription {
       },
       onClaim: (height) => {
         if (height < this.#buildRequest().from) return;
-        this.#selector.activateSource(this.#source, performance.now());
+        this.#selector.handleClaim(this.#source, height, performance.now());
         this.applyRole();
       },
       onBacklog: () => this.#progress.notifyWaiter(),

@@ -221,7 +221,8 @@ test("checks a leader before it trails by 750 ms, and a punctual one rarely", ()
   const deliverRound = (timeMs: number): void => {
     for (; selector.findCheckTimeMs() <= timeMs; checkCount++)
       selector.startCheck(Math.max(selector.findCheckTimeMs(), lastMs));
-    selector.handleDelivery(0, BigInt(++round), timeMs);
+    round++;
+selector.handleDelivery(0, { height: BigInt(round), round: BigInt(round) }, timeMs);
     lastMs = timeMs;
   };
   while (round < 172_800) deliverRound((round + 1) * 500 + ((round * 7919) % 200));
@@ -229,6 +230,21 @@ test("checks a leader before it trails by 750 ms, and a punctual one rarely", ()
   let lagMs = 0;
   for (checkCount = 0; checkCount === 0; lagMs += 50) deliverRound(lastMs + 550);
   assert.ok(lagMs <= 750, `a lag of ${lagMs} ms`);
+});
+
+test("a claim counts only beyond what the interval explains", () => {
+  for (const [minIntervalMs, delayMs, height, expected] of [
+    [0, 750, 200n, false],
+    [0, 750, 201n, true],
+    [5000, 3000, 237n, false],
+    [5000, 3000, 238n, true],
+    [5000, 5750, 201n, true],
+  ] as const) {
+    const selector = new SourceSelector(2, minIntervalMs, 0);
+    for (const round of [100n, 200n]) selector.handleDelivery(0, { height: round, round }, Number(round) * 100);
+    selector.handleClaim(1, height, 20_000 + delayMs);
+    assert.equal(selector.getRole(1).isActive, expected, `height ${height} after ${delayMs} ms`);
+  }
 });
 
 test("compares hashes in either case, with or without a prefix", () => {

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_certificate::{Certificate, FinalCertificate};
+use pelagic_certificate::{Certificate, CertificateBody, FinalCertificate};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -208,7 +208,7 @@ impl Merger {
         let mut subscription =
             run_with_timeout(request_timeout, Subscription::open(endpoint, self.build_request().await))
                 .await?;
-        self.activate_source(slot);
+        self.selector.send_modify(|selector| selector.activate_source(slot, Instant::now()));
         let mut selector = self.selector.subscribe();
         let mut role = selector.borrow().get_role(slot);
         loop {
@@ -243,8 +243,8 @@ impl Merger {
                     result => result?,
                 },
             };
-            if batch.claimed_height >= Some(*self.next_height.lock().await) {
-                self.activate_source(slot);
+            if let Some(height) = batch.claimed_height {
+                self.selector.send_modify(|selector| selector.handle_claim(slot, height, Instant::now()));
             }
             self.merge_certificates(slot, &batch.certificates).await?;
         }
@@ -252,10 +252,6 @@ impl Merger {
 
     async fn build_request(&self) -> StreamRequest {
         StreamRequest { from: *self.next_height.lock().await, min_interval: self.min_interval }
-    }
-
-    fn activate_source(&self, slot: usize) {
-        self.selector.send_modify(|selector| selector.activate_source(slot, Instant::now()));
     }
 
     /// A newest-only watcher takes its result from the verifier, so its events need not wait for a busy caller.
@@ -283,9 +279,9 @@ impl Merger {
                 Ok(verified) => {
                     *next_height = from.saturating_add(batch.len() as u64);
                     if !self.options.races_endpoints {
-                        let round = batch[batch.len() - 1].body.round;
+                        let CertificateBody { height, round, .. } = batch[batch.len() - 1].body;
                         self.selector
-                            .send_modify(|selector| selector.handle_delivery(slot, round, Instant::now()));
+                            .send_modify(|selector| selector.handle_delivery(slot, height, round, Instant::now()));
                     }
                     self.send_event(Event::Certificates(verified)).await;
                     unverified = rest;

@@ -36,7 +36,11 @@ pub(crate) struct SourceSelector {
 struct Schedule {
     /// The arrival time and round of the last certificate.
     last: (Instant, u64),
-    /// When it would have arrived without the delay that has built up since the last check.
+    /// The height of the last certificate.
+    height: u64,
+    /// The arrival time and height of the first one.
+    origin: (Instant, u64),
+    /// When the last would have arrived without the delay that has built up since the last check.
     punctual_time: Instant,
     /// `last` at the first check.
     first: Option<(Instant, u64)>,
@@ -59,9 +63,21 @@ impl SourceSelector {
         self.roles[source]
     }
 
-    /// Records that `source` has connected, or has claimed a height that the client lacks.
+    /// Records that `source` has connected.
     pub(crate) fn activate_source(&mut self, source: usize, now: Instant) {
         self.roles[source] = Role::Active(now);
+    }
+
+    /// Takes in the answer of `source` to a check.
+    pub(crate) fn handle_claim(&mut self, source: usize, height: u64, now: Instant) {
+        let Some(Schedule { last: (last_time, _), height: last_height, origin, .. }) = self.schedule else { return };
+        // Between two certificates of a newest-only subscription, every server is ahead by what has become final since.
+        let is_in_interval = !self.min_interval.is_zero() && now < last_time + self.min_interval + MAX_DELAY;
+        let height_rate = (last_height - origin.1) as f64 / (last_time - origin.0).as_secs_f64().max(1e-3);
+        let expected_count = if is_in_interval { height_rate * (now - last_time + MAX_DELAY).as_secs_f64() } else { 0.0 };
+        if height.saturating_sub(last_height) as f64 > expected_count {
+            self.activate_source(source, now);
+        }
     }
 
     /// Records that the connection of `source` has ended.
@@ -74,11 +90,13 @@ impl SourceSelector {
         }
     }
 
-    /// Records that `source` was the first with a valid certificate of `round`.
-    pub(crate) fn handle_delivery(&mut self, source: usize, round: u64, now: Instant) {
+    /// Records that `source` was the first with a valid certificate of `height` and `round`.
+    pub(crate) fn handle_delivery(&mut self, source: usize, height: u64, round: u64, now: Instant) {
         let last = (now, round);
         let schedule = self.schedule.get_or_insert(Schedule {
             last,
+            height,
+            origin: (now, height),
             punctual_time: now,
             first: None,
             round_interval: Duration::ZERO,
@@ -86,7 +104,7 @@ impl SourceSelector {
         let round_count = round.saturating_sub(schedule.last.1).try_into().unwrap_or(u32::MAX);
         let delay = (now - schedule.punctual_time)
             .saturating_sub(schedule.round_interval.saturating_mul(round_count));
-        (schedule.last, schedule.punctual_time) = (last, now - delay);
+        (schedule.last, schedule.height, schedule.punctual_time) = (last, height, now - delay);
         // A certificate can still be on its way when its source goes on standby.
         if matches!(self.roles[source], Role::Active(_)) {
             self.leader = Some(source);
@@ -159,7 +177,7 @@ mod tests {
 
         fn deliver_round(&mut self, source: usize, round: u64, time_ms: u64) {
             let now = self.run_checks(time_ms);
-            self.selector.handle_delivery(source, round, now);
+            self.selector.handle_delivery(source, round, round, now);
         }
 
         fn list_active_sources(&self) -> Vec<usize> {
@@ -191,6 +209,22 @@ mod tests {
             assert_eq!(harness.list_active_sources(), [0, 2]);
             harness.deliver_round(winner, 3, 2750);
             assert_eq!(harness.list_active_sources(), expected);
+        }
+    }
+
+    #[test]
+    fn claim_counts_only_beyond_what_the_interval_explains() {
+        for (min_interval_ms, delay_ms, height, expected) in [
+            (0, 750, 200, false),
+            (0, 750, 201, true),
+            (5000, 3000, 237, false),
+            (5000, 3000, 238, true),
+            (5000, 5750, 201, true),
+        ] {
+            let mut harness = Harness::new(min_interval_ms);
+            [100, 150, 200].into_iter().for_each(|round| harness.deliver_round(0, round, round * 100));
+            harness.selector.handle_claim(1, height, harness.start + Duration::from_millis(20_000 + delay_ms));
+            assert_eq!(harness.list_active_sources().contains(&1), expected, "height {height} after {delay_ms} ms");
         }
     }
 
