@@ -62,7 +62,8 @@ export class SourceSelector {
     // Between two certificates of a newest-only subscription, every server is ahead by what has become final since.
     const elapsedMs = nowMs - last.timeMs;
     const isInInterval = this.#minIntervalMs > 0 && elapsedMs < this.#minIntervalMs + MAX_DELAY_MS;
-    const heightsPerMs = Number(last.height - origin.height) / Math.max(last.timeMs - origin.timeMs, 1);
+    const heightsPerMs =
+      Number(last.height - origin.height) / Math.max(last.timeMs - origin.timeMs, 1);
     const expectedCount = isInInterval ? heightsPerMs * (elapsedMs + MAX_DELAY_MS) : 0;
     if (Number(height - last.height) > expectedCount) this.activateSource(source, nowMs);
   }

@@ -222,7 +222,7 @@ test("checks a leader before it trails by 750 ms, and a punctual one rarely", ()
     for (; selector.findCheckTimeMs() <= timeMs; checkCount++)
       selector.startCheck(Math.max(selector.findCheckTimeMs(), lastMs));
     round++;
-selector.handleDelivery(0, { height: BigInt(round), round: BigInt(round) }, timeMs);
+    selector.handleDelivery(0, { height: BigInt(round), round: BigInt(round) }, timeMs);
     lastMs = timeMs;
   };
   while (round < 172_800) deliverRound((round + 1) * 500 + ((round * 7919) % 200));
@@ -241,7 +241,8 @@ test("a claim counts only beyond what the interval explains", () => {
     [5000, 5750, 201n, true],
   ] as const) {
     const selector = new SourceSelector(2, minIntervalMs, 0);
-    for (const round of [100n, 200n]) selector.handleDelivery(0, { height: round, round }, Number(round) * 100);
+    for (const round of [100n, 200n])
+      selector.handleDelivery(0, { height: round, round }, Number(round) * 100);
     selector.handleClaim(1, height, 20_000 + delayMs);
     assert.equal(selector.getRole(1).isActive, expected, `height ${height} after ${delayMs} ms`);
   }

@@ -280,8 +280,9 @@ impl Merger {
                     *next_height = from.saturating_add(batch.len() as u64);
                     if !self.options.races_endpoints {
                         let CertificateBody { height, round, .. } = batch[batch.len() - 1].body;
-                        self.selector
-                            .send_modify(|selector| selector.handle_delivery(slot, height, round, Instant::now()));
+                        self.selector.send_modify(|selector| {
+                            selector.handle_delivery(slot, height, round, Instant::now())
+                        });
                     }
                     self.send_event(Event::Certificates(verified)).await;
                     unverified = rest;

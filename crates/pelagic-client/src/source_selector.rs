@@ -70,11 +70,14 @@ impl SourceSelector {
 
     /// Takes in the answer of `source` to a check.
     pub(crate) fn handle_claim(&mut self, source: usize, height: u64, now: Instant) {
-        let Some(Schedule { last: (last_time, _), height: last_height, origin, .. }) = self.schedule else { return };
+        let Some(Schedule { last: (last_time, _), height: last_height, origin, .. }) = self.schedule else {
+            return;
+        };
         // Between two certificates of a newest-only subscription, every server is ahead by what has become final since.
         let is_in_interval = !self.min_interval.is_zero() && now < last_time + self.min_interval + MAX_DELAY;
         let height_rate = (last_height - origin.1) as f64 / (last_time - origin.0).as_secs_f64().max(1e-3);
-        let expected_count = if is_in_interval { height_rate * (now - last_time + MAX_DELAY).as_secs_f64() } else { 0.0 };
+        let expected_count =
+            if is_in_interval { height_rate * (now - last_time + MAX_DELAY).as_secs_f64() } else { 0.0 };
         if height.saturating_sub(last_height) as f64 > expected_count {
             self.activate_source(source, now);
         }
@@ -223,8 +226,16 @@ mod tests {
         ] {
             let mut harness = Harness::new(min_interval_ms);
             [100, 150, 200].into_iter().for_each(|round| harness.deliver_round(0, round, round * 100));
-            harness.selector.handle_claim(1, height, harness.start + Duration::from_millis(20_000 + delay_ms));
-            assert_eq!(harness.list_active_sources().contains(&1), expected, "height {height} after {delay_ms} ms");
+            harness.selector.handle_claim(
+                1,
+                height,
+                harness.start + Duration::from_millis(20_000 + delay_ms),
+            );
+            assert_eq!(
+                harness.list_active_sources().contains(&1),
+                expected,
+                "height {height} after {delay_ms} ms"
+            );
         }
     }
 

@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use pelagic_connect::{connect_to_any, interleave_families};
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::socket::prepare_socket;
 
@@ -19,8 +19,6 @@ use super::socket::prepare_socket;
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 /// That time doubles this often while the result stays the same, as that of a stopped peer does.
 const MAX_DOUBLING_COUNT: u32 = 4;
-/// The Connection Attempt Delay of RFC 8305.
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// The host names in use. Both lanes, and all validators on one host, share each lookup.
 static HOST_NAMES: Mutex<BTreeMap<String, Weak<HostName>>> = Mutex::new(BTreeMap::new());
@@ -56,30 +54,7 @@ impl Address {
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
     pub(crate) async fn connect_socket(&self, spare_sockets: &Semaphore) -> io::Result<TcpStream> {
-        let (mut attempts, mut permits) = (JoinSet::new(), Vec::new());
-        let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name does not resolve");
-        for socket_address in self.resolve().await {
-            if !attempts.is_empty() {
-                match spare_sockets.try_acquire() {
-                    Ok(permit) => permits.push(permit),
-                    Err(_) => attempts.shutdown().await,
-                }
-            }
-            attempts.spawn(connect_once(socket_address));
-            if let Ok(Some(result)) = timeout(ATTEMPT_DELAY, attempts.join_next()).await {
-                match result? {
-                    Ok(stream) => return Ok(stream),
-                    Err(error) => last_error = error,
-                }
-            }
-        }
-        while let Some(result) = attempts.join_next().await {
-            match result? {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
+        connect_to_any(self.resolve().await, Some(spare_sockets), connect_once).await
     }
 
     /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats the lookup while it
@@ -183,17 +158,6 @@ impl HostName {
     }
 }
 
-/// Alternates IPv6 and IPv4, and otherwise keeps the resolver's order.
-fn interleave_families(mut socket_addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
-    let mut family_counts = [0, 0];
-    socket_addresses.sort_by_cached_key(|address| {
-        let count = &mut family_counts[usize::from(address.is_ipv4())];
-        *count += 1;
-        *count
-    });
-    socket_addresses
-}
-
 async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     prepare_socket(SockRef::from(&socket))?;
@@ -214,6 +178,7 @@ pub(crate) fn create_with_resolver(
 #[cfg(test)]
 mod tests {
     use tokio::net::TcpListener;
+    use tokio::time::timeout;
 
     use super::*;
 
@@ -261,13 +226,5 @@ mod tests {
             let stream = timeout(TIMEOUT, address.connect_socket(&Semaphore::new(permit_count))).await;
             assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), expected);
         }
-    }
-
-    #[test]
-    fn alternates_address_families() {
-        let addresses =
-            ["[::1]:1", "[::1]:2", "127.0.0.1:3", "127.0.0.1:4"].map(|text| text.parse().unwrap());
-        let ports: Vec<_> = interleave_families(addresses.into()).iter().map(SocketAddr::port).collect();
-        assert_eq!(ports, [1, 3, 2, 4]);
     }
 }
