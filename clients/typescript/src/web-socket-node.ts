@@ -7,11 +7,14 @@ import { MAX_MESSAGE_SIZE, type Socket, type SocketFactory } from "./socket-stre
 
 export const createWebSocket: SocketFactory = (url, authorization) => {
   const connectOptions = { lookup: lookUpHost };
-  return new WebSocket(url, {
+  const socket = new WebSocket(url, {
     ...connectOptions,
     agent: (url.startsWith("wss:") ? https : http).globalAgent,
     headers: { "user-agent": "pelagic-client", ...(authorization && { authorization }) },
     maxPayload: MAX_MESSAGE_SIZE,
     perMessageDeflate: false,
-  }) as unknown as Socket;
+  });
+  // The global agent sends a TCP keep-alive each second, which costs an endpoint on standby 4.5 MB a day.
+  socket.on("upgrade", (response) => response.socket.setKeepAlive(false));
+  return socket as unknown as Socket;
 };
