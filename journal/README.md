@@ -104,6 +104,8 @@ The history of the project's decisions, with the options that failed. The [docum
 
 - [Untrusted endpoints in the Rust client and the relay](design/endpoint-redundancy.md)
 - [Freshness proofs for relays](design/relay-freshness.md), which supersede [confirmation by a status](design/relay-confirmation.md)
+- [How a relay finds current validators](design/relay-discovery.md)
+- [One download per height, from several endpoints](design/client-streams.md)
 - [Clients and relays on a slow link](design/slow-client-links.md)
 - [Status page](design/status-page.md)
 - [Stream fan-out](design/stream-fan-out.md)

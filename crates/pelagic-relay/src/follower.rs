@@ -11,7 +11,7 @@ use crate::store::Store;
 use crate::upstream::Upstream;
 
 /// Up to this many missed heights are fetched in order, so that subscribers see no pause. Beyond
-/// it, the relay serves the latest height first and leaves the rest to backfill.
+/// it, the relay serves the latest height first and leaves the rest to backfill. It bounds the download, and not a time.
 const MAX_IN_ORDER_GAP: u64 = 5000;
 const LAG_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CLAIM_POLL_INTERVAL: Duration = Duration::from_millis(10);
