@@ -7,8 +7,8 @@ registration, and by 60 s for its report of a share.
 | change | effect in the simulator, 7 members |
 | --- | --- |
 | none | 8 s, and then over 60 s; with an absent member, over 60 s at once |
-| a constant gap of 15 s | 8, 12, 17 and 15 s |
-| a refresh waits 10 s for registrations, and then only for the shares of those that registered | with an absent member, 14, 18, 17 and 16 s |
+| a constant gap of 15 s | 8, 12, 17 and 16 s |
+| a refresh waits 10 s for registrations, and then only for the shares of those that registered | with an absent member, 14, 16, 18 and 16 s |
 
 **The trade.** A dishonest request looks like an honest one. So any rule that repairs each member's first loss at once lets `f` members cause `f`
 refreshes. The limit of two per member and epoch remains: at most 266 per epoch of 400 members, where the gap allowed about 13. Each waits for the preceding

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::diagnostics::{assert_problem, count_warnings, list_codes, wait_for_members};
-use crate::support::network::{Network, derive_main_block};
+use crate::support::network::{EPOCH_LENGTH, Network, derive_main_block};
 use crate::support::node::Node;
 use crate::support::process::Process;
 use crate::support::{PortBlock, TIMEOUT, wait_until};
@@ -43,6 +43,8 @@ fn run_chain(network: &Network, test: impl FnOnce(&AtomicU64)) {
                     network.nodes[3].submit_block(&blocks[index as usize]);
                 }
                 blocks.push(derive_block(&[0; 32], tip.height + 1, tip.round + 1, tip.block_hash, 0));
+                // The lag then counts from finality, however slow that is.
+                network.nodes[3].wait_for_height(tip.height);
                 std::thread::sleep(ROUND_INTERVAL);
             }
         });
@@ -61,13 +63,21 @@ fn member_with_a_late_or_stopped_chain_node_has_a_problem_and_counts_nowhere() {
             status["share_holder_margin"] == expected && status["final_height"].is_u64()
         })
     };
+    // Each handoff lowers the margin for a moment, so a lower one must last for several epochs.
+    let assert_member_is_excluded = || {
+        let min_height = wait_for_margin(0)["final_height"].as_u64().unwrap() + 2 * EPOCH_LENGTH;
+        observer.wait_for_status("has passed two epochs", TIMEOUT, |status| {
+            assert_ne!(status["share_holder_margin"], 1);
+            status["final_height"].as_u64() >= Some(min_height)
+        });
+    };
     let get_participation = |member: &Value| member["participation"].as_f64();
     run_chain(&network, |lag| {
         wait_for_margin(1);
         // Over a second, and under the 16 heights of `no_blocks`.
         lag.store(14, Ordering::Relaxed);
         assert_problem(member, "late_blocks");
-        wait_for_margin(0);
+        assert_member_is_excluded();
         wait_for_members(observer, "only member 3 has no participation", |members| {
             members[..3].iter().all(|member| get_participation(member) > Some(0.9))
                 && get_participation(&members[3]) == Some(0.0)
@@ -81,8 +91,8 @@ fn member_with_a_late_or_stopped_chain_node_has_a_problem_and_counts_nowhere() {
         lag.store(0, Ordering::Relaxed);
         wait_for_margin(1);
         lag.store(STOPPED, Ordering::Relaxed);
-        wait_for_margin(0);
-        assert!(list_codes(member).contains(&"no_blocks".into()));
+        assert_problem(member, "no_blocks");
+        assert_member_is_excluded();
     });
 }
 
