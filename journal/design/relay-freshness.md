@@ -65,6 +65,8 @@ Time until `/readyz` answers 200, below one of 7 validators at 100 ms, on loopba
 | a restart, three runs | 0.02 to 0.03 s | 0.07 s |
 | three new tiers at once | 11.1 s | 0.68 s |
 
+With 49 validators at 500 ms on those four cores, a start took 0.08 to 0.15 s, and three tiers 1.2 s.
+
 `freshness/simulation.rs` runs the relay's state machine against a model of the committee, with wipes, snapshots, liars, balancers, cycles, partitions and handoffs.
 5,000 seeds pass. Without the signature check it fails at seed 1. `tests/protocol/freshness.rs` of the simulator challenges real validators amid the faults of its seeds: 400 seeds gave 3,471 correct proofs. Without the
 height rule of S16, two of its directed tests fail, but its first eight seeds do not: a correct challenger rarely trails while it reaches a quorum.

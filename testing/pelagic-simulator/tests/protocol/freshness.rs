@@ -48,6 +48,36 @@ fn idle_chain_has_a_proof_before_its_first_height_and_at_a_handoff_height() {
 }
 
 #[test]
+fn node_outside_the_committee_gets_a_proof() {
+    let mut simulation = create_idle_cluster();
+    stop_chain_at(&mut simulation, 2);
+    let non_member = simulation.add_joiner();
+    wait_until(&mut simulation, |simulation| simulation.nodes[non_member].get_published_height() == Some(2));
+    assert_eq!(request_proof(&mut simulation, non_member, Bytes([1; 32])), Some(3));
+}
+
+#[test]
+fn flood_of_challenges_gets_a_bounded_number_of_signatures() {
+    let mut simulation = create_idle_cluster();
+    // A member is active before it has stored its share.
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes[1].get_status().is_some_and(|status| status.has_share)
+    });
+    mark_dishonest(&mut simulation, 0);
+    let traffic = record_traffic(&mut simulation, |_| true);
+    for byte in 0..=255 {
+        let payload = Message::Challenge(Challenge { nonce: Bytes([byte; 32]), next_height: Height(1) })
+            .encode()
+            .into();
+        simulation.inject_message(Envelope { sender: 0, recipient: 1, lane: Lane::Certification, payload });
+    }
+    simulation.advance_time(ATTEMPT_INTERVAL);
+    let signature_count =
+        traffic.take().iter().filter(|(_, message)| matches!(message, Message::Attestation(_))).count();
+    assert!((1..10).contains(&signature_count), "{signature_count} signatures");
+}
+
+#[test]
 fn proof_needs_a_quorum() {
     let mut simulation = create_idle_cluster();
     stop_chain_at(&mut simulation, 2);
