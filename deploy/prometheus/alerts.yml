@@ -158,7 +158,7 @@ groups:
           summary: "{{ $labels.instance }} has counted as faulty since its start"
 
       - alert: PelagicRecoveryStalled
-        expr: pelagic_problem{code="catching_up"} == 1
+        expr: pelagic_problem{code=~"catching_up|anchor_required"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -22,10 +22,10 @@ GENESIS = Procedure("deployment.md", "Independent operators", 3)
 RELAY = Procedure("deployment.md", "Relay service", 1)
 ADAPTER = Procedure("deployment.md", "Adapter service", 1)
 RELAYER = Procedure("deployment.md", "Relayer service", 2)
-JOINING = Procedure("membership.md", "Joining", 3)
+JOINING = Procedure("membership.md", "Joining", 1)
 ADDRESS_CHANGE = Procedure("membership.md", "Changing an address", 2)
-LEAVING = Procedure("membership.md", "Leaving", 2)
-RETURNING = Procedure("membership.md", "Returning", 2)
+LEAVING = Procedure("membership.md", "Leaving", 1)
+RETURNING = Procedure("membership.md", "Returning", 1)
 ROSTER = Procedure("membership.md", "Submitting a roster", 1)
 VALIDATOR_RECOVERY = Procedure("disaster-recovery.md", "Validators", 6)
 RELAY_RECOVERY = Procedure("disaster-recovery.md", "Relays", 1)
@@ -46,6 +46,10 @@ def write_identities(directory: str, identities: list[str]) -> None:
     Path(directory).mkdir(exist_ok=True)
     for index, identity in enumerate(identities):
         Path(directory, f"{index}.json").write_text(identity)
+
+
+def wait_until_active() -> None:
+    wait_until("the state is active", lambda: request_json(CLIENT_PORT, "/v1/status")["state"] == "active")
 
 
 def get_property(service: str, name: str) -> str:
@@ -116,11 +120,10 @@ class Scenario:
         assert block_hashes[height] == self._chain.fetch_block(height)["block_hash"], block_hashes
 
     def join_committee(self) -> None:
-        JOINING.run_block(0, epoch=0)
-        JOINING.run_block(1)
+        JOINING.run_block(0)
         ADAPTER.run_block(0)
         self.run_handoff(read_identity())
-        JOINING.run_block(2)
+        wait_until_active()
         self._peers.pop().stop_node()
         self.check_operator_signs()
 
@@ -131,18 +134,15 @@ class Scenario:
         self.check_operator_signs()
 
     def leave_committee(self) -> None:
-        self._peers.append(Peer(7450))
+        self._peers.append(Peer(7450, "--genesis", "genesis.json", "--no-staker"))
         self._peers[3].start_node("genesis.json", "anchor.json")
         self.run_handoff(self._peers[3].identity)
         LEAVING.run_block(0)
-        LEAVING.run_block(1)
 
     def return_to_committee(self) -> None:
-        JOINING.run_block(1)
         RETURNING.run_block(0)
-        RETURNING.run_block(1)
         self.run_handoff(read_identity())
-        JOINING.run_block(2)
+        wait_until_active()
         self._peers.pop().stop_node()
         self.check_operator_signs()
 

@@ -84,7 +84,7 @@ class Chain:
 class Peer:
     """Another operator's validator, which runs without systemd on `peer_port` and the next two ports."""
 
-    def __init__(self, peer_port: int) -> None:
+    def __init__(self, peer_port: int, *keygen_options: str) -> None:
         self.client_port = peer_port + 1
         self._directory = Path(f"peer-{peer_port}")
         self._process: subprocess.Popen[bytes] | None = None
@@ -95,6 +95,7 @@ class Peer:
             str(self._directory),
             "--address",
             f"127.0.0.1:{peer_port}",
+            *keygen_options,
         ]
         self.identity = subprocess.check_output(command, stderr=subprocess.DEVNULL, text=True)
 

@@ -152,7 +152,8 @@ class Cluster:
     def create_node(self, seeds: list[Server]) -> Server:
         name, port = f"node-{len(self._record.identities)}", self.free_ports.popleft()
         directory, synced_directory = self.directory / name, self._synced_directory / name
-        self.run_command("keygen", f"--directory={name}", f"--address={HOST}:{port}")
+        joiner_options = ["--genesis=genesis.json", "--no-staker"] if seeds else []
+        self.run_command("keygen", f"--directory={name}", f"--address={HOST}:{port}", *joiner_options)
         self._record.identities[name] = json.loads((directory / "public-identity.json").read_text())
         settings = {
             "genesis_file": "../genesis.json",

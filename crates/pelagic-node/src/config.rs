@@ -78,6 +78,9 @@ pub struct NodeConfig {
     /// If set, its `identity.json` and `chain-token` replace `identity_file` and `chain_token_file`. It is not a key.
     #[serde(skip)]
     pub credentials_directory: Option<PathBuf>,
+    /// Whether the node may start without an anchor on a genesis that has no launch keys. It is not a key.
+    #[serde(skip)]
+    pub finishes_genesis: bool,
     /// The file that SIGHUP reloads. It is not a key.
     #[serde(skip)]
     pub source_file: Option<PathBuf>,
@@ -112,6 +115,7 @@ impl Default for NodeConfig {
             upgrade_binary: None,
             peer_addresses: BTreeMap::new(),
             credentials_directory: None,
+            finishes_genesis: false,
             source_file: None,
             wire_version: WIRE_VERSION,
         }

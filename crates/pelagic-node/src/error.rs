@@ -34,10 +34,15 @@ pub enum NodeError {
     )]
     MissingAnchor { path: PathBuf },
     #[error(
-        "anchor_file {} is missing, and this node takes no part in the genesis, because genesis_file does not list it with an initial key that it holds. For a running chain, copy the trust anchor from a source that you trust; for a new one, put a new public identity of this node in genesis_file",
+        "anchor_file {} is missing, and this node takes no part in the genesis, because genesis_file does not list it with a launch key that it holds. For a running chain, copy the trust anchor from a source that you trust; for a new one, run `pelagic keygen --reuse-keys --founder`, and put the new public identity in genesis_file",
         path.display()
     )]
     AnchorRequired { path: PathBuf },
+    #[error(
+        "anchor_file {} is missing, and former founders could forge the group key of a genesis of version {version}. For a running chain, copy the trust anchor from a source that you trust; only if its genesis ceremony has not ended, start with --finish-genesis",
+        path.display()
+    )]
+    LegacyGenesis { path: PathBuf, version: u32 },
     #[error(
         "{} is on {file_system}, so a reboot or a new container would lose this validator's share and votes; move data_directory to a disk or volume. Only for a network whose group key may be lost, set allow_volatile_storage = true or PELAGIC_ALLOW_VOLATILE_STORAGE=1",
         path.display()

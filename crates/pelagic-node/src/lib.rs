@@ -29,7 +29,9 @@ pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
-pub use pelagic_storage::{StoppedNode, StorageError, files, identity_file, initial_key, select_anchor};
+pub use pelagic_storage::{
+    StoppedNode, StorageError, files, first_start, identity_file, initial_key, select_anchor,
+};
 pub use pelagic_transport::Version;
 pub use protection::{disable_core_dumps, prevent_swapping};
 pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};

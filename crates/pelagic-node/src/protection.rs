@@ -22,6 +22,7 @@ use crate::files::{
     Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory, replace_file,
     update_origin,
 };
+use crate::first_start::FirstStart;
 use crate::initial_key::list_key_files;
 use crate::{NodeConfig, NodeError};
 
@@ -43,7 +44,8 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     restrict_access(&identity_path, 0o600).map_err(name_key("identity_file"))?;
     // The chain node may run as another user of the file's group.
     restrict_access(&token_path, 0o640).map_err(name_key("chain_token_file"))?;
-    for path in list_key_files(&config.identity_file)? {
+    let first_start_path = Some(FirstStart::locate_file(&config.identity_file)).filter(|path| path.exists());
+    for path in list_key_files(&config.identity_file)?.into_iter().chain(first_start_path) {
         restrict_access(&path, 0o600)?;
     }
     let secrets_directory = config.data_directory.join("secrets");

@@ -15,7 +15,6 @@ use pelagic_types::entry::{
 };
 use pelagic_types::genesis::Schedule;
 use pelagic_types::identifiers::{CeremonyId, ControlLogId};
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::log_file::LogFile;
 use pelagic_types::object::{EncodedObject, ObjectId, ObjectKind, Origin};
 use pelagic_types::report::{CeremonyKind, CeremonyReport, EpochReport};
@@ -56,8 +55,6 @@ pub enum TranscriptError {
 pub struct SealedIdentities {
     /// The members.
     pub committee: Arc<Committee>,
-    /// The signed identities that have been used.
-    pub table: Arc<IdentityTable>,
     /// The members that registered no key in the committee's handoff or genesis, ascending.
     pub absent_indices: Vec<u16>,
 }
@@ -201,17 +198,12 @@ pub fn read_sealed_identities(store: &dyn Store, epoch: u64) -> io::Result<Optio
     let mut load_identities = || {
         let committee = Committee::extract(&load_object(ObjectId::Committee(file.committee))?)?;
         let mut sharing = SharingWithOpen::load_from(file.sharing, &mut load_object)?;
-        let table = sharing.find_sealed_table()?;
         while let Some(source) = sharing.find_refresh_source() {
             sharing = SharingWithOpen::load_from(source, &mut load_object)?;
         }
         let keys = (0..).zip(sharing.get_open().into_iter().flat_map(|open| &open.keys));
-        let inherited = keys.filter(|(_, key)| matches!(key, ReceiverKey::Inherited(_)));
-        Some(SealedIdentities {
-            committee,
-            table,
-            absent_indices: inherited.map(|(index, _)| index).collect(),
-        })
+        let unregistered = keys.filter(|(_, key)| matches!(key, ReceiverKey::Unregistered(_)));
+        Some(SealedIdentities { committee, absent_indices: unregistered.map(|(index, _)| index).collect() })
     };
     let identities = load_identities();
     read_result.map(|()| identities)

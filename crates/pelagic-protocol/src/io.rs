@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
+use pelagic_membership::AdmissionError;
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::{Committee, CommitteeError};
 use pelagic_types::config::Config;
@@ -173,7 +174,7 @@ pub enum Event {
     EvidenceStored { id: EvidenceId },
     /// A share became durable.
     ShareStored { transcript_root: Hash },
-    /// A share or decryption key was erased.
+    /// A secret was erased.
     SecretErased { name: String },
 }
 
@@ -197,7 +198,9 @@ pub enum CeremonyStep {
 pub enum RosterError {
     #[error(transparent)]
     Invalid(#[from] CommitteeError),
-    #[error("the committee of epoch {epoch} is already fixed, with other members or identities")]
+    #[error(transparent)]
+    Inadmissible(#[from] AdmissionError),
+    #[error("the committee of epoch {epoch} is already fixed, with other members")]
     AlreadyFixed { epoch: u64 },
     /// Only a certificate in the history can tell whether the members are the same. Retryable while there is none.
     #[error("epoch {epoch} has ended, and its certificates are still being fetched; retry later")]
@@ -205,9 +208,6 @@ pub enum RosterError {
     /// Retryable.
     #[error("the committee preceding epoch {epoch} is not sealed or not yet known here; retry later")]
     PredecessorUnknown { epoch: u64 },
-    /// Retryable, normally within milliseconds.
-    #[error("the identity table preceding epoch {epoch} is still being loaded; retry later")]
-    IdentityTableLoading { epoch: u64 },
 }
 
 /// Why a validator cannot start.

@@ -1,6 +1,5 @@
 //! Contexts and logs for unit tests.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 pub use pelagic_safety::test_support::*;
@@ -97,8 +96,6 @@ impl Fixture {
         let file =
             LogFile { committee: self.genesis.committee.get_root(), sharing: SHARING, decisions: Vec::new() };
         file.write_to(store, ControlLogId(1)).unwrap();
-        let mut log = ControlLog::read_from(context, store, ControlLogId(1)..=ControlLogId(1), None).unwrap();
-        log.succession.set_sealed_table(Arc::default());
-        log
+        ControlLog::read_from(context, store, ControlLogId(1)..=ControlLogId(1), None).unwrap()
     }
 }

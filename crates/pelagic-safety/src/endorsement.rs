@@ -5,15 +5,16 @@ use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, Complaint, Registration};
+use pelagic_membership::{check_roster, select_fallback_key};
 use pelagic_types::bytes::{Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::derived_sharing::DerivedSharing;
 use pelagic_types::endorsement_file::EndorsementFile;
-use pelagic_types::entry::{Entry, KeyRegistration, Open, OpenHeader, ReceiverKey};
+use pelagic_types::entry::{Entry, KeyRegistration, Open, OpenHeader, OpenVersion, ReceiverKey};
+use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::LogPosition;
-use pelagic_types::identity::{PublicIdentity, PublicKeys};
-use pelagic_types::identity_table::IdentityTable;
+use pelagic_types::identity::PublicKeys;
 use pelagic_types::object::{EncodedObject, ObjectId};
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::sharing_with_open::SharingWithOpen;
@@ -37,7 +38,6 @@ pub struct OpenInputs {
     pub receivers: Arc<Committee>,
     /// `None` at genesis.
     pub source: Option<SharingWithOpen>,
-    pub identity_table: Arc<IdentityTable>,
 }
 
 /// A valid entry that is durable, with all that its endorsers must keep.
@@ -80,23 +80,10 @@ impl VerifiedRegistration {
 }
 
 impl OpenInputs {
-    /// Returns the key of a receiver that has not registered: its own in the source sharing, or a joiner's initial one.
-    pub fn find_inherited_key(&self, member: &PublicIdentity) -> ReceiverKey {
-        ReceiverKey::Inherited(match self.source.as_ref().zip(self.dealers.find_member(&member.get_keys())) {
-            Some((source, index)) => source.find_encryption_key(index),
-            None => member.initial_key.map(|key| key.get_encryption_key()),
-        })
-    }
-
     /// Returns whether `header` names these objects, and its receivers may succeed the dealers.
-    fn matches_header(&self, genesis_hash: &Hash, header: &OpenHeader) -> bool {
+    fn matches_header(&self, genesis: &Genesis, header: &OpenHeader) -> bool {
         let is_successor = match (header.kind, &self.source) {
-            (CeremonyKind::Handoff, Some(source)) => source.find_sealed_table().is_some_and(|table| {
-                header.receivers == header.dealers
-                    || table
-                        .check_roster(genesis_hash, &self.dealers, &self.receivers, header.ceremony.log.0)
-                        .is_ok()
-            }),
+            (CeremonyKind::Handoff, Some(_)) => check_roster(genesis, &self.dealers, &self.receivers).is_ok(),
             (CeremonyKind::Refresh, Some(_)) | (CeremonyKind::Genesis, None) => {
                 header.receivers == header.dealers
             }
@@ -106,7 +93,7 @@ impl OpenInputs {
             && header.dealers == self.dealers.get_root()
             && header.receivers == self.receivers.get_root()
             && header.source == self.source.as_ref().map_or(Hash::ZERO, SharingWithOpen::get_root)
-            && header.identity_table == Some(self.identity_table.compute_hash())
+            && header.version == OpenVersion::V3
     }
 }
 
@@ -115,14 +102,14 @@ impl CheckedEntry {
     /// by receiver, the registration that is already verified.
     pub fn check_open(
         store: &dyn Store,
-        genesis_hash: &Hash,
+        genesis: &Genesis,
         open: Open,
         inputs: &OpenInputs,
         known: &[Option<VerifiedRegistration>],
         rng: &mut RandomGenerator,
     ) -> io::Result<Option<Self>> {
         let (header, receivers) = (open.header, &inputs.receivers);
-        if !inputs.matches_header(genesis_hash, &header) || open.keys.len() != receivers.get_members().len() {
+        if !inputs.matches_header(genesis, &header) || open.keys.len() != receivers.get_members().len() {
             return Ok(None);
         }
         let (mut fresh_count, mut unverified) = (0, Vec::new());
@@ -137,14 +124,14 @@ impl CheckedEntry {
                 if known.get(usize::from(index)).and_then(Option::as_ref) != Some(&expected) {
                     unverified.push((index, expected.registration));
                 }
-            } else if *key != inputs.find_inherited_key(member) {
+            } else if *key != select_fallback_key(member) {
                 return Ok(None);
             }
         }
         let dealer_keys = inputs.dealers.get_authentication_keys().to_vec();
         let is_valid = fresh_count >= receivers.get_quorum()
             && !VerifiedRegistration::verify_registrations(
-                genesis_hash,
+                &genesis.hash,
                 header.ceremony,
                 receivers,
                 unverified,
@@ -163,7 +150,6 @@ impl CheckedEntry {
             return Ok(None);
         }
         EncodedObject::from_committee(receivers).write_to(store)?;
-        EncodedObject::from_identity_table(&inputs.identity_table).write_to(store)?;
         let entry = Entry::Open(open);
         let hash = entry.compute_hash();
         store.write_blob(&ObjectId::Entry(hash).get_blob_name(), &encode_value(&entry))?;
@@ -239,7 +225,7 @@ impl CheckedEntry {
             dealers,
             receivers: dealers,
             source,
-            identity_table: None,
+            version: OpenVersion::V3,
         };
         Self { hash, header, is_activation: false }
     }

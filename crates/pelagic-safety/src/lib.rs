@@ -19,7 +19,7 @@
 //! - S11: a record leaves the journal only in the write that stores the checkpoint which excludes its instance.
 //! - S12: a former member retires only once its secrets are erased, and its successors hold the history.
 //! - S13: it takes part in a log's agreement only with a live share of that epoch; at genesis, only without an anchor
-//!   or a replaced initial key.
+//!   and with its launch key.
 //! - S14: in the views 0 and 1 of all instances of a height, it votes for one round and parent per block hash.
 //! - S15: after a start, it claims to be ready only once it holds all that the promises need from a correct member.
 //! - S16: it signs that a height was not final before a nonce only with a live share of that height's epoch, and only

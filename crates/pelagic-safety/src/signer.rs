@@ -9,7 +9,9 @@ use std::sync::Arc;
 use pelagic_certificate::Certificate;
 use pelagic_crypto::bls::{HashedMessage, sign_message};
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::{EncryptedSubShare, Registration};
+use pelagic_membership::FloorFacts;
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::entry::KeyRegistration;
 use pelagic_types::genesis::Genesis;
@@ -123,8 +125,8 @@ pub struct Signer {
     is_ready: bool,
     /// What the inventory claims.
     lacks_blocks: bool,
-    /// What the inventory claims (S12).
-    pub has_genesis_seal: bool,
+    /// The final height at which this process has first been able to serve `latest` (P5).
+    caught_up_height: Option<Height>,
     /// See [`Record::LegacyLocks`].
     legacy_lock_height: Height,
 }
@@ -154,7 +156,7 @@ impl Signer {
             lost_registration: None,
             is_ready: false,
             lacks_blocks: false,
-            has_genesis_seal: false,
+            caught_up_height: None,
             legacy_lock_height: Height(0),
         };
         if records.is_empty() {
@@ -212,7 +214,6 @@ impl Signer {
             stored_epoch_count: self.certificates.get_stored_epoch_count(),
             is_ready: self.is_ready,
             lacks_blocks: self.lacks_blocks,
-            has_genesis_seal: self.has_genesis_seal,
         }
     }
 
@@ -247,7 +248,7 @@ impl Signer {
     ) {
         if position < self.checkpoint.head
             || self.has_lost_registration(position)
-            || self.keys.has_receiver_key(Some(Bytes(proof.encryption_key)))
+            || self.keys.has_erasable_key(Bytes(proof.encryption_key))
         {
             return;
         }
@@ -266,9 +267,9 @@ impl Signer {
     }
 
     /// Returns whether this validator takes the genesis log to be sealed (S13). A former member without its data knows
-    /// that only from its anchor, or from the identity with which it returns.
+    /// that only from its anchor, or from the absence of its launch key.
     pub fn has_left_genesis(&self, ledger: &Ledger) -> bool {
-        ledger.get_anchor().is_some() || self.keys.has_replaced_initial_key(&self.genesis.committee)
+        ledger.get_anchor().is_some() || self.keys.lacks_founder_key(&self.genesis)
     }
 
     /// Returns a position below which this validator takes every entry to be decided.
@@ -471,16 +472,23 @@ impl Signer {
         else {
             return false;
         };
-        let (key, share_key) = match subject.get_sharing().map(|root| self.keys.find_share(&root)) {
-            None => (&self.identity.vote_key, None),
-            Some(Some((share, share_key))) => (&**share, Some(share_key)),
-            Some(None) => return false,
-        };
+        let Some((key, share_key)) = self.find_signing_key(&subject) else { return false };
         let signature =
             MemberSignature { point: Bytes(sign_message(key, &message).to_uncompressed()), share_key };
         let message = AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry };
         self.wal.withhold_message(recipients, message.into());
         true
+    }
+
+    /// Returns the key that signs `subject`, with its public key if it is a share.
+    fn find_signing_key(&self, subject: &Subject) -> Option<(&SecretScalar, Option<Bytes<96>>)> {
+        match (subject, subject.get_sharing()) {
+            (_, Some(root)) => self.keys.find_share(&root).map(|(share, key)| (&**share, Some(key))),
+            (Subject::Statement(statement), _) if self.genesis.needs_launch_key(statement) => {
+                Some((self.keys.find_launch_key(&self.genesis)?, None))
+            }
+            _ => Some((&self.identity.vote_key, None)),
+        }
     }
 
     /// Applies the rules to `request`, and records what they require. Returns what to sign.
@@ -685,6 +693,22 @@ impl Signer {
         self.certificates.follow_ledger(&mut self.wal, ledger, &self.checkpoint);
     }
 
+    /// Records that this process may serve `final_height` as `latest` (P5), and so may store a floor.
+    pub fn record_catch_up(&mut self, final_height: Height) {
+        self.caught_up_height = Some(final_height);
+    }
+
+    /// Returns the floor that must be durable before a secret is erased, by the evidence of `epochs` and `sharings` (M4).
+    pub fn select_next_floor(&self, epochs: &Epochs, sharings: &[SharingWithOpen]) -> Option<CeremonyId> {
+        self.keys.select_next_floor(FloorFacts {
+            is_caught_up: self.caught_up_height.is_some(),
+            has_final_height: self
+                .caught_up_height
+                .is_none_or(|height| height.0 >= self.genesis.schedule.first_height),
+            final_ceremony: Retention::new(epochs, sharings).get_final_ceremony(),
+        })
+    }
+
     /// Applies S10 with the evidence of `epochs` and `sharings`, and forgets the acknowledged ciphertexts that S9 no
     /// longer needs.
     pub fn erase_obsolete_secrets(
@@ -692,6 +716,9 @@ impl Signer {
         epochs: &Epochs,
         sharings: &[SharingWithOpen],
     ) -> Option<Erasure> {
+        if self.select_next_floor(epochs, sharings).is_some() {
+            return None;
+        }
         let retention = Retention::new(epochs, sharings);
         self.acknowledged.retain(|(ceremony, _), _| {
             !self.checkpoint.excludes_ceremony(*ceremony)

@@ -7,10 +7,9 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_crypto::bls::PublicKey;
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::config::Config;
-use pelagic_types::entry::{Activation, Entry, Open, OpenHeader, ReceiverKey};
+use pelagic_types::entry::{Activation, Entry, Open, OpenHeader, OpenVersion, ReceiverKey};
 use pelagic_types::hasher::Hasher;
 use pelagic_types::identifiers::ControlLogId;
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::object::{Object, ObjectId};
 use pelagic_types::record::Record;
 use pelagic_types::report::CeremonyKind;
@@ -37,8 +36,8 @@ impl std::ops::Deref for Fixture {
 pub struct SharingHistory {
     pub epochs: Epochs,
     pub sharings: Vec<SharingWithOpen>,
-    /// What the next Opens name.
-    pub identity_table: Option<Arc<IdentityTable>>,
+    /// That of the next Opens.
+    pub version: OpenVersion,
     fixture: Fixture,
 }
 
@@ -46,7 +45,7 @@ impl SharingHistory {
     #[allow(clippy::new_without_default, reason = "it generates keys")]
     pub fn new() -> Self {
         let fixture = Fixture::new(4);
-        Self { epochs: fixture.create_epochs(), sharings: Vec::new(), identity_table: None, fixture }
+        Self { epochs: fixture.create_epochs(), sharings: Vec::new(), version: OpenVersion::V3, fixture }
     }
 
     /// Decides an Open that names `key`.
@@ -57,9 +56,9 @@ impl SharingHistory {
             dealers: Hash::ZERO,
             receivers: Hash::ZERO,
             source: Hash::ZERO,
-            identity_table: self.identity_table.as_ref().map(|table| table.compute_hash()),
+            version: self.version,
         };
-        let entry = Entry::Open(Open { header, keys: vec![ReceiverKey::Inherited(key)] });
+        let entry = Entry::Open(Open { header, keys: vec![ReceiverKey::Unregistered(key)] });
         self.epochs.record_entry(&entry);
         entry
     }
@@ -84,7 +83,6 @@ impl SharingHistory {
         });
         self.sharings.extend(SharingWithOpen::load_from(root, |id| match id {
             ObjectId::Sharing(_) => Some(Object::Sharing(sharing.clone())),
-            ObjectId::IdentityTable(_) => self.identity_table.clone().map(Object::IdentityTable),
             _ => Some(Object::Entry(open.clone())),
         }));
         SecretName::Share { ceremony, root }

@@ -17,6 +17,7 @@ mod data_directory;
 mod erasure_record;
 mod error;
 pub mod files;
+pub mod first_start;
 mod format;
 pub mod identity_file;
 pub mod initial_key;

@@ -1,6 +1,6 @@
 //! The syntax of a peer address.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 pub(super) const MAX_ADDRESS_LENGTH: usize = 260;
 
@@ -25,6 +25,14 @@ pub fn is_valid_address(address: &str) -> bool {
     };
     is_printable_address(address)
         && address.rsplit_once(':').is_some_and(|(host, port)| is_host(host) && is_number(port))
+}
+
+/// Returns one spelling for all that the valid `address` has, without resolving a name.
+pub fn normalize_address(address: &str) -> String {
+    let Some((host, port)) = address.rsplit_once(':') else { return address.into() };
+    let literal = host.trim_matches(['[', ']']).parse::<IpAddr>().map(|host| host.to_canonical().to_string());
+    let host = literal.unwrap_or_else(|_| host.trim_end_matches('.').to_ascii_lowercase());
+    format!("{host}:{}", port.trim_start_matches('0'))
 }
 
 /// Returns whether `address` has a bounded length, only the characters of a host, and a nonzero port.

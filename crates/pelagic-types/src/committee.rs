@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use pelagic_certificate::compute_quorum;
 use pelagic_crypto::bls::{HINT_SIZE, HashedMessage, PublicKey, Signature};
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_crypto::schnorr::AuthenticationKey;
+use pelagic_crypto::schnorr::{AuthenticationKey, verify_signatures};
 use pelagic_crypto::threshold::{
     KeySet, decode_public_keys, decode_public_keys_unchecked, verify_possessions,
 };
@@ -20,7 +20,7 @@ use super::identity::{IdentityError, PublicIdentity, PublicKeys};
 
 const SIZE_RANGE: RangeInclusive<usize> = 4..=1000;
 
-/// Why a list of identities is not a committee, or cannot succeed another.
+/// Why a list of identities is not a committee.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum CommitteeError {
@@ -36,10 +36,6 @@ pub enum CommitteeError {
     InvalidProofOfPossession { index: u16 },
     #[error("member {index} is invalid: {cause}")]
     InvalidMember { index: u16, cause: IdentityError },
-    #[error("member_count {member_count} differs from the committee size {expected}")]
-    WrongSize { member_count: u16, expected: u16 },
-    #[error("the roster replaces {replaced_count} members, above the churn limit {limit}")]
-    ExcessiveChurn { replaced_count: u16, limit: u16 },
 }
 
 /// The members of one epoch, in index order.
@@ -96,7 +92,7 @@ impl Committee {
         member.check_signed_fields()?;
         for key in AuthenticationKey::decode_batch(&[member.authentication_key.0]) {
             let key = key.map_err(|_| IdentityError::InvalidKey { field: "authentication_key" })?;
-            if find_invalid_initial_key([(0, member, &key)].into_iter()).is_some() {
+            if find_invalid_signature([(0, member, &key)].into_iter()).is_some() {
                 return Err(IdentityError::InvalidSignature);
             }
         }
@@ -145,7 +141,7 @@ impl Committee {
             .zip(&self.members)
             .zip(self.get_authentication_keys())
             .map(|((index, member), key)| (index, member, key));
-        let invalid = find_invalid_initial_key(members.filter(|(_, member, _)| !is_validated(member)));
+        let invalid = find_invalid_signature(members.filter(|(_, member, _)| !is_validated(member)));
         let cause = IdentityError::InvalidSignature;
         invalid.map_or(Ok(()), |index| Err(CommitteeError::InvalidMember { index, cause }))
     }
@@ -191,23 +187,6 @@ impl Committee {
         Ok(Self { members, indices, vote_keys: OnceLock::new(), authentication_keys: OnceLock::new(), root })
     }
 
-    /// Checks that `successor` has this size and replaces at most 10% of the members, rounded up.
-    pub fn check_successor(&self, successor: &Self) -> Result<(), CommitteeError> {
-        if successor.get_size() != self.get_size() {
-            return Err(CommitteeError::WrongSize {
-                member_count: successor.get_size(),
-                expected: self.get_size(),
-            });
-        }
-        let is_retained = |member: &&PublicIdentity| self.find_member(&member.get_keys()).is_some();
-        let replaced_count = self.get_size() - successor.members.iter().filter(is_retained).count() as u16;
-        let limit = self.get_churn_limit();
-        if replaced_count > limit {
-            return Err(CommitteeError::ExcessiveChurn { replaced_count, limit });
-        }
-        Ok(())
-    }
-
     /// Returns the members in index order.
     pub fn get_members(&self) -> &[PublicIdentity] {
         &self.members
@@ -247,11 +226,6 @@ impl Committee {
     pub fn find_member(&self, keys: &PublicKeys) -> Option<u16> {
         self.find_index(&keys.transport_key)
             .filter(|index| self.members[usize::from(*index)].get_keys() == *keys)
-    }
-
-    /// Returns the encryption key of the initial key of the member `peer`. Only a roster or a genesis file has one.
-    pub fn find_initial_key(&self, peer: &PeerId) -> Option<Bytes<48>> {
-        Some(self.members[usize::from(self.find_index(peer)?)].initial_key?.get_encryption_key())
     }
 
     /// Returns whether `bitmap` names a quorum, and `signature` is the sum of their signatures on `message`.
@@ -311,22 +285,28 @@ pub fn collect_addresses<'a>(committees: impl Iterator<Item = &'a Committee>) ->
     identities.into_iter().map(|(peer, member)| (peer, member.address.clone())).collect()
 }
 
-/// Returns the index of the first of `members` whose initial key does not verify under its authentication key.
-fn find_invalid_initial_key<'a>(
+/// Returns the lowest index among `members` whose identity is signed, but not by its authentication key.
+fn find_invalid_signature<'a>(
     members: impl Iterator<Item = (u16, &'a PublicIdentity, &'a AuthenticationKey)>,
 ) -> Option<u16> {
-    let (owners, claims): (Vec<_>, Vec<_>) = members
-        .filter_map(|(index, member, key)| {
-            let context = member.compute_signed_context();
-            Some(((index, key), (context, member.initial_key?.to_registration(), member.authentication_key)))
-        })
-        .unzip();
-    let items: Vec<_> =
-        claims.iter().zip(&owners).map(|((context, proof, _), (_, key))| (*context, proof, *key)).collect();
-    // The seed commits to every claim, so the batch weights are unpredictable.
+    let (mut current, mut legacy, mut signed_bytes) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, member, key) in members {
+        let (digest, context) = (member.compute_signed_digest().0, member.compute_legacy_context());
+        current.extend(member.signature.as_ref().map(|signature| (index, (key, digest, &signature.0))));
+        legacy.extend(
+            member.initial_key.map(|initial_key| (index, context, initial_key.to_registration(), key)),
+        );
+        signed_bytes.push((digest, member.signature, context, member.initial_key.map(|key| key.0)));
+    }
+    // The seed commits to every key, message and signature, so the batch weights are unpredictable.
     let rng =
-        &mut RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-INITIAL-KEY-WEIGHTS-V1", &claims).0);
-    Some(owners[Registration::verify_registrations(&items, rng).iter().position(|is_valid| !is_valid)?].0)
+        &mut RandomGenerator::from_seed(Hash::compute_tagged("PELAGIC-IDENTITY-WEIGHTS-V1", &signed_bytes).0);
+    let (indices, messages): (Vec<u16>, Vec<_>) = current.into_iter().unzip();
+    let registrations = Vec::from_iter(legacy.iter().map(|(_, context, proof, key)| (*context, proof, *key)));
+    let verdicts =
+        [verify_signatures(&messages, rng), Registration::verify_registrations(&registrations, rng)];
+    let indices = indices.into_iter().chain(legacy.iter().map(|(index, ..)| *index));
+    indices.zip(verdicts.concat()).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).min()
 }
 
 fn decode_authentication_keys(members: &[PublicIdentity]) -> Result<Vec<AuthenticationKey>, CommitteeError> {
@@ -368,28 +348,35 @@ fn index_members<K: Ord>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::identity::{IdentityKeys, Validity, sign_identity};
+    use crate::identity::{IdentityKeys, IdentityScope, LaunchKey, MAX_SEQUENCE};
+    use crate::legacy_identity::{Validity, sign_legacy_identity};
 
-    fn create_signed_members(address: &str, validity: Validity) -> [PublicIdentity; 5] {
+    const VALIDITY: Validity = Validity { sequence: 1, first_epoch: 0, last_epoch: 9 };
+
+    fn generate_keys() -> [IdentityKeys; 5] {
         let rng = &mut RandomGenerator::from_seed([3; 32]);
-        [(); 5].map(|()| {
-            let keys = IdentityKeys::generate(rng);
-            sign_identity(
-                &keys,
-                keys.derive_public_identity(address.into()),
-                &pelagic_dkg::DecryptionKey::generate(rng),
-                validity,
-            )
-        })
+        [(); 5].map(|()| IdentityKeys::generate(rng))
+    }
+
+    fn create_signed_members(address: &str, sequence: u64) -> [PublicIdentity; 5] {
+        generate_keys()
+            .map(|keys| keys.sign_identity(address.into(), IdentityScope::Chain(Hash::ZERO), None, sequence))
     }
 
     #[test]
-    fn signature_covers_every_field_of_an_identity() {
-        let [valid @ .., other] =
-            create_signed_members("host:1", Validity { sequence: 1, first_epoch: 0, last_epoch: 9 });
-        let validated = Committee::new(valid.to_vec()).unwrap();
-        assert_eq!(Committee::check_member(&valid[2]), Ok(()));
-        let mutations: [fn(&mut PublicIdentity, &PublicIdentity); 12] = [
+    fn signature_covers_every_field_of_an_identity_in_each_format() {
+        let founders = generate_keys().map(|keys| {
+            keys.sign_identity(
+                "host:1".into(),
+                IdentityScope::Founder(LaunchKey::from_secret(&keys.vote_key)),
+                None,
+                1,
+            )
+        });
+        let legacy = generate_keys()
+            .map(|keys| sign_legacy_identity(&keys, keys.derive_public_identity("host:1".into()), VALIDITY));
+        let formats = [create_signed_members("host:1", 1), founders, legacy];
+        let mutations: [fn(&mut PublicIdentity, &PublicIdentity); 13] = [
             |member, _| member.address = "host:2".into(),
             |member, other| {
                 (member.vote_key, member.proof_of_possession) = (other.vote_key, other.proof_of_possession)
@@ -397,45 +384,54 @@ mod tests {
             |member, other| member.transport_key = other.transport_key,
             |member, other| member.authentication_key = other.authentication_key,
             |member, other| member.initial_key = other.initial_key,
-            |member, _| member.initial_key = None,
-            |member, _| member.validity = None,
-            |member, _| member.validity.as_mut().unwrap().sequence += 1,
-            |member, _| member.validity.as_mut().unwrap().first_epoch += 1,
-            |member, _| member.validity.as_mut().unwrap().last_epoch += 1,
+            |member, other| member.validity = other.validity,
+            |member, other| member.signature = other.signature,
+            |member, other| member.launch_key = other.launch_key,
+            |member, other| member.sequence = other.sequence.map(|sequence| sequence + 1),
+            |member, _| member.validity = Some(Validity { sequence: 2, ..VALIDITY }),
             |member, _| member.staker = Some("0x01".into()),
+            |member, _| member.genesis_hash = Some(Bytes([1; 32])),
             |member, _| {
-                (member.initial_key, member.validity, member.staker) = (None, None, Some("0x01".into()))
+                (member.initial_key, member.validity, member.signature, member.sequence) =
+                    (None, None, None, None);
+                member.staker = Some("0x01".into());
             },
         ];
-        for mutate in mutations {
-            let (mut members, cause) = (valid.to_vec(), IdentityError::InvalidSignature);
-            mutate(&mut members[2], &other);
-            assert_eq!(Committee::check_member(&members[2]), Err(cause.clone()));
-            let error = Committee::new_incremental(members, &validated).err();
-            assert_eq!(error, Some(CommitteeError::InvalidMember { index: 2, cause }));
+        for [valid @ .., _] in &formats {
+            let validated = Committee::new(valid.to_vec()).unwrap();
+            assert_eq!(Committee::check_member(&valid[2]), Ok(()));
+            for (mutate, [.., other]) in
+                mutations.iter().flat_map(|mutate| formats.iter().map(move |other| (mutate, other)))
+            {
+                let (mut members, cause) = (valid.to_vec(), IdentityError::InvalidSignature);
+                mutate(&mut members[2], other);
+                if members != valid {
+                    assert_eq!(Committee::check_member(&members[2]), Err(cause.clone()), "{:?}", members[2]);
+                    let error = Committee::new_incremental(members, &validated).err();
+                    assert_eq!(error, Some(CommitteeError::InvalidMember { index: 2, cause }));
+                }
+            }
         }
     }
 
     #[test]
-    fn rejects_a_signed_identity_with_an_invalid_range_or_an_unreachable_address() {
-        let check_fields = |address, first_epoch, last_epoch| {
-            let members = create_signed_members(address, Validity { sequence: 1, first_epoch, last_epoch });
+    fn rejects_a_signed_identity_with_an_inexact_sequence_or_an_unreachable_address() {
+        let check_fields = |address, sequence| {
+            let members = create_signed_members(address, sequence);
             let result = Committee::check_member(&members[0]).map_err(|error| error.get_code());
             assert_eq!(Committee::new(members.to_vec()).is_ok(), result.is_ok());
             result
         };
-        assert_eq!(check_fields("host:1", 1, 1024), Ok(()));
-        assert_eq!(check_fields("host:1", 1, 1025), Err("invalid_range"));
-        assert_eq!(check_fields("host:1", 1, 0), Err("invalid_range"));
+        assert_eq!(check_fields("host:1", MAX_SEQUENCE), Ok(()));
+        assert_eq!(check_fields("host:1", MAX_SEQUENCE + 1), Err("malformed"));
         for address in ["0.0.0.0:1", "[::]:1", "[::ffff:0.0.0.0]:1", "224.0.0.1:1", "255.255.255.255:1"] {
-            assert_eq!(check_fields(address, 0, 0), Err("invalid_address"), "{address}");
+            assert_eq!(check_fields(address, 1), Err("invalid_address"), "{address}");
         }
     }
 
     #[test]
     fn only_an_identity_with_the_same_keys_replaces_an_address() {
-        let [old, mut new] =
-            ["old:1", "new:1"].map(|address| create_signed_members(address, Validity::new(1, 0)));
+        let [old, mut new] = ["old:1", "new:1"].map(|address| create_signed_members(address, 1));
         new[4].transport_key = old[0].transport_key;
         let committees =
             [&old[..4], &new[1..]].map(|members| Committee::restore_unchecked(members.to_vec()).unwrap());

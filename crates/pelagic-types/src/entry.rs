@@ -9,8 +9,9 @@ use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::{CeremonyId, LogPosition, PeerId};
 use super::report::CeremonyKind;
 
-/// Precedes an [`OpenHeader`] that names an identity table. Older headers start with their [`CeremonyKind`].
-const HEADER_V3_TAG: u8 = 0x83;
+/// The first byte of an [`OpenHeader`] by its [`OpenVersion`]. One of version 1 starts with its [`CeremonyKind`].
+const HEADER_V2_TAG: u8 = 0x83;
+const HEADER_V3_TAG: u8 = 0x84;
 
 /// The first byte of an encoded [`Entry`]. Lower ones are those of a [`LegacyEntry`].
 const CARRY_OVER_TAG: u8 = 4;
@@ -59,8 +60,18 @@ pub struct OpenHeader {
     pub receivers: Hash,
     /// The transcript root of the newest activated sharing; zero at genesis.
     pub source: Hash,
-    /// The hash of the receivers' [`super::identity_table::IdentityTable`]. Versions 0.1 and 0.2 named none.
-    pub identity_table: Option<Hash>,
+    pub version: OpenVersion,
+}
+
+/// The rules by which an Open was made. Only the last is proposed; the others are stored, or finish after an upgrade.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OpenVersion {
+    /// Of releases 0.1 and 0.2.
+    V1,
+    /// Of release 0.3, which kept a table of the used identities.
+    V2 { table_hash: Hash },
+    /// Names the authentication key of each unregistered receiver (M3).
+    V3,
 }
 
 /// The entry that starts a ceremony.
@@ -77,8 +88,9 @@ pub struct Open {
 pub enum ReceiverKey {
     /// Registered for this Open.
     Fresh(KeyRegistration),
-    /// The receiver's key in the source sharing's Open, or a joiner's initial key. With `None` it gets no share.
-    Inherited(Option<Bytes<48>>),
+    /// The receiver's authentication key. Before [`OpenVersion::V3`], its key in the source sharing or a joiner's initial
+    /// key; with `None` it got no share.
+    Unregistered(Option<Bytes<48>>),
 }
 
 /// A receiver's encryption key, signed for one log position.
@@ -192,14 +204,16 @@ impl OpenHeader {
 
     /// Returns the format of the ceremony's dealings, encryptions and bundles.
     pub fn get_format(&self) -> Format {
-        if self.identity_table.is_some() { Format::V2 } else { Format::V1 }
+        if self.version == OpenVersion::V1 { Format::V1 } else { Format::V2 }
     }
 }
 
 impl BorshSerialize for OpenHeader {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        if let Some(hash) = self.identity_table {
-            (HEADER_V3_TAG, hash).serialize(writer)?;
+        match self.version {
+            OpenVersion::V1 => {}
+            OpenVersion::V2 { table_hash } => (HEADER_V2_TAG, table_hash).serialize(writer)?,
+            OpenVersion::V3 => HEADER_V3_TAG.serialize(writer)?,
         }
         (self.kind, self.ceremony, self.dealers, self.receivers, self.source).serialize(writer)
     }
@@ -207,14 +221,16 @@ impl BorshSerialize for OpenHeader {
 
 impl BorshDeserialize for OpenHeader {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (identity_table, kind) = match u8::deserialize_reader(reader)? {
-            HEADER_V3_TAG => {
-                (Some(Hash::deserialize_reader(reader)?), CeremonyKind::deserialize_reader(reader)?)
+        let (version, kind) = match u8::deserialize_reader(reader)? {
+            HEADER_V2_TAG => {
+                let (table_hash, kind) = BorshDeserialize::deserialize_reader(reader)?;
+                (OpenVersion::V2 { table_hash }, kind)
             }
-            kind => (None, borsh::from_slice(&[kind])?),
+            HEADER_V3_TAG => (OpenVersion::V3, CeremonyKind::deserialize_reader(reader)?),
+            kind => (OpenVersion::V1, borsh::from_slice(&[kind])?),
         };
         let (ceremony, dealers, receivers, source) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { kind, ceremony, dealers, receivers, source, identity_table })
+        Ok(Self { kind, ceremony, dealers, receivers, source, version })
     }
 }
 
@@ -237,7 +253,7 @@ impl ReceiverKey {
     pub fn get_encryption_key(&self) -> Option<Bytes<48>> {
         match self {
             Self::Fresh(registration) => Some(Bytes(registration.proof.encryption_key)),
-            Self::Inherited(key) => *key,
+            Self::Unregistered(key) => *key,
         }
     }
 }
@@ -268,7 +284,7 @@ mod tests {
 
     #[test]
     fn draft_with_more_keys_than_member_indices_causes_no_overflow() {
-        let keys = vec![ReceiverKey::Inherited(None); 1 << 16];
+        let keys = vec![ReceiverKey::Unregistered(None); 1 << 16];
         let open = Open { header: Fixture::new(4).create_genesis_header(), keys };
         assert_eq!(open.iterate_requesters().next(), None);
     }

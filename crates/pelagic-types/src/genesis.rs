@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::bytes::Hash;
 use super::committee::{Committee, CommitteeError};
-use super::identifiers::{ControlLogId, Height, Position};
-use super::identity::{IdentityError, PublicIdentity, Validity};
+use super::identifiers::{ControlLogId, Height, InstanceId, Position};
+use super::identity::{PublicIdentity, PublicKeys};
+use super::statement::{Statement, Vote};
 
-/// The format version of a new genesis file. The hash of version 1 omits the members' signed fields.
-pub const GENESIS_VERSION: u32 = 2;
+/// The format version of a new genesis file. The hash of version 1 omits the members' signed fields, and only
+/// version 3 has launch keys.
+pub const GENESIS_VERSION: u32 = 3;
 
 /// Bounds `first_height` and `epoch_length`, so that schedule arithmetic cannot overflow in a chain's life.
 const MAX_HEIGHT_PARAMETER: u64 = 1 << 53;
@@ -63,6 +65,14 @@ pub enum GenesisError {
          over; raise epoch_length or lower phase_window_ms"
     )]
     HandoffTooShort { handoff_duration: Duration, phase_window: Duration },
+    #[error(
+        "member {index} is not a founder; its owner signs such an identity with `pelagic keygen --founder`"
+    )]
+    NotFounder { index: u16 },
+    #[error("member {index} has an identity of a later format than genesis version {version}")]
+    LaterIdentity { index: u16, version: u32 },
+    #[error("a launch_key is invalid, if read as that member's vote_key: {0}")]
+    InvalidLaunchKey(CommitteeError),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
 }
@@ -83,6 +93,8 @@ pub struct Genesis {
     pub schedule: Schedule,
     /// The first committee.
     pub committee: Arc<Committee>,
+    /// The same members, with their launch keys as vote keys. `None` before version 3.
+    launch_committee: Option<Committee>,
 }
 
 /// Epoch boundaries and ceremony deadlines.
@@ -114,20 +126,45 @@ pub fn compute_genesis_hash(chain_id: &str, parameters: [u64; 4], members_hash: 
 }
 
 fn compute_members_hash(version: u32, committee: &Committee, checkpoint_hash: Option<Hash>) -> Hash {
-    if version == 1 {
-        return committee.get_root();
-    }
-    let signed_fields = Vec::from_iter(committee.get_members().iter().map(|member| {
-        let encryption_key = member.initial_key.map(|key| key.get_encryption_key());
-        (encryption_key, member.validity, member.staker.as_deref(), member.genesis_hash)
-    }));
-    let hash = Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V2", &(committee.get_root(), signed_fields));
+    let (root, members) = (committee.get_root(), committee.get_members().iter());
+    let hash = match version {
+        1 => return root,
+        2 => {
+            let signed_fields = Vec::from_iter(members.map(|member| {
+                let encryption_key = member.initial_key.map(|key| key.get_encryption_key());
+                (encryption_key, member.validity, member.staker.as_deref(), member.genesis_hash)
+            }));
+            Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V2", &(root, signed_fields))
+        }
+        _ => {
+            let signatures =
+                Vec::from_iter(members.map(|member| (member.compute_signed_digest(), member.signature)));
+            Hash::compute_tagged("PELAGIC-GENESIS-MEMBERS-V3", &(root, signatures))
+        }
+    };
     match checkpoint_hash {
         Some(checkpoint_hash) => {
             Hash::compute_tagged("PELAGIC-GENESIS-CHECKPOINT-V1", &(hash, checkpoint_hash))
         }
         None => hash,
     }
+}
+
+/// Returns the `members` of a genesis of `version` with their launch keys as vote keys, if that version has them.
+fn list_launch_members(
+    version: u32,
+    members: &[PublicIdentity],
+) -> Result<Option<Vec<PublicIdentity>>, GenesisError> {
+    if version < 3 {
+        let later = (0..).zip(members).find(|(_, member)| member.signature.is_some());
+        return later.map_or(Ok(None), |(index, _)| Err(GenesisError::LaterIdentity { index, version }));
+    }
+    let replace_vote_key = |(index, member): (u16, &PublicIdentity)| {
+        let key = member.launch_key.ok_or(GenesisError::NotFounder { index })?;
+        let (vote_key, proof_of_possession) = (key.get_public_key(), key.get_proof_of_possession());
+        Ok(PublicIdentity { vote_key, proof_of_possession, ..member.to_leaf() })
+    };
+    (0..).zip(members).map(replace_vote_key).collect::<Result<_, _>>().map(Some)
 }
 
 impl Genesis {
@@ -150,17 +187,34 @@ impl Genesis {
     /// Applies the checks for a new chain. An existing chain cannot change its genesis, so a node omits them.
     pub fn check_new_chain(&self) -> Result<(), GenesisError> {
         self.committee.check_endpoints()?;
-        for (index, member) in (0..).zip(self.committee.get_members()) {
-            if member.initial_key.is_none() {
-                return Err(CommitteeError::InvalidMember { index, cause: IdentityError::Unsigned }.into());
-            }
-        }
         let (handoff_duration, phase_window) =
             (self.schedule.compute_handoff_duration(), self.schedule.phase_window);
         if handoff_duration <= phase_window * MIN_HANDOFF_WINDOW_COUNT {
             return Err(GenesisError::HandoffTooShort { handoff_duration, phase_window });
         }
         Ok(())
+    }
+
+    /// Returns the identity that the genesis file lists for `keys`.
+    pub fn find_founder(&self, keys: &PublicKeys) -> Option<&PublicIdentity> {
+        Some(&self.committee.get_members()[usize::from(self.committee.find_member(keys)?)])
+    }
+
+    /// Returns whether launch keys sign the decisions of the genesis log, which makes its seal forward-secure (M5).
+    pub fn has_launch_keys(&self) -> bool {
+        self.launch_committee.is_some()
+    }
+
+    /// Returns whether founders sign `statement` with their launch keys instead of their vote keys.
+    pub fn needs_launch_key(&self, statement: &Statement) -> bool {
+        self.has_launch_keys()
+            && matches!(statement, Statement::Commit(Vote { instance: InstanceId::Entry(position), .. })
+                if position.log == ControlLogId::GENESIS)
+    }
+
+    /// Returns the committee whose vote keys verify the signatures of `committee` on `statement`.
+    pub fn select_signers<'a>(&'a self, statement: &Statement, committee: &'a Committee) -> &'a Committee {
+        self.launch_committee.as_ref().filter(|_| self.needs_launch_key(statement)).unwrap_or(committee)
     }
 
     fn from_file(
@@ -187,12 +241,9 @@ impl Genesis {
             }
         }
         let committee = Arc::new(create_committee(file.members)?);
-        for (index, member) in (0..).zip(committee.get_members()) {
-            if let Some(Validity { first_epoch: first_epoch @ 1.., .. }) = member.validity {
-                let cause = IdentityError::NotYetValid { first_epoch, epoch: 0 };
-                return Err(CommitteeError::InvalidMember { index, cause }.into());
-            }
-        }
+        let launch_committee =
+            list_launch_members(file.version, committee.get_members())?.map(create_committee);
+        let launch_committee = launch_committee.transpose().map_err(GenesisError::InvalidLaunchKey)?;
         let parameters = [file.first_height, file.epoch_length, file.round_interval_ms, phase_window_ms];
         let checkpoint_hash = file.checkpoint_hash;
         let members_hash = compute_members_hash(file.version, &committee, checkpoint_hash);
@@ -215,6 +266,7 @@ impl Genesis {
             chain_id: file.chain_id,
             schedule,
             committee,
+            launch_committee,
         })
     }
 }
@@ -272,36 +324,73 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_dkg::DecryptionKey;
-
     use super::*;
-    use crate::identity::sign_identity;
-    use crate::test_support::{Fixture, create_rng};
+    use crate::identifiers::View;
+    use crate::identity::{IdentityScope, LaunchKey};
+    use crate::legacy_identity::{Validity, sign_legacy_identity};
+    use crate::statement::Value;
+    use crate::test_support::{Fixture, create_position};
 
     #[test]
-    fn hash_of_a_new_file_covers_the_initial_keys_and_that_of_version_1_is_unchanged() {
-        let (fixture, mut rng) = (Fixture::new(4), create_rng());
-        let mut compute_hash = |version| {
-            let validity = Validity { sequence: 1, first_epoch: 0, last_epoch: 9 };
-            let members = fixture.keys.iter().map(|keys| {
-                let unsigned = keys.derive_public_identity("host:1".into());
-                sign_identity(keys, unsigned, &DecryptionKey::generate(&mut rng), validity)
+    fn hash_covers_the_signed_fields_from_version_2_on() {
+        let fixture = Fixture::new(4);
+        let compute_hash = |version, sequence| {
+            let members = fixture.keys.iter().zip(&fixture.launch_keys).map(|(keys, launch_key)| {
+                let scope = IdentityScope::Founder(LaunchKey::from_secret(launch_key));
+                let identity = keys.sign_identity("host:1".into(), scope, None, sequence);
+                let validity = Validity { sequence, first_epoch: 0, last_epoch: 9 };
+                if version == 3 { identity } else { sign_legacy_identity(keys, identity.to_leaf(), validity) }
             });
-            let file = GenesisFile {
-                version,
-                chain_id: "test".into(),
-                first_height: 1,
-                checkpoint_hash: None,
-                epoch_length: 100,
-                round_interval_ms: 500,
-                phase_window_ms: Some(1000),
-                members: members.collect(),
-            };
-            Genesis::new(file).unwrap().hash
+            Genesis::new(GenesisFile { version, ..Fixture::create_genesis_file(members.collect()) })
+                .unwrap()
+                .hash
         };
-        assert_ne!(compute_hash(GENESIS_VERSION), compute_hash(GENESIS_VERSION));
+        assert_ne!(compute_hash(3, 1), compute_hash(3, 2));
+        assert_ne!(compute_hash(2, 1), compute_hash(2, 2));
         let preimage = ("test", [1_u64, 100, 500, 1000], fixture.genesis.committee.get_root());
-        assert_eq!(compute_hash(1), Hash::compute_tagged("PELAGIC-GENESIS-V1", &preimage));
+        assert_eq!(compute_hash(1, 2), Hash::compute_tagged("PELAGIC-GENESIS-V1", &preimage));
+    }
+
+    #[test]
+    fn lists_only_founders_with_valid_and_distinct_launch_keys() {
+        let fixture = Fixture::new(4);
+        let find_error = |version, scope| {
+            let mut members = fixture.genesis.committee.get_members().to_vec();
+            members[1] = fixture.keys[1].sign_identity("host:1".into(), scope, None, 1);
+            Genesis::new(GenesisFile { version, ..Fixture::create_genesis_file(members) }).err()
+        };
+        let [copied, mut unproven] = [0, 1].map(|index| LaunchKey::from_secret(&fixture.launch_keys[index]));
+        unproven.0.0[96..].copy_from_slice(&copied.0.0[96..]);
+        let duplicate = CommitteeError::Duplicate { field: "vote_key", first_index: 0, index: 1 };
+        let cases = [
+            (3, IdentityScope::Chain(Hash::ZERO), GenesisError::NotFounder { index: 1 }),
+            (2, IdentityScope::Chain(Hash::ZERO), GenesisError::LaterIdentity { index: 0, version: 2 }),
+            (3, IdentityScope::Founder(copied), GenesisError::InvalidLaunchKey(duplicate)),
+            (
+                3,
+                IdentityScope::Founder(unproven),
+                GenesisError::InvalidLaunchKey(CommitteeError::InvalidProofOfPossession { index: 1 }),
+            ),
+        ];
+        for (version, scope, expected) in cases {
+            assert_eq!(find_error(version, scope), Some(expected));
+        }
+    }
+
+    #[test]
+    fn only_commits_of_the_genesis_log_need_launch_keys() {
+        let genesis = Fixture::new(4).genesis;
+        let create_vote = |log| Vote {
+            instance: InstanceId::Entry(create_position(log, 0)),
+            view: View(0),
+            value: Value::from_entry(Hash::ZERO),
+        };
+        let statements = [
+            Statement::Commit(create_vote(0)),
+            Statement::Commit(create_vote(1)),
+            Statement::Vote(create_vote(0)),
+        ];
+        assert_eq!(statements.map(|statement| genesis.needs_launch_key(&statement)), [true, false, false]);
     }
 
     #[test]
@@ -321,7 +410,7 @@ mod tests {
             Genesis::new(file).map(|genesis| genesis.hash)
         };
         let [first, second, third] =
-            [None, Some(Hash::ZERO), Some(fixture.genesis.hash)].map(|hash| compute_hash(2, hash).unwrap());
+            [None, Some(Hash::ZERO), Some(fixture.genesis.hash)].map(|hash| compute_hash(3, hash).unwrap());
         assert!(first != second && second != third && first != third);
         assert_eq!(compute_hash(1, Some(Hash::ZERO)), Err(GenesisError::UnsupportedCheckpoint));
     }

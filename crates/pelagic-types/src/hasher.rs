@@ -53,7 +53,8 @@ impl Hasher {
         hint: Option<&Hint>,
     ) -> Result<Verified<QuorumCertificate>, Misbehavior> {
         let message = self.hash_statement(&quorum.statement);
-        if committee.verify_quorum_signature(&message, &quorum.bitmap, &quorum.signature, hint) {
+        let signers = self.genesis.select_signers(&quorum.statement, committee);
+        if signers.verify_quorum_signature(&message, &quorum.bitmap, &quorum.signature, hint) {
             Ok(Verified::new_unchecked(quorum))
         } else {
             Err(Misbehavior::InvalidQuorum(Box::new(quorum.statement)))

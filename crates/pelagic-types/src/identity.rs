@@ -8,26 +8,30 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::AuthenticationSecretKey;
 use pelagic_crypto::x25519::X25519SecretKey;
-use pelagic_dkg::{DecryptionKey, Registration};
 use serde::{Deserialize, Serialize};
 
 use super::address::{MAX_ADDRESS_LENGTH, is_valid_address};
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::PeerId;
+use super::legacy_identity::{InitialKey, Validity};
 
 const MAX_STAKER_LENGTH: usize = 128;
+/// Keeps a `sequence` exact in programs that read JSON numbers as doubles.
+pub const MAX_SEQUENCE: u64 = (1 << 53) - 1;
 
-/// The secret keys that `keygen` creates. None of them decrypts a ceremony transcript.
+/// The secret keys that `keygen` creates.
 pub struct IdentityKeys {
     /// Signs votes, timeouts, tickets, acknowledgements and control log entries.
     pub vote_key: SecretScalar,
     /// Authenticates peer connections.
     pub transport_key: X25519SecretKey,
-    /// Signs dealings and encryption key registrations.
+    /// Signs identities, dealings and registrations. Decrypts the sub-shares of a ceremony that lacks a registration (M3).
     pub authentication_key: AuthenticationSecretKey,
 }
 
 /// What a validator publishes, and what rosters and the genesis file list.
+///
+/// The first five fields are its *leaf*. Only they have a Borsh encoding, and so only they are in `committee_root`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublicIdentity {
@@ -41,37 +45,48 @@ pub struct PublicIdentity {
     pub transport_key: PeerId,
     /// Compressed G1 point.
     pub authentication_key: Bytes<48>,
-    /// Receives this validator's first share if it is absent from that ceremony. Its signature covers every other
-    /// field. It is not part of the Borsh encoding, and so not of `committee_root`. Identities of version 0.1 have none.
+    /// Signs an identity of version 0.2 or 0.3.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_key: Option<InitialKey>,
-    /// Not part of the Borsh encoding either. Identities of version 0.2 have none, and sign only `transport_key`.
+    /// Only an identity of version 0.3 has one.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub validity: Option<Validity>,
-    /// The only account on the chain that may stake on these keys. It is signed, and otherwise only the chain uses it.
+    /// The only account on the chain that may stake on these keys. No rule of the validators reads it.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staker: Option<Box<str>>,
-    /// The only chain whose rosters may introduce this identity; zero for none. It is signed. `None` allows every
-    /// chain, and is for keys that no node has used.
+    /// See [`IdentityScope::Chain`].
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub genesis_hash: Option<Hash>,
+    /// See [`IdentityScope::Founder`].
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub launch_key: Option<LaunchKey>,
+    /// Counts the identities of these keys, so that the chain can order them.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<u64>,
+    /// The signature of `authentication_key` on the leaf and the four preceding fields.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<Bytes<80>>,
 }
 
-/// When a signed identity may enter a roster. It stays in the committee for any number of epochs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, BorshSerialize)]
-#[serde(deny_unknown_fields)]
-pub struct Validity {
-    /// Must exceed that of the owner's last sealed identity.
-    pub sequence: u64,
-    /// The lowest epoch whose roster may introduce the identity.
-    pub first_epoch: u64,
-    /// The highest such epoch.
-    pub last_epoch: u64,
+/// The one chain on which an identity is valid (M1).
+#[derive(Debug, Clone, Copy)]
+pub enum IdentityScope {
+    /// The chain with this genesis hash.
+    Chain(Hash),
+    /// The chain whose genesis file lists the identity, which therefore cannot name its hash.
+    Founder(LaunchKey),
 }
+
+/// The compressed G2 key that signs a founder's commits in the genesis log (M5), and its proof of possession.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
+pub struct LaunchKey(pub Bytes<144>);
 
 /// The long-lived public keys, which only together identify a validator: anyone can copy a `transport_key`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
@@ -82,7 +97,7 @@ pub struct PublicKeys {
     pub authentication_key: Bytes<48>,
 }
 
-/// Why an identity cannot be in a roster.
+/// Why an identity is malformed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum IdentityError {
@@ -96,54 +111,13 @@ pub enum IdentityError {
     InvalidStaker,
     #[error("proof_of_possession is invalid")]
     InvalidProofOfPossession,
-    #[error("initial_key does not hold the owner's signature on this address, these keys and this validity")]
+    #[error(
+        "the owner has not signed these keys together with this address, sequence, staker and genesis_hash"
+    )]
     InvalidSignature,
-    #[error(
-        "first_epoch {first_epoch} to last_epoch {last_epoch} is not a range of 1 to {} epochs",
-        Validity::MAX_EPOCH_COUNT
-    )]
-    InvalidRange { first_epoch: u64, last_epoch: u64 },
-    #[error(
-        "a joiner or a changed address needs initial_key and validity; its owner signs them with `pelagic keygen --reuse-keys`"
-    )]
-    Unsigned,
-    #[error(
-        "genesis_hash {genesis_hash} is not that of this chain; the owner installs this chain's genesis file, and signs a new identity with `pelagic keygen --reuse-keys`"
-    )]
-    WrongChain { genesis_hash: Hash },
-    #[error("first_epoch {first_epoch} is after epoch {epoch}")]
-    NotYetValid { first_epoch: u64, epoch: u64 },
-    #[error(
-        "the identity has expired: last_epoch {last_epoch} is below {min_last_epoch}; for epoch {epoch}, its owner runs the node until it has caught up, and renews the identity with `pelagic keygen --reuse-keys`"
-    )]
-    Expired { last_epoch: u64, min_last_epoch: u64, epoch: u64 },
-    #[error(
-        "the identity has expired: its owner has left the committee since first_epoch {first_epoch}, and signs a new one with `pelagic keygen --reuse-keys` once its node has caught up"
-    )]
-    PrecedesDeparture { first_epoch: u64 },
-    #[error(
-        "initial_key was used in an earlier epoch; its owner makes a new one with `pelagic keygen --reuse-keys`"
-    )]
-    InitialKeyUsed,
-    #[error(
-        "sequence {sequence} does not exceed {sealed_sequence}, that of the owner's last sealed identity"
-    )]
-    StaleSequence { sequence: u64, sealed_sequence: u64 },
-    #[error(
-        "the identity may be a former network's: it has no genesis_hash, and sequence {sequence} is below {min_sequence}, that of the genesis members; if the keys are unused, their owner installs this chain's genesis file, and runs `pelagic keygen --reuse-keys`"
-    )]
-    PrecedesGenesis { sequence: u64, min_sequence: u64 },
-    #[error(
-        "the identity may be a former network's: it has no genesis_hash, and this chain continues a checkpoint; if the keys are unused, their owner installs this chain's genesis file, and runs `pelagic keygen --reuse-keys`"
-    )]
-    MissingChain,
-    #[error("{field} is that of member {index} of the preceding committee, but another key differs")]
-    PartialKeyMatch { field: &'static str, index: u16 },
+    #[error("sequence {sequence} is above the limit {MAX_SEQUENCE}")]
+    InvalidSequence { sequence: u64 },
 }
-
-/// The encoded [`Registration`] of an encryption key that `keygen` made.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InitialKey(pub Bytes<208>);
 
 /// Checks that `address` is of the form `host:port`, and that peers can connect to such a host.
 pub fn check_peer_address(address: &str) -> Result<(), IdentityError> {
@@ -165,18 +139,6 @@ pub fn check_staker(staker: &str) -> Result<(), IdentityError> {
     if is_valid { Ok(()) } else { Err(IdentityError::InvalidStaker) }
 }
 
-impl Validity {
-    /// The lowest `sequence` that `keygen` signs.
-    pub const FIRST_SEQUENCE: u64 = 1;
-    /// The longest range of epochs.
-    pub const MAX_EPOCH_COUNT: u64 = 1024;
-
-    /// Returns the longest range that starts at `first_epoch`.
-    pub fn new(sequence: u64, first_epoch: u64) -> Self {
-        Self { sequence, first_epoch, last_epoch: first_epoch.saturating_add(Self::MAX_EPOCH_COUNT - 1) }
-    }
-}
-
 impl IdentityError {
     /// Returns the stable name under which the chain API reports this error.
     pub fn get_code(&self) -> &'static str {
@@ -185,17 +147,7 @@ impl IdentityError {
             Self::InvalidKey { .. } => "invalid_key",
             Self::InvalidProofOfPossession => "invalid_proof_of_possession",
             Self::InvalidSignature => "invalid_signature",
-            Self::InvalidRange { .. } => "invalid_range",
-            Self::InvalidStaker => "malformed",
-            Self::Unsigned => "unsigned",
-            Self::WrongChain { .. } => "wrong_chain",
-            Self::NotYetValid { .. } => "not_yet_valid",
-            Self::Expired { .. } | Self::PrecedesDeparture { .. } => "expired",
-            Self::InitialKeyUsed => "initial_key_used",
-            Self::StaleSequence { .. } | Self::PrecedesGenesis { .. } | Self::MissingChain => {
-                "stale_sequence"
-            }
-            Self::PartialKeyMatch { .. } => "partial_key_match",
+            Self::InvalidStaker | Self::InvalidSequence { .. } => "malformed",
         }
     }
 
@@ -204,22 +156,19 @@ impl IdentityError {
     }
 }
 
-impl InitialKey {
-    pub fn from_registration(registration: &Registration) -> Self {
-        Self(Bytes(encode_value(registration).try_into().expect("a registration has 208 bytes")))
+impl LaunchKey {
+    pub fn from_secret(secret: &SecretScalar) -> Self {
+        let encoded =
+            [&PublicKey::from_secret(secret).to_bytes()[..], &prove_possession(secret).to_bytes()].concat();
+        Self(Bytes(encoded.try_into().expect("a key and a proof have 144 bytes")))
     }
 
-    pub fn to_registration(self) -> Registration {
-        borsh::from_slice(&self.0.0).expect("a registration has 208 bytes")
+    pub fn get_public_key(&self) -> Bytes<96> {
+        Bytes(*self.0.0.first_chunk().expect("the key has 96 bytes"))
     }
 
-    /// Returns the compressed encryption key.
-    pub fn get_encryption_key(&self) -> Bytes<48> {
-        Bytes(self.to_registration().encryption_key)
-    }
-
-    pub(super) fn get_prefix(&self) -> Bytes<8> {
-        Bytes(*self.get_encryption_key().0.first_chunk().expect("a point has 8 bytes"))
+    pub(crate) fn get_proof_of_possession(&self) -> Bytes<48> {
+        Bytes(*self.0.0.last_chunk().expect("the proof has 48 bytes"))
     }
 }
 
@@ -230,8 +179,13 @@ impl PublicIdentity {
         PublicKeys { vote_key, transport_key, authentication_key }
     }
 
+    /// Returns the fields that `committee_root` covers.
+    pub fn to_leaf(&self) -> Self {
+        borsh::from_slice(&encode_value(self)).expect("an identity decodes from its encoding")
+    }
+
     /// Returns the name of a long-lived key that `other` has too.
-    pub(super) fn find_shared_key(&self, other: &Self) -> Option<&'static str> {
+    pub fn find_shared_key(&self, other: &Self) -> Option<&'static str> {
         let comparisons = [
             ("transport_key", self.transport_key == other.transport_key),
             ("vote_key", self.vote_key == other.vote_key),
@@ -240,37 +194,37 @@ impl PublicIdentity {
         comparisons.into_iter().find_map(|(field, is_equal)| is_equal.then_some(field))
     }
 
-    /// Returns what the signature and the proof in `initial_key` are bound to.
-    pub fn compute_signed_context(&self) -> [u8; 32] {
-        match self.validity {
-            Some(validity) => {
-                Hash::compute_tagged(
-                    "PELAGIC-IDENTITY-V1",
-                    &(self, validity, &self.staker, self.genesis_hash),
-                )
-                .0
-            }
-            None => Hash::compute_tagged("PELAGIC-INITIAL-KEY-V1", &self.transport_key).0,
-        }
+    /// Returns the signed sequence number, in either format.
+    pub fn get_sequence(&self) -> Option<u64> {
+        self.sequence.or(self.validity.map(|validity| validity.sequence))
     }
 
-    /// Checks the fields of an identity that has a `validity`, but not the signature on them.
-    pub(super) fn check_signed_fields(&self) -> Result<(), IdentityError> {
-        let Some(Validity { first_epoch, last_epoch, .. }) = self.validity else {
-            let has_signed_field = self.staker.is_some() || self.genesis_hash.is_some();
-            return if has_signed_field { Err(IdentityError::InvalidSignature) } else { Ok(()) };
+    /// Returns what `signature` signs.
+    pub(crate) fn compute_signed_digest(&self) -> Hash {
+        let sequence = self.sequence.unwrap_or_default();
+        Hash::compute_tagged(
+            "PELAGIC-IDENTITY-V2",
+            &(self, self.genesis_hash, self.launch_key, &self.staker, sequence),
+        )
+    }
+
+    /// Checks that the fields beyond the leaf are those of one format, and well-formed. It verifies no signature.
+    pub(crate) fn check_signed_fields(&self) -> Result<(), IdentityError> {
+        let (has_chain, is_founder) = (self.genesis_hash.is_some(), self.launch_key.is_some());
+        let is_consistent = match (self.signature.zip(self.sequence), self.validity) {
+            (Some(_), None) => self.initial_key.is_none() && has_chain != is_founder,
+            _ if self.signature.is_some() || self.sequence.is_some() || is_founder => false,
+            (_, Some(_)) => self.initial_key.is_some(),
+            (None, None) => !has_chain && self.staker.is_none(),
         };
-        if self.initial_key.is_none() {
+        if !is_consistent {
             return Err(IdentityError::InvalidSignature);
         }
-        if last_epoch
-            .checked_sub(first_epoch)
-            .is_none_or(|difference| difference >= Validity::MAX_EPOCH_COUNT)
-        {
-            return Err(IdentityError::InvalidRange { first_epoch, last_epoch });
+        if let Some(sequence) = self.sequence.filter(|sequence| *sequence > MAX_SEQUENCE) {
+            return Err(IdentityError::InvalidSequence { sequence });
         }
         self.staker.as_deref().map_or(Ok(()), check_staker)?;
-        check_peer_address(&self.address)
+        self.get_sequence().map_or(Ok(()), |_| check_peer_address(&self.address))
     }
 
     /// Returns whether `transport_key` is not of low order, and has its high bit clear. X25519 ignores that
@@ -280,21 +234,6 @@ impl PublicIdentity {
         let shared_secret = X25519SecretKey::from_bytes([1; 32]).compute_shared_secret(&self.transport_key.0);
         self.transport_key.0[31] < 0x80 && shared_secret.is_some()
     }
-}
-
-/// Returns the `unsigned` identity of `keys`, with `validity` and the initial key `initial_key`.
-pub fn sign_identity(
-    keys: &IdentityKeys,
-    unsigned: PublicIdentity,
-    initial_key: &DecryptionKey,
-    validity: Validity,
-) -> PublicIdentity {
-    let identity = PublicIdentity { validity: Some(validity), ..unsigned };
-    // The nonces also depend on the keys and the message, so a fixed seed only makes the result reproducible.
-    let rng = &mut RandomGenerator::from_seed([0; 32]);
-    let registration =
-        Registration::create(&identity.compute_signed_context(), initial_key, &keys.authentication_key, rng);
-    PublicIdentity { initial_key: Some(InitialKey::from_registration(&registration)), ..identity }
 }
 
 impl IdentityKeys {
@@ -334,6 +273,27 @@ impl IdentityKeys {
             validity: None,
             staker: None,
             genesis_hash: None,
+            launch_key: None,
+            sequence: None,
+            signature: None,
         }
+    }
+
+    /// Returns the public identity at `address` that is valid in `scope`.
+    pub fn sign_identity(
+        &self,
+        address: String,
+        scope: IdentityScope,
+        staker: Option<Box<str>>,
+        sequence: u64,
+    ) -> PublicIdentity {
+        let mut identity =
+            PublicIdentity { staker, sequence: Some(sequence), ..self.derive_public_identity(address) };
+        match scope {
+            IdentityScope::Chain(genesis_hash) => identity.genesis_hash = Some(genesis_hash),
+            IdentityScope::Founder(launch_key) => identity.launch_key = Some(launch_key),
+        }
+        let signature = self.authentication_key.sign_message(&identity.compute_signed_digest().0);
+        PublicIdentity { signature: Some(Bytes(signature)), ..identity }
     }
 }

@@ -23,7 +23,7 @@ pub mod genesis_seal;
 pub mod hasher;
 pub mod identifiers;
 pub mod identity;
-pub mod identity_table;
+pub mod legacy_identity;
 pub mod log_file;
 pub mod membership_proof;
 pub mod memory_store;

@@ -230,8 +230,8 @@ pub struct PeerStatus {
     pub unvoted_position: LogPosition,
     /// The recipient's registrations that the sender holds, at most [`MAX_REPORTED_REGISTRATIONS`].
     pub registrations: Vec<(LogPosition, KeyRegistration)>,
-    /// The recipient's initial key in the sender's roster. It is zero if that lists the recipient without one.
-    pub initial_key: Option<Bytes<48>>,
+    /// Whether the sender's roster for the log of `log_position` lists the recipient.
+    pub is_in_roster: bool,
 }
 
 /// What a validator claims to store.
@@ -245,8 +245,6 @@ pub struct Inventory {
     pub is_ready: bool,
     /// Whether its chain node does not submit the committee's blocks in time.
     pub lacks_blocks: bool,
-    /// Whether it stores the genesis seal.
-    pub has_genesis_seal: bool,
 }
 
 /// Public data that any holder serves. Each variant describes the payload of its response.
@@ -371,7 +369,7 @@ impl PeerStatus {
             voted_height: Height(0),
             unvoted_position: log_position,
             registrations: Vec::new(),
-            initial_key: None,
+            is_in_roster: false,
         }
     }
 }

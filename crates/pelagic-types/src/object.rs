@@ -1,4 +1,4 @@
-//! Content-addressed public data: committees, identity tables, log entries, sharings and bundles of encrypted sub-shares.
+//! Content-addressed public data: committees, log entries, sharings and bundles of encrypted sub-shares.
 
 use std::io;
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use super::bytes::{Hash, encode_value};
 use super::committee::Committee;
 use super::endorsement_file::EndorsementFile;
 use super::entry::Entry;
-use super::identity_table::{IdentityTable, compute_table_hash};
 pub use super::object_id::{BUNDLE_PREFIX, ObjectId};
 use super::sharing::Sharing;
 use super::store::{Store, read_intact_blob};
@@ -26,7 +25,6 @@ pub enum Object {
     Entry(Arc<Entry>),
     Sharing(Arc<Sharing>),
     Bundle(Arc<Bundle>),
-    IdentityTable(Arc<IdentityTable>),
 }
 
 /// Where an encoded object comes from, which determines the checks beyond its hash.
@@ -80,7 +78,6 @@ impl EncodedObject {
             Object::Entry(entry) => encode_value(&**entry),
             Object::Sharing(sharing) => sharing.encode(),
             Object::Bundle(bundle) => bundle.0.clone(),
-            Object::IdentityTable(table) => encode_value(&**table),
         };
         Self::new(id, encoded)
     }
@@ -90,11 +87,6 @@ impl EncodedObject {
             id: ObjectId::Committee(committee.get_root()),
             encoded: encode_value(&committee.get_members()),
         }
-    }
-
-    pub fn from_identity_table(table: &IdentityTable) -> Self {
-        let encoded = encode_value(table);
-        Self { id: ObjectId::IdentityTable(compute_table_hash(&encoded)), encoded }
     }
 
     /// Returns `None` if the blob is missing or corrupt.
@@ -129,9 +121,6 @@ impl EncodedObject {
                 Object::Committee(Arc::new(committee.ok()?))
             }
             ObjectId::Entry(_) => Object::Entry(Arc::new(borsh::from_slice(&self.encoded).ok()?)),
-            ObjectId::IdentityTable(_) => {
-                Object::IdentityTable(Arc::new(borsh::from_slice(&self.encoded).ok()?))
-            }
             ObjectId::Sharing(root) => {
                 let decode_public = match origin {
                     Origin::Foreign => PublicSharing::decode,
@@ -176,4 +165,4 @@ macro_rules! implement_object_kind {
     )*};
 }
 
-implement_object_kind!(Committee, Entry, IdentityTable, Sharing);
+implement_object_kind!(Committee, Entry, Sharing);

@@ -7,7 +7,6 @@ use super::bytes::Hash;
 use super::committee::compute_committee_root;
 use super::entry::{compute_ceremony_hash, compute_entry_hash};
 use super::identity::PublicIdentity;
-use super::identity_table::compute_table_hash;
 use super::sharing::{Sharing, Transcript};
 
 /// The prefix of the names of bundles' blobs.
@@ -25,8 +24,6 @@ pub enum ObjectId {
     Sharing(Hash),
     /// By the digest in its transcript.
     Bundle { ceremony_hash: Hash, receiver: u16, digest: Hash },
-    /// By the hash in an Open.
-    IdentityTable(Hash),
 }
 
 impl ObjectId {
@@ -44,7 +41,6 @@ impl ObjectId {
             Self::Entry(hash) => format!("entry-{hash}"),
             Self::Sharing(hash) => format!("sharing-{hash}"),
             Self::Bundle { digest, .. } => format!("{BUNDLE_PREFIX}{digest}"),
-            Self::IdentityTable(hash) => format!("identities-{hash}"),
         }
     }
 
@@ -57,7 +53,6 @@ impl ObjectId {
                 })
             }
             ObjectId::Entry(hash) => compute_entry_hash(encoded) == hash,
-            ObjectId::IdentityTable(hash) => compute_table_hash(encoded) == hash,
             ObjectId::Sharing(root) => Sharing::matches_root(&root, encoded),
             ObjectId::Bundle { ceremony_hash, receiver, digest } => {
                 compute_bundle_digest(&ceremony_hash.0, receiver, encoded) == digest.0

@@ -43,6 +43,9 @@ pub struct StatusReport {
     pub committee_size: u16,
     /// Whether it holds a share of the newest sharing of `epoch`, or of a later epoch in which a height is final.
     pub has_share: bool,
+    /// Whether nothing depends on its data directory (M6).
+    #[serde(default)]
+    pub can_delete_data: bool,
     /// How often the leader has changed since this process started.
     #[serde(rename = "term")]
     pub leader_change_count: u64,
@@ -213,7 +216,7 @@ pub struct RosterMismatch {
     pub epoch: u64,
     /// The `committee_root` of the roster that the chain node supplied, if it did.
     pub own_root: Option<Hash>,
-    /// That of another member's roster. It is the same if only the identities' signed fields differ.
+    /// That of another member's roster.
     pub other_root: Hash,
 }
 
@@ -237,10 +240,8 @@ pub enum UnreadyReason {
     },
     /// It lacks the decryption key that the running ceremony's Open names for it.
     MissingCeremonyKey,
-    /// It lacks the decryption key that the next Open names for it if it does not register.
-    MissingInheritedKey,
-    /// It is a joiner without an initial key, or without the one that a roster names.
-    MissingInitialKey,
+    /// It has no floor, and so gets no share from a ceremony for which it does not register (M4).
+    MissingFloor,
     /// It lacks a decryption key that it has registered for the head of the log.
     MissingRegisteredKey,
     /// An earlier process may have locked at a height, or voted for a log entry, that has no outcome here.
@@ -253,8 +254,7 @@ pub enum UnreadyReason {
     UnsyncedHistory,
     /// It lacks a bundle that it may have endorsed, and whose receiver claims no share.
     MissingBundles,
-    /// The genesis seal, or a live log, entry, committee, identity table or sharing is missing or corrupt, or
-    /// unverified since the start.
+    /// A live log, entry, committee or sharing is missing or corrupt, or unverified since the start.
     DamagedBlobs,
     /// It is a joiner that no seal lists yet, and has no other reason.
     AwaitedHandoff,
@@ -326,8 +326,12 @@ pub struct Diagnostics {
     /// For the present and the sealed sharing: the present holders that are ready, and whose votes count. For a ceremony
     /// that runs or is about to open: the present receivers that are ready.
     pub margins: Vec<Margin>,
-    /// Whether this validator has no anchor, and the genesis file does not list it with an initial key that it holds.
+    /// Whether this validator has no anchor, and the genesis file does not list it with a launch key that it holds.
     pub is_excluded_from_genesis: bool,
+    /// Whether it has no anchor.
+    pub lacks_anchor: bool,
+    /// Whether it has no anchor, a peer has left the genesis log, and none has served the seal.
+    pub is_seal_unavailable: bool,
     /// Whether it signs in the current epoch, while its recovery awaits the committee of the sealed one.
     pub awaits_next_committee: bool,
     /// Whether no admitted peer has answered its recent heartbeats.

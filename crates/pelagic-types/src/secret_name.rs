@@ -6,7 +6,7 @@ use pelagic_dkg::DecryptionKey;
 
 use crate::bytes::{Bytes, Hash};
 use crate::identifiers::{CeremonyId, ControlLogId, LogPosition};
-use crate::identity::Validity;
+use crate::legacy_identity::Validity;
 
 /// The name of a secret in the [`crate::store::SecretStore`]. Each secret is a 32-byte scalar.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,13 +16,18 @@ pub enum SecretName {
     Share { ceremony: CeremonyId, root: Hash },
     /// The decryption key that was registered for an Open at this position.
     FreshKey(LogPosition),
-    /// The decryption key that `keygen` made. `prefix` starts its encryption key. `validity` is that of its
+    /// The decryption key that `keygen` of version 0.2 or 0.3 made. `prefix` starts its encryption key. `validity` is that of its
     /// identity; version 0.2 signed none.
     InitialKey { prefix: Bytes<8>, validity: Option<Validity> },
     /// The copy that version 0.2 made of an initial key which this ceremony named. It is erased like a fresh key.
     InheritedKey(CeremonyId),
     /// The secret from which the dealing of this genesis ceremony derives.
     DealerSeed(CeremonyId),
+    /// Signs a founder's commits in the genesis log (M5).
+    LaunchKey,
+    /// The lowest ceremony that the authentication key may decrypt (M4). Only its name matters. It is among the secrets so
+    /// that it is lost with them.
+    Floor(CeremonyId),
 }
 
 impl SecretName {
@@ -53,6 +58,8 @@ impl SecretName {
             },
             ["inherited", log, index] => Self::InheritedKey(parse_position(log, index)?),
             ["seed", log, index] => Self::DealerSeed(parse_position(log, index)?),
+            ["launch"] => Self::LaunchKey,
+            ["floor", log, index] => Self::Floor(parse_position(log, index)?),
             _ => return None,
         })
     }
@@ -69,6 +76,8 @@ impl fmt::Display for SecretName {
             }
             Self::InheritedKey(ceremony) => write!(formatter, "inherited-{ceremony}"),
             Self::DealerSeed(ceremony) => write!(formatter, "seed-{ceremony}"),
+            Self::LaunchKey => write!(formatter, "launch"),
+            Self::Floor(ceremony) => write!(formatter, "floor-{ceremony}"),
         }
     }
 }

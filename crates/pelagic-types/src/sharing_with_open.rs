@@ -5,7 +5,6 @@ use std::sync::Arc;
 use super::bytes::{Bytes, Hash};
 use super::entry::{Entry, Open};
 use super::identifiers::{CeremonyId, ControlLogId};
-use super::identity_table::IdentityTable;
 use super::object::{Object, ObjectId, ObjectKind};
 use super::sharing::Sharing;
 
@@ -15,7 +14,6 @@ pub struct SharingWithOpen {
     sharing: Arc<Sharing>,
     /// `None` for a sharing of version 0.1, whose decryption keys are erased.
     open: Option<Arc<Entry>>,
-    identity_table: Option<Arc<IdentityTable>>,
 }
 
 impl SharingWithOpen {
@@ -26,11 +24,7 @@ impl SharingWithOpen {
             Some(transcript) => Some(Entry::extract(&load_object(ObjectId::Entry(transcript.open_hash))?)?),
             None => None,
         };
-        // Deriving a share does not need the table, and so does not wait for it.
-        let table_hash = open.as_ref().and_then(|open| open.get_open_header()?.identity_table);
-        let identity_table =
-            table_hash.and_then(|hash| IdentityTable::extract(&load_object(ObjectId::IdentityTable(hash))?));
-        Some(Self { root, sharing, open, identity_table })
+        Some(Self { root, sharing, open })
     }
 
     pub fn get_root(&self) -> Hash {
@@ -47,21 +41,6 @@ impl SharingWithOpen {
 
     pub fn get_open(&self) -> Option<&Open> {
         if let Entry::Open(open) = &**self.open.as_ref()? { Some(open) } else { None }
-    }
-
-    /// Returns whether the Open names an identity table, which those of versions 0.1 and 0.2 do not.
-    fn names_identity_table(&self) -> bool {
-        self.get_open().is_some_and(|open| open.header.identity_table.is_some())
-    }
-
-    /// Returns the table that the Open names, if it is loaded.
-    pub fn get_identity_table(&self) -> Option<&Arc<IdentityTable>> {
-        self.identity_table.as_ref()
-    }
-
-    /// Returns the table against which the next roster is checked, if it is loaded.
-    pub fn find_sealed_table(&self) -> Option<Arc<IdentityTable>> {
-        if self.names_identity_table() { self.identity_table.clone() } else { Some(Arc::default()) }
     }
 
     /// Returns the root of the source sharing, if a refresh made this one.

@@ -12,11 +12,11 @@ use pelagic_dkg::{PublicSharing, Registration};
 
 use crate::block::Block;
 use crate::bytes::{Bytes, Hash};
-use crate::entry::{KeyRegistration, OpenHeader};
+use crate::entry::{KeyRegistration, OpenHeader, OpenVersion};
 use crate::genesis::{GENESIS_VERSION, Genesis, GenesisFile};
 use crate::hasher::Hasher;
 use crate::identifiers::{ControlLogId, Height, InstanceId, LogPosition, PeerId, View};
-use crate::identity::IdentityKeys;
+use crate::identity::{IdentityKeys, IdentityScope, LaunchKey, PublicIdentity};
 pub use crate::memory_store::MemoryStore;
 use crate::message::MemberSignature;
 use crate::report::CeremonyKind;
@@ -30,6 +30,7 @@ pub const SHARING: Hash = Bytes([7; 32]);
 pub struct Fixture {
     pub genesis: Arc<Genesis>,
     pub keys: Vec<Arc<IdentityKeys>>,
+    pub launch_keys: Vec<SecretScalar>,
     pub group_secret: SecretScalar,
 }
 
@@ -58,7 +59,22 @@ impl Fixture {
     pub fn new(committee_size: usize) -> Self {
         let rng = &mut create_rng();
         let keys: Vec<_> = (0..committee_size).map(|_| Arc::new(IdentityKeys::generate(rng))).collect();
-        let file = GenesisFile {
+        let group_secret = SecretScalar::generate(rng);
+        let launch_keys = Vec::from_iter(keys.iter().map(|_| SecretScalar::generate(rng)));
+        let members = keys.iter().zip(&launch_keys).map(|(keys, launch_key)| {
+            keys.sign_identity(
+                "host:1".into(),
+                IdentityScope::Founder(LaunchKey::from_secret(launch_key)),
+                None,
+                1,
+            )
+        });
+        let genesis = Arc::new(Genesis::new(Self::create_genesis_file(members.collect())).unwrap());
+        Self { genesis, keys, launch_keys, group_secret }
+    }
+
+    pub fn create_genesis_file(members: Vec<PublicIdentity>) -> GenesisFile {
+        GenesisFile {
             version: GENESIS_VERSION,
             chain_id: "test".into(),
             first_height: 1,
@@ -66,12 +82,7 @@ impl Fixture {
             epoch_length: 100,
             round_interval_ms: 500,
             phase_window_ms: Some(1000),
-            members: keys.iter().map(|keys| keys.derive_public_identity("host:1".into())).collect(),
-        };
-        Self {
-            genesis: Arc::new(Genesis::new(file).unwrap()),
-            keys,
-            group_secret: SecretScalar::generate(rng),
+            members,
         }
     }
 
@@ -87,7 +98,7 @@ impl Fixture {
             dealers: root,
             receivers: root,
             source: Hash::ZERO,
-            identity_table: None,
+            version: OpenVersion::V3,
         }
     }
 
@@ -116,8 +127,9 @@ impl Fixture {
     }
 
     pub fn sign_statement(&self, index: usize, statement: &Statement) -> MemberSignature {
-        let signature =
-            sign_message(&self.keys[index].vote_key, &statement.hash_to_curve(&self.genesis.hash));
+        let needs_launch_key = self.genesis.needs_launch_key(statement);
+        let key = if needs_launch_key { &self.launch_keys[index] } else { &self.keys[index].vote_key };
+        let signature = sign_message(key, &statement.hash_to_curve(&self.genesis.hash));
         MemberSignature { point: Bytes(signature.to_uncompressed()), share_key: None }
     }
 

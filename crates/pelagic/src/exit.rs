@@ -13,7 +13,7 @@ use pelagic_protocol::StartError;
 const USAGE_EXIT_CODE: u8 = 2;
 const TOO_OLD_EXIT_CODE: u8 = 3;
 const NO_RESTART_EXIT_CODE: u8 = 4;
-/// The ends of the names of the secret fields in `identity.json` and `initial-key.json`.
+/// The ends of the names of the secret fields in `identity.json`, `first-start.json` and `initial-key.json`.
 const SECRET_FIELD_NAMES: [&str; 2] = ["secret_key", "decryption_key"];
 /// A run of this many hexadecimal digits may be part of a key.
 const MIN_KEY_DIGIT_COUNT: usize = 8;

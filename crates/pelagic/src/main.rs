@@ -9,6 +9,7 @@ mod evidence;
 mod exit;
 mod explain;
 mod hosts;
+mod keygen;
 mod keys;
 mod members;
 mod progress;
@@ -44,7 +45,7 @@ enum Command {
     /// Run validators and a simulated chain on this machine, and print each final certificate
     Devnet(devnet::DevnetArguments),
     /// Create one validator's keys, and print its public identity
-    Keygen(keys::KeygenArguments),
+    Keygen(keygen::KeygenArguments),
     /// Assemble a genesis file from public identities
     Genesis(keys::GenesisArguments),
     /// Assemble the body of PUT /v1/rosters/{epoch} from public identities
@@ -131,7 +132,7 @@ fn run_command(command: Command) -> Result<()> {
     }
     match command {
         Command::Devnet(arguments) => devnet::run_devnet(&arguments),
-        Command::Keygen(arguments) => keys::run_keygen(&arguments),
+        Command::Keygen(arguments) => keygen::run_keygen(&arguments),
         Command::Genesis(arguments) => keys::run_genesis(arguments),
         Command::Roster(arguments) => keys::run_roster(&arguments),
         Command::VerifyIdentity(arguments) => keys::run_verify_identity(&arguments),

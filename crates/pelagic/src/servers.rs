@@ -27,6 +27,9 @@ pub struct NodeArguments {
     /// Read identity.json and chain-token from this directory, such as systemd's $CREDENTIALS_DIRECTORY
     #[arg(long, value_name = "DIR")]
     credentials_directory: Option<PathBuf>,
+    /// Start without an anchor although the genesis file has version 1 or 2. Only for a chain whose genesis ceremony has not ended
+    #[arg(long)]
+    finish_genesis: bool,
 }
 
 #[derive(Args)]
@@ -42,6 +45,7 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     thread::Builder::new().name("stop-timeout".into()).spawn(exit_after_stop_timeout)?;
     let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
+    config.finishes_genesis = arguments.finish_genesis;
     exit_with_supervisor()?;
     pelagic_node::prevent_swapping(&config)?;
     let result =

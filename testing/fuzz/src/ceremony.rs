@@ -14,7 +14,7 @@ use pelagic_dkg::{
     build_bundle, compute_bundle_digest, join_bundle, split_bundle,
 };
 use pelagic_protocol::types::completion::{CeremonyParameters, Completion};
-use pelagic_protocol::types::entry::{Open, OpenHeader, ReceiverKey};
+use pelagic_protocol::types::entry::{Open, OpenHeader, OpenVersion, ReceiverKey};
 use pelagic_protocol::types::statement::Claim;
 use pelagic_protocol::{Bytes, CeremonyKind};
 
@@ -72,12 +72,12 @@ impl Fixture {
             dealers: committee.get_root(),
             receivers: committee.get_root(),
             source: Bytes([0; 32]),
-            identity_table: Some(Bytes([0; 32])),
+            version: OpenVersion::V3,
         };
         let keys = CHAIN
             .secrets
             .iter()
-            .map(|(_, key)| ReceiverKey::Inherited(Some(Bytes(key.get_encryption_key()))));
+            .map(|(_, key)| ReceiverKey::Unregistered(Some(Bytes(key.get_encryption_key()))));
         let open = Open { header, keys: keys.collect() };
         let parameters =
             CeremonyParameters::new(genesis_hash, open, committee.clone(), committee.clone(), source)

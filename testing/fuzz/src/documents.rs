@@ -85,7 +85,7 @@ pub fn check_roster(input: &[u8]) {
     assert!(
         (0..).zip(&members).all(|(index, member)| roster.find_index(&member.transport_key) == Some(index))
     );
-    if CHAIN.genesis.committee.check_successor(&roster).is_ok() {
+    if pelagic_membership::check_roster(&CHAIN.genesis, &CHAIN.genesis.committee, &roster).is_ok() {
         let is_joiner =
             |member: &&PublicIdentity| CHAIN.genesis.committee.find_index(&member.transport_key).is_none();
         assert!(members.iter().filter(is_joiner).count() <= members.len().div_ceil(10));

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use pelagic_certificate::{FinalCertificate, TrustAnchor};
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::{
-    Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, IdentityKeys, Input, Lane,
-    SecretName, SecretStore, Startup, StateMachine, Validator, Validity, sign_identity,
+    Block, Bytes, Config, Effect, GENESIS_VERSION, Genesis, GenesisFile, IdentityKeys, IdentityScope, Input,
+    Lane, LaunchKey, SecretName, SecretStore, Startup, StateMachine, Validator,
 };
 
 use pelagic_protocol::types::memory_store::MemoryStore;
@@ -29,7 +30,7 @@ const TICKS_PER_ROUND: u64 = 40;
 const ABSENCE_TICKS: Range<u64> = 5 * TICKS_PER_ROUND..(EPOCH_LENGTH + 2) * TICKS_PER_ROUND;
 const TIMEOUT_TICKS: u64 = (LAST_HEIGHT + 30) * TICKS_PER_ROUND;
 
-/// The genesis, with each member's identity keys and initial key.
+/// The genesis, with each member's identity keys, and a decryption key whose scalar is also its launch key.
 pub struct Chain {
     pub file: GenesisFile,
     pub genesis: Arc<Genesis>,
@@ -51,12 +52,13 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
     let secrets: Vec<_> = (0..MEMBER_COUNT)
         .map(|_| (Arc::new(IdentityKeys::generate(rng)), DecryptionKey::generate(rng)))
         .collect();
-    let members = secrets.iter().enumerate().map(|(index, (keys, initial_key))| {
-        sign_identity(
-            keys,
-            keys.derive_public_identity(format!("validator-{index}.invalid:7400")),
-            initial_key,
-            Validity::new(1, 0),
+    let members = secrets.iter().enumerate().map(|(index, (keys, key))| {
+        let launch_key = LaunchKey::from_secret(&SecretScalar::from_bytes(&key.to_bytes()).unwrap());
+        keys.sign_identity(
+            format!("validator-{index}.invalid:7400"),
+            IdentityScope::Founder(launch_key),
+            None,
+            1,
         )
     });
     let file = GenesisFile {
@@ -76,9 +78,10 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
 pub static TRACE: LazyLock<Trace> = LazyLock::new(|| run_network(|_| Vec::new()));
 
 fn start_validator(index: u16) -> (Validator, MemoryStore) {
-    let ((keys, initial_key), store) = (&CHAIN.secrets[usize::from(index)], MemoryStore::default());
-    let name = SecretName::from_initial_key(initial_key, Some(Validity::new(1, 0))).to_string();
-    store.write_secret(&name, &*initial_key.to_bytes()).unwrap();
+    let ((keys, key), store) = (&CHAIN.secrets[usize::from(index)], MemoryStore::default());
+    for name in [SecretName::LaunchKey, SecretName::Floor(Default::default())] {
+        store.write_secret(&name.to_string(), &*key.to_bytes()).unwrap();
+    }
     let startup = Startup {
         genesis: CHAIN.genesis.clone(),
         keys: keys.clone(),

@@ -83,7 +83,7 @@ fn censor_draft(context: &Context, mut draft: Draft) -> Option<Draft> {
             let owners = fresh.map(|(member, _)| member.transport_key).collect();
             for peer in context.coalition.split_peers(owners, receivers.get_quorum()).1 {
                 if let Some(key) = inherited_keys.get(&peer) {
-                    open.keys[usize::from(receivers.find_index(&peer)?)] = ReceiverKey::Inherited(*key);
+                    open.keys[usize::from(receivers.find_index(&peer)?)] = ReceiverKey::Unregistered(*key);
                 }
             }
         }

@@ -36,6 +36,8 @@ struct Share {
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,
     pub keys: Arc<IdentityKeys>,
+    /// It is never erased here.
+    launch_key: Option<SecretScalar>,
     pub own_peer: PeerId,
     pub coalition: Coalition,
     pub rng: RandomGenerator,
@@ -71,7 +73,12 @@ pub(crate) fn trim_map<K: Ord, V>(map: &mut BTreeMap<K, V>) {
 impl Context {
     pub fn new(startup: &Startup, store: Arc<dyn SecretStore>, now: Duration) -> Self {
         let own_peer = startup.keys.derive_peer_id();
+        let mut secrets = store.read_secrets().expect(STORE_IS_READABLE).into_iter();
+        let launch_key =
+            secrets.find(|(name, _)| SecretName::parse_name(name) == Some(SecretName::LaunchKey));
         Self {
+            launch_key: launch_key
+                .and_then(|(_, bytes)| SecretScalar::from_bytes(bytes[..].try_into().ok()?)),
             genesis: startup.genesis.clone(),
             keys: startup.keys.clone(),
             own_peer,
@@ -172,6 +179,9 @@ impl Context {
         };
         let (key, share_key) = match sharing {
             Some(root) => self.load_share(root).map(|share| (&share.secret, Some(share.public_key)))?,
+            None if matches!(subject, Subject::Statement(statement) if genesis.needs_launch_key(statement)) => {
+                (self.launch_key.as_ref()?, None)
+            }
             None => (&self.keys.vote_key, None),
         };
         Some(MemberSignature { point: Bytes(sign_message(key, &message).to_uncompressed()), share_key })

@@ -113,9 +113,14 @@ impl Run {
 
     /// Returns, for each vote key signature of the subject, whether it is the correct one less the generator if `is_offset`.
     fn check_votes(&self, is_offset: bool) -> Vec<bool> {
-        let (key, genesis) = (&self.simulation.nodes[SUBJECT].keys.vote_key, &self.simulation.genesis);
+        let (node, genesis) = (&self.simulation.nodes[SUBJECT], &self.simulation.genesis);
         let check_vote = |(subject, signature): (&Subject, &MemberSignature)| {
             let Subject::Statement(statement) = subject else { return None };
+            let key = if genesis.needs_launch_key(statement) {
+                node.launch_key.as_ref()?
+            } else {
+                &node.keys.vote_key
+            };
             let offset = *HashedMessage::from_generator().get_point();
             let sent = Signature::from_uncompressed(&signature.point.0).unwrap().get_point().to_projective();
             let restored = if is_offset { sent.add_point(&offset) } else { sent };
@@ -345,7 +350,7 @@ impl Run {
             Behavior::EquivocatingLeader | Behavior::CensoringLeader => {
                 is_unblamed && self.iterate_responses().any(|(request, payload)| {
                     matches!((request, borsh::from_slice(payload)), (Request::Draft(_), Ok(Draft::Open(open)))
-                    if open.keys.iter().any(|key| matches!(key, ReceiverKey::Inherited(_))))
+                    if open.keys.iter().any(|key| matches!(key, ReceiverKey::Unregistered(_))))
                 })
             }
             Behavior::Replays => self.check_votes(false).contains(&false),

@@ -7,6 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use fastrand::Rng;
 use pelagic_certificate::FinalCertificate;
+use pelagic_protocol::SecretName;
+use pelagic_protocol::types::identifiers::CeremonyId;
 use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{Job, JournalWrite, SecretStore, Store, read_journal_certificates};
@@ -71,6 +73,11 @@ impl Change {
 }
 
 impl Contents {
+    /// See [`pelagic_membership::find_floor`].
+    pub fn find_floor(&self) -> Option<CeremonyId> {
+        pelagic_membership::find_floor(self.secrets.keys().filter_map(|name| SecretName::parse_name(name)))
+    }
+
     pub fn insert_history(&mut self, certificates: &[FinalCertificate]) {
         for certificate in certificates {
             self.history.entry(certificate.body.height).or_insert_with(|| {

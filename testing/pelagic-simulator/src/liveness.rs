@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{EpochReport, SecretName, State, read_epoch_report};
+use pelagic_protocol::{EpochReport, read_epoch_report};
 
 use crate::cluster::{Statistics, trace};
 use crate::node::Node;
@@ -182,9 +182,9 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
     if let Some(name) = simulation.checker.find_obsolete_secret(borrow_cluster!(simulation), index) {
         return Some(format!("S10: node {index} never erased {name}"));
     }
-    let state = node.get_status()?.state;
-    (state != State::Retired && has_left(simulation, node, final_height))
-        .then(|| format!("liveness: the leaver {index} is {state:?}; expected Retired"))
+    let status = node.get_status()?;
+    (!status.can_delete_data && has_left(simulation, node, final_height))
+        .then(|| format!("liveness: the leaver {index} is {:?}, and may not delete its data", status.state))
 }
 
 /// The public answers that depend only on the final heights and the control logs.
@@ -237,20 +237,16 @@ fn find_divergence(simulation: &Simulation) -> Option<String> {
     })
 }
 
-/// Returns whether `node` was a member only before the epoch of `final_height`, is in no pending roster, and has no
-/// key with which to return.
+/// Returns whether `node` was a member only before the epoch of `final_height`, and is in no pending roster.
 fn has_left(simulation: &Simulation, node: &Node, final_height: u64) -> bool {
     let log = simulation.checker.get_log();
     let last_log =
         log.get_committees().iter().rposition(|committee| committee.find_index(&node.get_peer()).is_some());
-    let is_initial_key =
-        |name: &String| matches!(SecretName::parse_name(name), Some(SecretName::InitialKey { .. }));
     last_log.is_some_and(|log| log as u64 <= simulation.genesis.schedule.compute_epoch(final_height))
         && log
             .get_rosters(log.get_newest_log())
             .iter()
             .all(|roster| roster.find_index(&node.get_peer()).is_none())
-        && !node.disk.lock_contents().secrets.keys().any(is_initial_key)
 }
 
 fn trace_nodes(simulation: &Simulation) {

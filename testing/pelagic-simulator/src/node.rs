@@ -1,18 +1,21 @@
 //! The validators' identities and disks, and the start of their processes.
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut, RangeInclusive};
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dishonest::{Coalition, DishonestValidator};
 use pelagic_dkg::DecryptionKey;
+use pelagic_protocol::types::identifiers::CeremonyId;
 use pelagic_protocol::types::message::Challenge;
 use pelagic_protocol::{
-    Bytes, Committee, Config, Event, Genesis, IdentityKeys, Input, NetworkConditions, PeerId, PublicIdentity,
-    SecretName, SecretStore, Startup, StateMachine, StatusReport, Validator, Validity, sign_identity,
+    Bytes, Committee, Config, Event, Genesis, Hash, IdentityKeys, IdentityScope, Input, LaunchKey,
+    NetworkConditions, PeerId, PublicIdentity, SecretName, SecretStore, Startup, StateMachine, StatusReport,
+    Validator,
 };
 
 use crate::disk::{Contents, Disk};
@@ -33,6 +36,8 @@ pub struct Node {
     pub identity: PublicIdentity,
     /// Its secret keys.
     pub keys: Arc<IdentityKeys>,
+    /// The launch key of a founder, which its disk erases.
+    pub launch_key: Option<SecretScalar>,
     /// Which faults it may have.
     pub role: Role,
     /// How many invalid messages and partials it has reported.
@@ -45,8 +50,6 @@ pub struct Node {
     pub freshness_proofs: Vec<(Challenge, Bytes<48>)>,
     /// Every identity that it has signed, oldest first.
     pub(crate) identities: Vec<PublicIdentity>,
-    /// Those of `identities` whose initial key its disk lacked after its last loss of data.
-    pub(crate) lost_identities: Vec<PublicIdentity>,
     /// Whether its operator has stopped it after its retirement.
     pub(crate) is_decommissioned: bool,
     pub(crate) disk: Disk,
@@ -54,49 +57,46 @@ pub struct Node {
     /// It changes at each start and crash.
     pub(crate) id: ProcessId,
     pub(crate) has_lost_disk: bool,
-    /// The epoch of a roster that adds it with a lost initial key, until it knows that roster or that epoch's seal.
-    pub(crate) unknown_roster_epoch: Option<u64>,
 }
 
 impl Node {
-    fn new(index: usize, entropy: &mut RandomGenerator) -> Self {
-        let keys = Arc::new(IdentityKeys::generate(entropy));
-        let mut node = Self {
-            identity: keys.derive_public_identity(format!("node-{index}.invalid:1")),
+    /// Does what `keygen` and the first start do. A founder has no `genesis_hash`.
+    fn new(index: usize, genesis_hash: Option<Hash>, entropy: &mut RandomGenerator) -> Self {
+        let (keys, disk) = (Arc::new(IdentityKeys::generate(entropy)), Disk::default());
+        let secret = SecretScalar::generate(entropy);
+        let scope = genesis_hash
+            .map_or_else(|| IdentityScope::Founder(LaunchKey::from_secret(&secret)), IdentityScope::Chain);
+        let names = [
+            Some(SecretName::Floor(Default::default())),
+            genesis_hash.is_none().then_some(SecretName::LaunchKey),
+        ];
+        disk.lock_contents()
+            .secrets
+            .extend(names.into_iter().flatten().map(|name| (name.to_string(), secret.to_bytes().to_vec())));
+        let identity = keys.sign_identity(format!("node-{index}.invalid:1"), scope, None, 1);
+        Self {
+            identities: vec![identity.clone()],
+            identity,
             keys,
+            launch_key: genesis_hash.is_none().then_some(secret),
             role: Role::Correct,
             invalid_message_count: 0,
             anchor: None,
             block_delay: Some(Duration::ZERO),
             freshness_proofs: Vec::new(),
-            identities: Vec::new(),
-            lost_identities: Vec::new(),
             is_decommissioned: false,
-            disk: Disk::default(),
+            disk,
             has_lost_disk: false,
-            unknown_roster_epoch: None,
             process: None,
             id: ProcessId { index, incarnation: 0 },
-        };
-        node.create_initial_key(entropy, 0..=Validity::MAX_EPOCH_COUNT - 1);
-        node
+        }
     }
 
-    pub(crate) fn create_initial_key(&mut self, entropy: &mut RandomGenerator, epochs: RangeInclusive<u64>) {
-        let key = DecryptionKey::generate(entropy);
-        let sequence = self.identity.validity.map_or(1, |previous| previous.sequence + 1);
-        let validity = Validity { sequence, first_epoch: *epochs.start(), last_epoch: *epochs.end() };
-        self.identity = sign_identity(
-            &self.keys,
-            self.keys.derive_public_identity(self.identity.address.clone()),
-            &key,
-            validity,
-        );
+    /// Signs its next identity, with `address`, for the chain `genesis_hash`.
+    pub fn sign_identity(&mut self, address: String, genesis_hash: Hash) {
+        let sequence = self.identities.len() as u64 + 1;
+        self.identity = self.keys.sign_identity(address, IdentityScope::Chain(genesis_hash), None, sequence);
         self.identities.push(self.identity.clone());
-        self.disk
-            .lock_contents()
-            .secrets
-            .insert(SecretName::from_initial_key(&key, Some(validity)).to_string(), key.to_bytes().to_vec());
     }
 
     /// Returns its transport key.
@@ -119,15 +119,9 @@ impl Node {
         self.get_status().is_some_and(|status| status.diagnostics.is_ready())
     }
 
-    /// Returns whether its disk has the initial key of `identity`.
-    fn has_initial_key(&self, identity: &PublicIdentity) -> bool {
-        let expected = identity.initial_key.map(|key| key.get_encryption_key().0);
-        let contents = self.disk.lock_contents();
-        contents
-            .secrets
-            .values()
-            .filter_map(|secret| parse_key(secret))
-            .any(|key| Some(key.get_encryption_key()) == expected)
+    /// Returns the floor on its disk (M4).
+    pub fn find_floor(&self) -> Option<CeremonyId> {
+        self.disk.lock_contents().find_floor()
     }
 
     pub(crate) fn get_network_conditions(&self) -> NetworkConditions {
@@ -243,8 +237,6 @@ impl Node {
     pub(crate) fn replace_disk(&mut self, contents: Contents) {
         *self.disk.lock_contents() = contents;
         self.has_lost_disk = true;
-        self.lost_identities =
-            self.identities.iter().filter(|identity| !self.has_initial_key(identity)).cloned().collect();
     }
 
     pub(crate) fn record_event(&mut self, event: &Event) {
@@ -259,10 +251,10 @@ pub(crate) fn parse_key(secret: &[u8]) -> Option<DecryptionKey> {
 }
 
 impl Nodes {
-    /// Creates a stopped node, and returns its index.
-    pub(crate) fn add_node(&mut self, entropy: &mut RandomGenerator) -> usize {
+    /// Creates a stopped node, and returns its index. A founder has no `genesis_hash`.
+    pub(crate) fn add_node(&mut self, genesis_hash: Option<Hash>, entropy: &mut RandomGenerator) -> usize {
         let index = self.nodes.len();
-        self.nodes.push(Node::new(index, entropy));
+        self.nodes.push(Node::new(index, genesis_hash, entropy));
         self.indices.insert(self.nodes[index].get_peer(), index);
         index
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, GENESIS_VERSION, Genesis, GenesisFile, Hash, Input, JournalWrite,
-    Lane, MemberList, RosterError, State, StatusReport, Submission, UnreadyReason,
+    Lane, MemberList, RosterError, State, StatusReport, Submission,
 };
 
 use crate::adversary::Adversary;
@@ -27,8 +27,6 @@ use crate::scheduler::{Envelope, Event, ProcessEvent, Scheduler};
 use crate::upgrades::Upgrades;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(400);
-/// The probability, at each tick, that an operator replaces a lost initial key.
-const RENEWAL_PROBABILITY: f64 = 0.2;
 /// More effects in one batch indicate an infinite loop.
 const MAX_EFFECT_COUNT: usize = 100_000;
 /// Messages among dishonest members take no time, so a loop of theirs would stop the clock.
@@ -81,7 +79,7 @@ impl Simulation {
     pub fn new(parameters: Parameters) -> Self {
         let (mut scheduler, mut nodes) = (Scheduler::new(parameters.seed), Nodes::default());
         for _ in 0..parameters.committee_size {
-            nodes.add_node(&mut scheduler.entropy);
+            nodes.add_node(None, &mut scheduler.entropy);
         }
         let file = GenesisFile {
             version: GENESIS_VERSION,
@@ -104,7 +102,7 @@ impl Simulation {
             checker: Checker::new(&genesis, parameters.seed),
             network: Network::default(),
             chain: Chain::default(),
-            rosters: Rosters::default(),
+            rosters: Rosters::new(genesis.hash),
             upgrades: Upgrades::default(),
             fault_injector: FaultInjector::default(),
             disk_faults: DiskFaults::default(),
@@ -206,7 +204,12 @@ impl Simulation {
 
     /// Creates a node outside every committee, schedules its start within 2 s, and returns its index.
     pub fn add_joiner(&mut self) -> usize {
-        add_joiner(&mut self.scheduler, &mut self.nodes, self.checker.get_log().get_anchor().cloned())
+        add_joiner(
+            &mut self.scheduler,
+            &mut self.nodes,
+            self.genesis.hash,
+            self.checker.get_log().get_anchor().cloned(),
+        )
     }
 
     /// Starts node `index` from its disk, unless it is running.
@@ -434,9 +437,7 @@ impl Simulation {
                 self.run_tick(index, &status);
                 self.poll_upgrade(index);
                 self.checker.check_state(borrow_cluster!(self), index, status.state);
-                if !self.poll_lost_identity(index, &status) {
-                    self.poll_retirement(index, status.state);
-                }
+                self.poll_retirement(index, status.state);
             }
             ProcessEvent::Restart => {
                 self.crash_node(index);
@@ -531,14 +532,10 @@ impl Simulation {
             && status.sealed_epoch == Some(epoch - 1)
         {
             let result = self.submit_roster(index, epoch, roster);
-            self.nodes[index].unknown_roster_epoch.take_if(|_| result.is_ok());
             assert!(
                 matches!(
                     result,
-                    Ok(())
-                        | Err(RosterError::AlreadyFixed { .. }
-                            | RosterError::Historical { .. }
-                            | RosterError::IdentityTableLoading { .. })
+                    Ok(()) | Err(RosterError::AlreadyFixed { .. } | RosterError::Historical { .. })
                 ),
                 "roster: node {index} refused the valid roster of epoch {epoch}: {result:?}"
             );
@@ -552,25 +549,21 @@ impl Simulation {
         match scheduler.rng.u8(..8) {
             0 => self.rosters.withdraw_roster(epoch),
             1..4 => {
-                let epoch = epoch + scheduler.rng.u64(..3);
-                renew_identity(scheduler, &mut self.nodes[index], epoch);
-                trace!(self, "the operator of node {index} signs {:?}", self.nodes[index].identity.validity);
+                renew_identity(scheduler, &mut self.nodes[index], self.genesis.hash);
+                trace!(self, "the operator of node {index} signs {:?}", self.nodes[index].identity.address);
                 borrow_cluster!(self).increment_counter("renewals");
             }
             _ if epoch > 0 && self.nodes[index].is_running() => {
-                let Some(roster) = draw_invalid_roster(scheduler, &self.nodes, log) else { return };
+                let Some(roster) = draw_invalid_roster(self.genesis.hash, scheduler, &self.nodes, log) else {
+                    return;
+                };
                 let process = self.nodes[index].get_process();
                 match process.call_validator(scheduler, |validator, now| {
                     validator.submit_roster(now, epoch, roster.clone())
                 }) {
-                    Err(RosterError::Invalid(_)) => {
+                    Err(RosterError::Inadmissible(_)) => {
                         borrow_cluster!(self).increment_counter("refused_rosters")
                     }
-                    // A fixed roster is compared by its root, which does not cover the initial keys.
-                    Ok(())
-                        if log
-                            .get_running()
-                            .is_some_and(|open| open.header.receivers == roster.get_root()) => {}
                     result => assert!(
                         result.is_err(),
                         "roster: node {index} accepted an invalid roster of epoch {epoch}"
@@ -587,8 +580,7 @@ impl Simulation {
         if !node.is_faulty() || borrow_cluster!(self).is_permanently_faulty(index) {
             return;
         }
-        let is_current = |status: StatusReport| status.sealed_epoch >= node.unknown_roster_epoch;
-        if node.is_ready() && node.get_status().is_some_and(is_current) {
+        if node.is_ready() {
             trace!(self, "node {index} is restored");
             borrow_cluster!(self).increment_counter("restorations");
             self.nodes[index].has_lost_disk = false;
@@ -612,36 +604,26 @@ impl Simulation {
         self.checker.record_disk_loss(borrow_cluster!(self), index);
     }
 
-    /// Lets the operator sign another identity if node `index` reports that it has lost the key of its newest one.
-    /// Returns whether it does.
-    fn poll_lost_identity(&mut self, index: usize, status: &StatusReport) -> bool {
-        let node = &mut self.nodes[index];
-        let is_reported = status.diagnostics.unready_reasons.contains(&UnreadyReason::MissingInitialKey);
-        assert!(
-            is_reported || status.state != State::Retired || node.lost_identities.is_empty(),
-            "S15: node {index} is retired, and does not report the lost initial key that a roster may name"
-        );
-        let is_lost = !self.parameters.disk_losses.is_empty()
-            && is_reported
-            && node.lost_identities.contains(&node.identity);
-        if is_lost && self.scheduler.draw_event(RENEWAL_PROBABILITY) {
-            renew_identity(&mut self.scheduler, node, self.checker.get_log().get_newest_log());
-            trace!(self, "the operator of node {index} replaces its lost initial key");
-        }
-        is_lost
-    }
-
-    /// Lets the operator stop node `index` once it has retired.
+    /// Lets the operator stop node `index` once it has retired, and perhaps erase its floor. An operator whose node the
+    /// chain has elected again keeps it running, although the node may not know that roster yet.
     fn poll_retirement(&mut self, index: usize, state: State) {
-        // An operator who has just signed another identity restarts the node instead.
         if state == State::Retired
             && self.scheduler.draw_event(self.parameters.shutdown_probability)
-            && self.nodes[index].disk.lock_contents().secrets.is_empty()
+            && !self.rosters.is_listed(self.checker.get_log(), &self.nodes[index].get_peer())
+            && self
+                .checker
+                .get_log()
+                .get_newest_committee()
+                .find_index(&self.nodes[index].get_peer())
+                .is_none()
         {
             trace!(self, "the operator of node {index} stops it");
             borrow_cluster!(self).increment_counter("stopped_leavers");
             self.crash_node(index);
             self.nodes[index].is_decommissioned = true;
+            if self.scheduler.rng.bool() {
+                self.nodes[index].disk.lock_contents().secrets.clear();
+            }
         }
     }
 

@@ -96,7 +96,7 @@ impl Supervisor {
         self.remove_nodes(&conflicting_leavers).await;
         let started_end = pending.get(due.len()).copied().unwrap_or(next_committee.end);
         for joiner in (committee.end..started_end).filter(|&joiner| self.deployment.is_local(joiner)) {
-            self.deployment.renew_identity(joiner, next_epoch)?;
+            self.deployment.bind_identity(joiner)?;
         }
         self.start_nodes(&joiners)?;
         if next_committee != committee && !self.has_pending_joiners {

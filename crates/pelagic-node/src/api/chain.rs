@@ -98,7 +98,7 @@ impl From<Refusal> for ApiError {
             Refusal::Rejected(error) => error,
         };
         let (status, code) = match error {
-            RosterError::PredecessorUnknown { .. } | RosterError::IdentityTableLoading { .. } => {
+            RosterError::PredecessorUnknown { .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "predecessor_unknown")
             }
             RosterError::Historical { .. } => (StatusCode::SERVICE_UNAVAILABLE, "history_unavailable"),
@@ -343,17 +343,10 @@ impl ChainApi {
             return Err(ApiError::new(StatusCode::PRECONDITION_FAILED, "roster_changed", message));
         }
         let requires_absence = headers.get(IF_NONE_MATCH).is_some_and(|value| value == "*");
-        let allows_earlier_joiners =
-            headers.get("pelagic-allow-earlier-joiners").is_some_and(|value| value == "true");
         let _permit = self.roster_permits.acquire().await.map_err(|_| Stopped)?;
         self.rosters
             .clone()
-            .submit_roster(
-                epoch,
-                read_body(body, MAX_ROSTER_SIZE).await?,
-                requires_absence,
-                allows_earlier_joiners,
-            )
+            .submit_roster(epoch, read_body(body, MAX_ROSTER_SIZE).await?, requires_absence)
             .await?;
         Ok(json!({"epoch": epoch}))
     }

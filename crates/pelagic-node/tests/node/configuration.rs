@@ -54,7 +54,7 @@ fn reads_files_with_a_byte_order_mark_crlf_and_prefixed_upper_case_hex() {
     }
     assert_eq!(NodeConfig::load(&member.config_file).unwrap(), *config);
     let keys = read_identity_file(&config.identity_file).unwrap();
-    assert_eq!(keys.derive_public_identity(member.identity.address.clone()), member.identity);
+    assert_eq!(keys.derive_public_identity(member.identity.address.clone()), member.identity.to_leaf());
     assert_eq!(read_genesis_file(&config.genesis_file).unwrap().hash, network.genesis_hash);
     assert!(read_anchor_file(&config.anchor_file).unwrap() == anchor);
 }

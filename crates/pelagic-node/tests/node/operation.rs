@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use pelagic_node::NodeConfig;
 use pelagic_node::files::{replace_file_with_mode, write_anchor_file};
+use pelagic_node::identity_file::read_identity_file;
 use pelagic_protocol::Lane::Certification;
-use pelagic_protocol::{Effect, WIRE_VERSION};
+use pelagic_protocol::{Effect, IdentityScope, WIRE_VERSION};
 use pelagic_test_support::{TestChain, fetch_url, wait_until};
 use serde_json::json;
 
@@ -36,7 +37,10 @@ fn reports_a_wrong_roster_address_despite_an_existing_connection() {
     wait_until(|| member.fetch_metric("pelagic_connected_peers") == 1);
     for (address_index, expected_count) in [(2, 1), (1, 0)] {
         let mut members = network.list_identities();
-        members[1].address = members[address_index].address.clone();
+        let keys = read_identity_file(&network.members[1].config.identity_file).unwrap();
+        let (address, scope) =
+            (members[address_index].address.clone(), IdentityScope::Chain(network.genesis_hash));
+        members[1] = keys.sign_identity(address, scope, None, 2);
         let body = json!({"members": members}).to_string();
         assert_eq!(member.call_chain_api("PUT", "/v1/rosters/1", body).0, 200);
         wait_until(|| member.fetch_metric("pelagic_unreachable_roster_members") == expected_count);

@@ -349,7 +349,7 @@ fn non_member_delivers_a_committee_and_a_history_page() {
     }
 }
 
-/// A leaver is a non-member, and answers requests for the identity table, which can have 1 MB.
+/// A leaver is a non-member, and answers requests for large objects.
 #[test]
 fn receives_the_largest_background_message_from_a_non_member() {
     let (network, non_member) = (Network::create(), RawPeer::generate());

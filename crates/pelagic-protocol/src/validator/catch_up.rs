@@ -217,7 +217,7 @@ impl CatchUp {
     }
 
     /// Tells the driver the highest height to serve. One whose record is corrupt waits for its repair.
-    pub fn publish_height(&mut self, context: &mut RootContext, replica: &Replica) {
+    pub fn publish_height(&mut self, context: &mut RootContext, replica: &mut Replica) {
         if !replica.get_ledger().is_final_height_in_history() {
             return;
         }
@@ -234,6 +234,8 @@ impl CatchUp {
         }
         if is_first {
             context.push_effect(Effect::CaughtUp);
+            replica.get_signer_mut().record_catch_up(final_height);
+            context.schedule_control();
         }
     }
 }

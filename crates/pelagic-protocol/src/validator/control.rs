@@ -4,10 +4,10 @@ use pelagic_safety::readiness::ReadinessFacts;
 use pelagic_types::report::State;
 
 use super::Validator;
+use super::membership::MembershipView;
 use super::pace::{describe_progress, update_pace};
 use super::readiness::ReadinessView;
 use super::sharings::{enable_refreshed_sharing, select_exclusive_sharing};
-use super::status::find_state;
 use crate::replica::{ControlState, SigningPreferences};
 use crate::timer::Timer;
 
@@ -17,7 +17,7 @@ impl Validator {
         if self.advance_catch_up() {
             self.advance_ceremonies();
         }
-        self.advance_membership();
+        self.membership.observe_claims(&self.replica, &self.peers);
         self.start_downloads();
         self.advance_readiness();
         self.observer.store_observations(&mut self.context, &self.replica, &mut self.ceremonies);
@@ -38,7 +38,7 @@ impl Validator {
     fn advance_ceremonies(&mut self) {
         let Self { context, replica, ceremonies, downloader, readiness, .. } = self;
         let ControlState { signer, log, ledger, objects } = replica.borrow_control_state();
-        log.succession.load_table(context, objects);
+        log.succession.load_sharings(context, objects);
         ceremonies.record_head_state(readiness.has_settled_head());
         ceremonies.advance_ceremonies(
             context,
@@ -47,17 +47,6 @@ impl Validator {
             ledger.get_final_height() + 1,
             objects,
             downloader,
-        );
-    }
-
-    fn advance_membership(&mut self) {
-        let Self { context, replica, catch_up, .. } = self;
-        self.membership.search_history(context, replica);
-        self.retirement.find_successor(
-            replica.get_ledger(),
-            replica.get_log().get_epochs(),
-            !catch_up.genesis_seal.is_missing(),
-            |peer| self.peers.find_inventory(peer),
         );
     }
 
@@ -78,8 +67,7 @@ impl Validator {
     fn advance_readiness(&mut self) {
         self.readiness.follow_progress(&self.context, &mut self.replica);
         self.update_claim();
-        let is_leaving =
-            self.find_state() == State::Active && self.replica.get_certifying_epoch().own_index.is_none();
+        let is_leaving = self.membership.awaits_successors(&self.borrow_membership_view());
         self.peers
             .send_heartbeats(&mut self.context, is_leaving || self.readiness.needs_answers(&self.replica));
     }
@@ -98,16 +86,16 @@ impl Validator {
     }
 
     pub(super) fn find_state(&self) -> State {
-        let (is_recovering, has_been_member) =
-            (self.catch_up.is_recovering(), self.membership.has_been_member());
-        find_state(
-            &self.context,
-            &self.replica,
-            &self.retirement,
-            &self.readiness,
-            is_recovering,
-            has_been_member,
-        )
+        self.membership.find_state(&self.borrow_membership_view())
+    }
+
+    pub(super) fn borrow_membership_view(&self) -> MembershipView<'_> {
+        MembershipView {
+            context: &self.context,
+            replica: &self.replica,
+            is_recovering: self.catch_up.is_recovering(),
+            is_in_roster: self.readiness.is_in_roster(&self.context, self.replica.get_log()),
+        }
     }
 
     pub(super) fn collect_readiness_facts(&self) -> ReadinessFacts {

@@ -6,7 +6,6 @@ use pelagic_types::evidence::EvidenceId;
 use pelagic_types::message::Request;
 
 use super::Validator;
-use super::membership::CommitteeRootRead;
 use crate::ceremony::dkg::CeremonyResult;
 use crate::ceremony::reconfiguration::{Damage, DraftChecked, LogWritten};
 use crate::io::{Effect, Event, StartError};
@@ -37,8 +36,7 @@ impl Validator {
             .or_else(|result| result.downcast().map(|LogWritten| self.handle_written_log()))
             .or_else(|result| result.downcast().map(|damage| self.handle_damage(damage)))
             .or_else(|result| result.downcast().map(|result| self.handle_conflict_result(result)))
-            .or_else(|result| result.downcast().map(|result| self.handle_stored_evidence(result)))
-            .or_else(|result| result.downcast().map(|result| self.handle_committee_root(result)));
+            .or_else(|result| result.downcast().map(|result| self.handle_stored_evidence(result)));
         assert!(routed.is_ok(), "a type that implements `JobResult` has no handler");
     }
 
@@ -77,7 +75,6 @@ impl Validator {
     fn handle_stored_seal(&mut self, group_key: Option<Bytes<96>>) {
         let Self { context, replica, catch_up, .. } = self;
         catch_up.genesis_seal.finish_job(group_key.is_some());
-        replica.get_signer_mut().has_genesis_seal = group_key.is_some();
         // The seal cannot refute an anchor.
         if matches!(adopt_group_key(context, replica, group_key), Ok(true)) && catch_up.is_recovering() {
             catch_up.restart_recovery(context, replica);
@@ -162,13 +159,6 @@ impl Validator {
         if let EvidenceStored(Some(id)) = result {
             self.context.trigger_timer(Timer::Control);
             self.context.report_event(Event::EvidenceStored { id });
-        }
-    }
-
-    fn handle_committee_root(&mut self, result: CommitteeRootRead) {
-        if let CommitteeRootRead { epoch, committee_root: Some(committee_root) } = result {
-            self.context.trigger_timer(Timer::Control);
-            self.membership.handle_committee_root(epoch, committee_root);
         }
     }
 }

@@ -37,7 +37,7 @@ pub(super) fn list_margins(context: &Context, replica: &Replica, peers: &Peers) 
     }));
     let (log, next_height) = (replica.get_log(), replica.get_ledger().get_final_height() + 1);
     let roster = log.get_roster().filter(|_| is_registration_open(log, replica.get_schedule(), next_height));
-    // An absent joiner may have lost its key. One that is present before the Open registers a fresh one.
+    // An absent joiner may lack a floor. One that is present before the Open registers a fresh one.
     margins.extend(roster.or(log.get_running().map(|running| &running.receivers)).map(|receivers| {
         compute_margin(context, replica, peers, receivers, |peer, inventory| {
             inventory.is_ready

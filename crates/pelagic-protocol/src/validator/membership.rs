@@ -1,52 +1,47 @@
-//! Whether this validator has been a member. After the loss of its journal, the identity table or the history tells.
+//! This validator's relation to the committees: its state, and whether its data may be deleted (M6).
 
-use std::time::Duration;
-
-use pelagic_certificate::Certificate;
-use pelagic_types::bytes::{Bytes, Hash};
-use pelagic_types::committee::Committee;
+use pelagic_membership::DeletionFacts;
+use pelagic_safety::Retirement;
+use pelagic_types::identifiers::ControlLogId;
 use pelagic_types::record::Record;
+use pelagic_types::report::State;
 
 use crate::context::Context;
-use crate::job::{JobQueue, JobResult};
-use crate::replica::{ControlState, Replica};
-
-/// The pause before a certificate is read again. A corrupt one is fetched from peers meanwhile.
-const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-/// The `committee_root` that the history names for `epoch`, unless its certificate is missing.
-pub(super) struct CommitteeRootRead {
-    pub epoch: u64,
-    pub committee_root: Option<Hash>,
-}
-
-impl JobResult for CommitteeRootRead {}
+use crate::replica::Replica;
+use crate::sync::Peers;
 
 pub(super) struct Membership {
+    /// It only tells `retired` from `joining`. A former member that has lost its journal is `joining`.
     has_been_member: bool,
-    search: MembershipSearch,
+    retirement: Retirement,
 }
 
-/// Goes through the committees that the history names, from the newest epoch to the oldest.
-#[derive(Default)]
-enum MembershipSearch {
-    #[default]
-    Unstarted,
-    /// A job reads the first certificate of `epoch`.
-    Reading {
-        epoch: u64,
-        retry_at: Duration,
-    },
-    Fetching {
-        epoch: u64,
-        committee_root: Hash,
-    },
-    Finished,
+/// The components that the state depends on.
+pub(super) struct MembershipView<'a> {
+    pub context: &'a Context,
+    pub replica: &'a Replica,
+    pub is_recovering: bool,
+    /// Whether the next roster lists this validator, by its own chain node or by `f + 1` members.
+    pub is_in_roster: bool,
+}
+
+impl MembershipView<'_> {
+    /// Returns whether the newest committee lists this validator, or the next one may.
+    fn is_incoming(&self) -> bool {
+        let (log, own_keys) = (self.replica.get_log(), &self.context.own_keys);
+        self.is_in_roster
+            || log.get_current_epoch().own_index.is_some()
+            || log.get_running().is_some_and(|running| running.receivers.find_member(own_keys).is_some())
+    }
+
+    fn is_certifying(&self) -> bool {
+        self.replica.get_certifying_epoch().own_index.is_some()
+    }
 }
 
 impl Membership {
     pub fn new(has_been_member: bool) -> Self {
-        Self { has_been_member, search: MembershipSearch::default() }
+        Self { has_been_member, retirement: Retirement::default() }
     }
 
     pub fn has_been_member(&self) -> bool {
@@ -56,71 +51,43 @@ impl Membership {
     /// Looks for this validator in the newest committee.
     pub fn observe_log(&mut self, replica: &mut Replica) {
         if !self.has_been_member && replica.get_log().get_current_epoch().own_index.is_some() {
-            self.record_membership(replica);
+            self.has_been_member = true;
+            replica.get_signer_mut().append_record(&Record::Membership);
         }
     }
 
-    /// Looks for this validator in the earlier committees.
-    pub fn search_history(&mut self, context: &mut Context, replica: &mut Replica) {
-        if !self.has_been_member && self.search.poll_membership(context, replica) {
-            self.record_membership(replica);
-        }
+    /// Looks for a committee without this validator that holds the history (S12).
+    pub fn observe_claims(&mut self, replica: &Replica, peers: &Peers) {
+        self.retirement.find_successor(replica.get_ledger(), replica.get_log().get_epochs(), |peer| {
+            peers.find_inventory(peer)
+        });
     }
 
-    /// Takes in the `committee_root` that the history names for `epoch`.
-    pub fn handle_committee_root(&mut self, epoch: u64, committee_root: Hash) {
-        self.search = MembershipSearch::Fetching { epoch, committee_root };
+    /// Returns whether this validator is outside the certifying committee, and still lacks the claims of S12.
+    pub fn awaits_successors(&self, view: &MembershipView) -> bool {
+        !(view.is_recovering
+            || view.is_certifying()
+            || view.is_incoming()
+            || self.retirement.has_successors())
     }
 
-    fn record_membership(&mut self, replica: &mut Replica) {
-        self.has_been_member = true;
-        replica.get_signer_mut().append_record(&Record::Membership);
-    }
-}
-
-impl MembershipSearch {
-    /// Returns whether a committee has listed this validator.
-    fn poll_membership(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
-        // No member need store the requested committee, but the table keeps a departure for 1,024 epochs.
-        if matches!(self, Self::Fetching { .. })
-            && let Some(table) = replica.get_log().succession.get_sealed_table()
-            && table.has_listed(&context.own_keys)
-        {
-            return true;
-        }
-        let schedule = *replica.get_schedule();
-        let ControlState { signer, ledger, objects, .. } = replica.borrow_control_state();
-        let searched_epoch = match *self {
-            // A joiner holds its initial key.
-            Self::Unstarted
-                if signer.can_sign() && signer.get_keys().is_empty() && ledger.count_missing() == 0 =>
-            {
-                schedule.compute_epoch((ledger.get_final_height() + 1).0)
-            }
-            Self::Fetching { epoch, committee_root } => {
-                match objects.request_object::<Committee>(context, committee_root, None) {
-                    Some(committee) if committee.find_member(&context.own_keys).is_none() => epoch,
-                    committee => return committee.is_some(),
-                }
-            }
-            Self::Reading { epoch, retry_at } if context.now >= retry_at => epoch + 1,
-            _ => return false,
+    pub fn can_delete_data(&self, view: &MembershipView) -> bool {
+        let facts = DeletionFacts {
+            is_recovered: !view.is_recovering,
+            is_listed: view.is_certifying() || view.is_incoming(),
+            has_keys: view.replica.get_signer().get_keys().has_keys(),
+            has_successors: self.retirement.has_successors(),
         };
-        *self = Self::Finished;
-        if let Some(epoch) = searched_epoch.checked_sub(1) {
-            *self = Self::Reading { epoch, retry_at: context.now + RETRY_INTERVAL };
-            let height = schedule.compute_first_height(epoch);
-            context.spawn_job(JobQueue::Serving, move |store| {
-                let certificate = store
-                    .read_history(height, 1)?
-                    .pop()
-                    .and_then(|encoded| Certificate::decode(&encoded).ok());
-                Ok(CommitteeRootRead {
-                    epoch,
-                    committee_root: certificate.map(|certificate| Bytes(certificate.body.committee_root)),
-                })
-            });
+        facts.can_delete_data()
+    }
+
+    pub fn find_state(&self, view: &MembershipView) -> State {
+        match view.is_certifying() {
+            _ if view.is_recovering => State::Recovering,
+            true if view.replica.get_log().get_head().log == ControlLogId::GENESIS => State::Genesis,
+            false if !self.has_been_member || view.is_incoming() => State::Joining,
+            false if self.can_delete_data(view) => State::Retired,
+            _ => State::Active,
         }
-        false
     }
 }

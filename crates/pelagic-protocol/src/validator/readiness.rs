@@ -5,18 +5,14 @@ use std::collections::BTreeMap;
 use pelagic_safety::readiness::{
     KeyFacts, LogFacts, ReadinessFacts, RunningCeremony, Settlement, SettlementFacts, StorageFacts,
 };
-use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::{ControlLogId, PeerId, Position};
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::message::{Inventory, PeerStatus};
 use pelagic_types::report::{FeedFault, State, UnreadyReason};
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
 use super::observer::has_final_height;
 use crate::ceremony::dkg::Ceremonies;
-use crate::ceremony::reconfiguration::{
-    ControlLog, is_registration_open, is_registration_scheduled, list_entry_candidates,
-};
+use crate::ceremony::reconfiguration::{ControlLog, is_registration_scheduled, list_entry_candidates};
 use crate::context::Context;
 use crate::replica::{ControlState, Replica};
 use crate::sync::Peers;
@@ -36,8 +32,8 @@ pub(super) struct ReadinessView<'a> {
 #[derive(Default)]
 pub(super) struct Readiness {
     settlement: Settlement,
-    /// This validator's initial key in each peer's roster for that log, from the newest answer.
-    listed_keys: BTreeMap<PeerId, Option<(ControlLogId, Bytes<48>)>>,
+    /// The log for which each peer's roster lists this validator, by its newest answer.
+    roster_logs: BTreeMap<PeerId, Option<ControlLogId>>,
     /// Whether the last [`Self::update_claim`] found [`UnreadyReason::UnsyncedHistory`].
     awaits_sync: bool,
     /// The inventory at the last [`Self::update_claim`].
@@ -53,7 +49,7 @@ impl Readiness {
     /// Records the `status` with which the admitted `peer` has answered a poll of this process.
     pub fn record_answer(&mut self, peer: PeerId, status: &PeerStatus) {
         self.settlement.record_answer(peer, status);
-        self.listed_keys.insert(peer, status.initial_key.map(|key| (status.log_position.log, key)));
+        self.roster_logs.insert(peer, status.is_in_roster.then_some(status.log_position.log));
     }
 
     /// Returns whether only answers from more members, or a decision, can settle the head of the log.
@@ -76,9 +72,9 @@ impl Readiness {
         if !replica.get_signer().can_sign() {
             return;
         }
-        if self.listed_keys.len() > context.admitted_peers.len() {
+        if self.roster_logs.len() > context.admitted_peers.len() {
             let is_admitted = |peer: &PeerId| context.admitted_peers.binary_search(peer).is_ok();
-            self.listed_keys.retain(|peer, _| is_admitted(peer));
+            self.roster_logs.retain(|peer, _| is_admitted(peer));
             self.settlement.retain_answers(is_admitted);
         }
         let (log, recovered_height) = (replica.get_log(), replica.get_signer().get_recovered_height());
@@ -129,66 +125,46 @@ impl Readiness {
         }
     }
 
-    fn collect_key_facts(
-        &self,
-        ReadinessView { context, replica, ceremonies, .. }: &ReadinessView,
-    ) -> KeyFacts {
+    fn collect_key_facts(&self, ReadinessView { context, replica, .. }: &ReadinessView) -> KeyFacts {
         let (signer, log) = (replica.get_signer(), replica.get_log());
-        let (keys, newest_root) = (signer.get_keys(), log.get_current_epoch().get_newest_sharing());
+        let keys = signer.get_keys();
         let missing_share = log.iterate_epochs().find(|(_, epoch)| {
             epoch.own_index.is_some() && !epoch.get_live_sharings().iter().all(|root| keys.has_share(root))
         });
-        let received_key = log.get_running().and_then(|running| {
-            let index = running.receivers.find_member(&context.own_keys)?;
-            Some(running.open.keys[usize::from(index)].get_encryption_key())
+        let lacks_ceremony_key = log.get_running().is_some_and(|running| {
+            running.receivers.find_member(&context.own_keys).is_some_and(|index| {
+                let named_key = running.open.keys[usize::from(index)].get_encryption_key();
+                named_key.and_then(|key| keys.find_receiver_key(running.open.header.ceremony, &key)).is_none()
+            })
         });
-        let empty_table = IdentityTable::default();
         KeyFacts {
             has_any_share: !keys.list_sharings().is_empty(),
             missing_share_epoch: missing_share.and_then(|(id, _)| id.get_epoch()),
-            lacks_ceremony_key: received_key.is_some_and(|key| !keys.has_receiver_key(key)),
-            lacks_inherited_key: keys.has_share(&newest_root)
-                && ceremonies.holds_inherited_key(&newest_root) != Some(true),
+            lacks_ceremony_key,
+            lacks_floor: keys.find_floor().is_none(),
             lacks_registered_key: signer.has_lost_registration(log.get_head()),
-            lacks_listed_initial_key: log.get_current_epoch().own_index.is_none()
-                && self.is_in_roster(context, log, |key| !keys.has_receiver_key(key)),
-            has_unspent_initial_key: keys
-                .has_unspent_initial_key(log.succession.get_sealed_table().unwrap_or(&empty_table)),
         }
     }
 
-    /// See [`LogFacts::was_registration_scheduled`]. Earlier builds of this wire version report no keys, so a roster also
-    /// shows that for an upcoming handoff.
+    /// See [`LogFacts::was_registration_scheduled`].
     fn was_registration_scheduled(&self, replica: &Replica) -> bool {
         let (log, next_height) = (replica.get_log(), replica.get_signer().get_recovered_height() + 1);
         let root = log.get_current_epoch().get_newest_sharing();
         let is_carried =
             SharingWithOpen::load_from(root, |id| replica.get_objects().find_by_id(&id).cloned())
                 .is_none_or(|sharing| sharing.is_carried_into(log.get_head().log));
-        let has_roster = || {
-            log.get_roster().is_some()
-                || self.listed_keys.values().flatten().any(|(id, _)| *id == log.get_head().log)
-        };
         is_registration_scheduled(log, replica.get_schedule(), next_height, is_carried)
-            || (is_registration_open(log, replica.get_schedule(), next_height) && has_roster())
     }
 
-    /// Returns whether the next roster lists this validator with an initial key that satisfies `predicate`. A lost disk
-    /// also loses the roster, so those of `f + 1` members count until the chain node supplies it again.
-    pub fn is_in_roster(
-        &self,
-        context: &Context,
-        log: &ControlLog,
-        predicate: impl Fn(Option<Bytes<48>>) -> bool,
-    ) -> bool {
+    /// Returns whether the next roster lists this validator. A lost disk also loses the roster, so those of `f + 1` members
+    /// count until the chain node supplies it again.
+    pub fn is_in_roster(&self, context: &Context, log: &ControlLog) -> bool {
         if let Some(roster) = log.get_roster() {
-            return roster.find_member(&context.own_keys).is_some()
-                && predicate(roster.find_initial_key(&context.own_peer));
+            return roster.find_member(&context.own_keys).is_some();
         }
-        let committee = &log.get_current_epoch().committee;
-        let named = committee.iterate_peers().filter_map(|peer| *self.listed_keys.get(&peer)?);
-        named.filter(|(id, key)| *id == log.get_head().log && predicate(Some(*key))).count()
-            >= committee.get_weak_quorum()
+        let (committee, listed_log) = (&log.get_current_epoch().committee, Some(log.get_head().log));
+        let peers = self.roster_logs.iter().filter(|(_, roster_log)| **roster_log == listed_log);
+        peers.filter(|(peer, _)| committee.find_index(peer).is_some()).count() >= committee.get_weak_quorum()
     }
 
     /// Makes the inventory state the readiness that follows from `facts`, and tells the peers of a change or a new share.
@@ -209,18 +185,13 @@ impl Readiness {
 }
 
 fn collect_storage_facts(view: &ReadinessView) -> StorageFacts {
-    let ReadinessView { context, replica, ceremonies, peers, .. } = view;
+    let ReadinessView { replica, ceremonies, peers, .. } = view;
     let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
-    let committee = &log.get_current_epoch().committee;
     StorageFacts {
         stall: view.disk_stall,
         lacks_heights: ledger.get_highest_missing().is_some(),
         has_synced_history: signer.has_synced_complete_history(ledger),
         has_intact_blobs: view.has_intact_blobs,
-        // A chain of version 0.2 may have no copy left, so the seal counts only if a correct member has one.
-        lacks_genesis_seal: !signer.has_genesis_seal
-            && peers.count_claims(context, committee, |inventory| inventory.has_genesis_seal)
-                >= committee.get_weak_quorum(),
         lacks_bundles: !ceremonies.has_restored_bundles(signer, log, peers),
     }
 }

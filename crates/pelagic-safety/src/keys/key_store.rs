@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
+use pelagic_dkg::DecryptionKey;
+use pelagic_membership::{FloorFacts, find_floor, is_listed_launch_key, select_next_floor};
 use pelagic_types::bytes::{Bytes, Hash};
-use pelagic_types::committee::Committee;
 use pelagic_types::entry::OpenHeader;
+use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::{CeremonyId, LogPosition};
 use pelagic_types::identity::{IdentityKeys, PublicKeys};
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::message::MAX_CLAIMED_SHARINGS;
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::store::SecretStore;
@@ -25,6 +26,8 @@ pub struct Erasure(Vec<SecretName>);
 pub struct KeyStore {
     identity: Arc<IdentityKeys>,
     owner: PublicKeys,
+    /// The authentication key, which decrypts only from the floor on (M4).
+    fallback_key: Arc<DecryptionKey>,
     secrets: BTreeMap<SecretName, Secret>,
     /// The secrets that a job is writing or erasing.
     in_flight: BTreeSet<SecretName>,
@@ -49,7 +52,9 @@ impl KeyStore {
                 || io::Error::new(io::ErrorKind::InvalidData, format!("secret {name} is malformed"));
             decode_secret(&name, &contents).ok_or_else(create_error)
         });
+        let fallback_key = DecryptionKey::from_bytes(&identity.authentication_key.to_bytes());
         Ok(Self {
+            fallback_key: Arc::new(fallback_key.expect("an authentication key is not zero")),
             owner: identity.derive_public_keys(),
             identity,
             secrets: secrets.collect::<io::Result<_>>()?,
@@ -74,27 +79,36 @@ impl KeyStore {
         self.in_flight.remove(name);
     }
 
-    /// Returns whether the disk holds no secret.
-    pub fn is_empty(&self) -> bool {
-        self.secrets.is_empty() && self.in_flight.is_empty()
+    /// Returns whether the disk holds any secret but a floor.
+    pub fn has_keys(&self) -> bool {
+        self.secrets.keys().chain(&self.in_flight).any(|name| !matches!(name, SecretName::Floor(_)))
     }
 
-    /// Returns whether a secret is the initial key of an identity that a roster after `table` may still add.
-    pub fn has_unspent_initial_key(&self, table: &IdentityTable) -> bool {
-        self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { validity, .. } if !table.is_spent(&self.owner, *validity)))
+    /// Returns the lowest ceremony that the authentication key may decrypt.
+    pub fn find_floor(&self) -> Option<CeremonyId> {
+        find_floor(self.secrets.keys().copied())
     }
 
-    /// Returns whether this is a member of `committee` that lacks the initial key which is listed there, or that holds
-    /// one although none is listed.
-    pub(crate) fn has_replaced_initial_key(&self, committee: &Committee) -> bool {
-        let mut held = self.secrets.iter().filter(|(name, _)| matches!(name, SecretName::InitialKey { .. }));
-        committee.find_member(&self.owner).is_some_and(|index| {
-            match committee.get_members()[usize::from(index)].initial_key {
-                Some(listed) => {
-                    held.all(|(_, secret)| secret.get_encryption_key() != Some(listed.get_encryption_key()))
-                }
-                None => held.next().is_some(),
-            }
+    /// See [`select_next_floor`].
+    pub(crate) fn select_next_floor(&self, facts: FloorFacts) -> Option<CeremonyId> {
+        select_next_floor(self.secrets.keys().copied(), facts)
+    }
+
+    /// Returns the launch key, if `genesis` lists it for this validator.
+    pub(crate) fn find_launch_key(&self, genesis: &Genesis) -> Option<&SecretScalar> {
+        match self.secrets.get(&SecretName::LaunchKey)? {
+            Secret::Scalar(secret, key) if is_listed_launch_key(genesis, &self.owner, key) => Some(secret),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this is a founder that lacks the erasable key which `genesis` lists for it. Before version 3, that is
+    /// its initial key; one that holds such a key although none is listed has returned to the committee.
+    pub(crate) fn lacks_founder_key(&self, genesis: &Genesis) -> bool {
+        genesis.find_founder(&self.owner).is_some_and(|founder| match founder.initial_key {
+            _ if genesis.has_launch_keys() => self.find_launch_key(genesis).is_none(),
+            Some(listed) => !self.has_erasable_key(listed.get_encryption_key()),
+            None => self.secrets.keys().any(|name| matches!(name, SecretName::InitialKey { .. })),
         })
     }
 
@@ -121,7 +135,7 @@ impl KeyStore {
     }
 
     pub fn find_fresh_key(&self, position: LogPosition) -> Option<ReceiverSecret> {
-        self.iterate_receiver_keys().find(|key| key.name == SecretName::FreshKey(position))
+        self.iterate_receiver_keys().find(|key| key.position == Some(position))
     }
 
     /// Returns the highest position for which a fresh key is durable.
@@ -132,14 +146,31 @@ impl KeyStore {
         })
     }
 
-    pub fn find_receiver_key(&self, encryption_key: &Bytes<48>) -> Option<ReceiverSecret> {
-        self.iterate_receiver_keys().find(|key| key.key.get_encryption_key() == encryption_key.0)
+    /// Returns the handle that decrypts what `ceremony` encrypts to `encryption_key`.
+    pub fn find_receiver_key(
+        &self,
+        ceremony: CeremonyId,
+        encryption_key: &Bytes<48>,
+    ) -> Option<ReceiverSecret> {
+        if !self.is_fallback_key(encryption_key) {
+            return self.iterate_receiver_keys().find(|key| key.key.get_encryption_key() == encryption_key.0);
+        }
+        let key = ReceiverSecret {
+            identity: self.identity.clone(),
+            position: None,
+            key: self.fallback_key.clone(),
+        };
+        self.find_floor().is_some_and(|floor| floor <= ceremony).then_some(key)
     }
 
-    /// Returns whether `encryption_key` is set, and its decryption key is durable here.
-    pub fn has_receiver_key(&self, encryption_key: Option<Bytes<48>>) -> bool {
-        encryption_key.is_some()
-            && self.secrets.values().any(|secret| secret.get_encryption_key() == encryption_key)
+    /// Returns whether `encryption_key` is the authentication key.
+    pub fn is_fallback_key(&self, encryption_key: &Bytes<48>) -> bool {
+        *encryption_key == self.owner.authentication_key
+    }
+
+    /// Returns whether the decryption key of `encryption_key` is among the durable secrets.
+    pub(crate) fn has_erasable_key(&self, encryption_key: Bytes<48>) -> bool {
+        self.secrets.values().any(|secret| secret.get_encryption_key() == Some(encryption_key))
     }
 
     /// Returns the share of the sharing `root`, and its G2 public key.
@@ -160,8 +191,9 @@ impl KeyStore {
 
     /// Applies S10.
     pub(crate) fn take_obsolete(&mut self, retention: &Retention<'_>) -> Option<Erasure> {
+        let floor = self.find_floor();
         let superseded =
-            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, &self.owner));
+            self.secrets.extract_if(.., |name, secret| retention.is_obsolete(*name, secret, floor));
         let names: Vec<SecretName> = superseded.map(|(name, _)| name).collect();
         self.in_flight.extend(&names);
         (!names.is_empty()).then_some(Erasure(names))
@@ -170,7 +202,8 @@ impl KeyStore {
     fn iterate_receiver_keys(&self) -> impl Iterator<Item = ReceiverSecret> {
         self.secrets.iter().filter_map(|(name, secret)| match secret {
             Secret::Key(key, _) => {
-                Some(ReceiverSecret { identity: self.identity.clone(), name: *name, key: key.clone() })
+                let position = if let SecretName::FreshKey(position) = name { Some(*position) } else { None };
+                Some(ReceiverSecret { identity: self.identity.clone(), position, key: key.clone() })
             }
             Secret::Scalar(..) => None,
         })
@@ -179,7 +212,7 @@ impl KeyStore {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_types::identity::{Validity, sign_identity};
+    use pelagic_types::entry::OpenVersion;
 
     use super::*;
     use crate::test_support::{Fixture, MemoryStore, SharingHistory, create_position, create_rng};
@@ -236,33 +269,31 @@ mod tests {
     }
 
     #[test]
-    fn erases_an_initial_key_once_a_final_sharing_has_spent_it_and_does_not_name_it() {
-        let [used, renewed] = [1, 2].map(|sequence| Validity::new(sequence, 0));
-        let names = [Some(used), Some(renewed), None].map(|validity| SecretName::InitialKey {
-            prefix: Bytes([u8::from(validity.is_none()); 8]),
-            validity,
-        });
-        let (mut keys, mut history) = (create_key_store(&names), SharingHistory::new());
-        // After an Open of version 0.2, another such Open may introduce an unsigned key.
-        history.activate_refresh(None);
+    fn erases_an_initial_key_once_a_height_is_final_under_a_sharing_without_initial_keys() {
+        let name = SecretName::InitialKey { prefix: Bytes([0; 8]), validity: None };
+        let (mut keys, mut history) = (create_key_store(&[name]), SharingHistory::new());
+        for version in [OpenVersion::V2 { table_hash: Hash::ZERO }, OpenVersion::V3] {
+            history.version = version;
+            history.activate_refresh(None);
+        }
         history.finalize_sharing(0);
-
-        let mut members = Fixture::new(4).genesis.committee.get_members().to_vec();
-        let used_key = keys.iterate_receiver_keys().next().unwrap().key;
-        members[0] = sign_identity(
-            &keys.identity,
-            keys.identity.derive_public_identity("host:1".into()),
-            &used_key,
-            used,
-        );
-        let table = IdentityTable::default().derive_successor(&Committee::new(members).unwrap(), 0);
-        history.identity_table = Some(Arc::new(table));
-        history.activate_refresh(get_first_key(&keys));
-        history.activate_refresh(None);
         assert_eq!(list_erased(&mut keys, &history), []);
         history.finalize_sharing(1);
-        assert_eq!(list_erased(&mut keys, &history), [names[2]]);
-        history.finalize_sharing(2);
-        assert_eq!(list_erased(&mut keys, &history), [names[0]]);
+        assert_eq!(list_erased(&mut keys, &history), [name]);
+    }
+
+    #[test]
+    fn authentication_key_decrypts_only_from_the_highest_floor_on() {
+        let [low, high] = [1, 2].map(|log| SecretName::Floor(create_position(log, 0)));
+        let list_decrypted = |keys: &KeyStore| {
+            [1, 2, 3].map(|log| {
+                keys.find_receiver_key(create_position(log, 0), &keys.owner.authentication_key).is_some()
+            })
+        };
+        assert_eq!(list_decrypted(&create_key_store(&[])), [false; 3]);
+        let mut keys = create_key_store(&[low, high]);
+        assert_eq!(list_decrypted(&keys), [false, true, true]);
+        assert_eq!(list_erased(&mut keys, &SharingHistory::new()), [low]);
+        assert!(!keys.has_keys());
     }
 }

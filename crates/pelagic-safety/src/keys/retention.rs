@@ -4,8 +4,8 @@
 //! ceremony. Both stay true for good, so a validator that knows less, as after a corrupt file, only erases later.
 
 use pelagic_types::bytes::Hash;
+use pelagic_types::entry::OpenVersion;
 use pelagic_types::identifiers::{CeremonyId, ControlLogId};
-use pelagic_types::identity::PublicKeys;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
 use super::secrets::{Secret, SecretName};
@@ -13,8 +13,8 @@ use crate::finality::Epochs;
 
 pub struct Retention<'a> {
     epochs: &'a Epochs,
-    /// The newest sharing under which a height is final. Every later sharing descends from it, and inherits only the
-    /// keys that its Open names.
+    /// The newest sharing under which a height is final. Every later sharing descends from it, and names no earlier
+    /// key that its Open does not name.
     final_sharing: Option<&'a SharingWithOpen>,
 }
 
@@ -22,6 +22,11 @@ impl<'a> Retention<'a> {
     pub fn new(epochs: &'a Epochs, sharings: &'a [SharingWithOpen]) -> Self {
         let finalized = sharings.iter().filter(|sharing| epochs.has_finalized(&sharing.get_root()));
         Self { epochs, final_sharing: finalized.max_by_key(|sharing| sharing.get_ceremony()) }
+    }
+
+    /// Returns the ceremony of the newest sharing under which a height is final.
+    pub(crate) fn get_final_ceremony(&self) -> Option<CeremonyId> {
+        self.final_sharing.map(SharingWithOpen::get_ceremony)
     }
 
     /// Returns whether `ceremony` has no live sharing, and never will have.
@@ -42,8 +47,8 @@ impl<'a> Retention<'a> {
         self.epochs.iterate_epochs().any(|(id, epoch)| id > log && epoch.has_finalized(&sharing.get_root()))
     }
 
-    /// Returns whether the secret `name` of the validator `owner` is obsolete.
-    pub(crate) fn is_obsolete(&self, name: SecretName, secret: &Secret, owner: &PublicKeys) -> bool {
+    /// Returns whether the secret `name` is obsolete on a disk with this `floor`.
+    pub(crate) fn is_obsolete(&self, name: SecretName, secret: &Secret, floor: Option<CeremonyId>) -> bool {
         let key = secret.get_encryption_key();
         let is_unnamed = |sharing: &SharingWithOpen| key.is_some_and(|key| !sharing.names_key(key));
         match name {
@@ -55,10 +60,14 @@ impl<'a> Retention<'a> {
                             && is_unnamed(sharing)
                     })
             }
-            SecretName::InitialKey { validity, .. } => self.final_sharing.is_some_and(|sharing| {
-                is_unnamed(sharing)
-                    && sharing.get_identity_table().is_some_and(|table| table.is_spent(owner, validity))
-            }),
+            // No later Open names an initial key.
+            SecretName::InitialKey { .. } => self
+                .final_sharing
+                .and_then(SharingWithOpen::get_open)
+                .is_some_and(|open| open.header.version == OpenVersion::V3),
+            SecretName::Floor(ceremony) => Some(ceremony) < floor,
+            // A log is applied once it is durable, and the seal and the anchor precede that.
+            SecretName::LaunchKey => self.epochs.get_head().log > ControlLogId::GENESIS,
             SecretName::DealerSeed(ceremony) => {
                 self.epochs.is_abandoned(ceremony) || self.epochs.get_head().log > ControlLogId::GENESIS
             }

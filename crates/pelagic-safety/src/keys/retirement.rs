@@ -3,7 +3,6 @@
 use pelagic_types::identifiers::{ControlLogId, PeerId};
 use pelagic_types::message::Inventory;
 
-use super::key_store::KeyStore;
 use crate::finality::{Epochs, Ledger};
 
 #[derive(Default)]
@@ -14,12 +13,11 @@ pub struct Retirement {
 
 impl Retirement {
     /// Checks whether a committee without this validator holds the history on `f + 1` correct members.
-    /// If this validator `may_hold_seal`, they must hold the genesis seal too. `find_claim` returns the latest claim of a peer.
+    /// `find_claim` returns the latest claim of a peer.
     pub fn find_successor<'a>(
         &mut self,
         ledger: &Ledger,
         epochs: &Epochs,
-        may_hold_seal: bool,
         find_claim: impl Fn(&PeerId) -> Option<&'a Inventory>,
     ) {
         let is_listed_from = |first_log| {
@@ -39,7 +37,6 @@ impl Retirement {
             let claims = epoch.committee.iterate_peers().filter_map(|peer| find_claim(&peer));
             let holders = claims.filter(|claim| {
                 claim.stored_epoch_count >= final_epoch.saturating_sub(1)
-                    && (claim.has_genesis_seal || !may_hold_seal)
                     && claim.sharings.iter().any(|root| epoch.has_finalized(root))
             });
             if holders.count() >= epoch.committee.get_quorum() {
@@ -48,9 +45,9 @@ impl Retirement {
         }
     }
 
-    /// Returns whether successors hold the history, and every secret is erased.
-    pub fn is_complete(&self, keys: &KeyStore) -> bool {
-        self.successor_log.is_some() && keys.is_empty()
+    /// Returns whether successors hold the history.
+    pub fn has_successors(&self) -> bool {
+        self.successor_log.is_some()
     }
 }
 
@@ -69,22 +66,16 @@ mod tests {
         epochs.insert_epoch(log, fixture.genesis.committee.clone(), SHARING, &leaver_keys);
         epochs.record_final(&certificate.body);
         ledger.insert_certificate(certificate);
-        let valid = Inventory {
-            sharings: vec![SHARING],
-            stored_epoch_count: 2,
-            is_ready: true,
-            lacks_blocks: false,
-            has_genesis_seal: true,
-        };
+        let valid =
+            Inventory { sharings: vec![SHARING], stored_epoch_count: 2, is_ready: true, lacks_blocks: false };
         for (third_claim, expected) in [
             (Inventory { sharings: Vec::new(), ..valid }, None),
             (Inventory { stored_epoch_count: 1, ..valid.clone() }, None),
-            (Inventory { has_genesis_seal: false, ..valid.clone() }, None),
             (valid.clone(), Some(log)),
         ] {
             let mut retirement = Retirement::default();
             let claims = [&valid, &valid, &third_claim];
-            retirement.find_successor(&ledger, &epochs, true, |peer| {
+            retirement.find_successor(&ledger, &epochs, |peer| {
                 claims.get(usize::from(fixture.genesis.committee.find_index(peer)?)).copied()
             });
             assert_eq!(retirement.successor_log, expected, "{third_claim:?}");

@@ -21,7 +21,7 @@ use crate::completions::{CheckedCompletion, Proof};
 /// A secret in memory. Its bytes are zeroized with its last reference.
 #[derive(Clone)]
 pub(crate) enum Secret {
-    /// A share or dealer seed, with its G2 public key.
+    /// A share, dealer seed, launch key or floor, with its G2 public key.
     Scalar(Arc<SecretScalar>, Bytes<96>),
     /// A decryption key, with its encryption key.
     Key(Arc<DecryptionKey>, Bytes<48>),
@@ -46,7 +46,8 @@ pub struct DealerKey {
 /// Receives sub-shares with one durable decryption key.
 pub struct ReceiverSecret {
     pub(crate) identity: Arc<IdentityKeys>,
-    pub(crate) name: SecretName,
+    /// The position for which it was made, if it is a fresh key.
+    pub(crate) position: Option<CeremonyId>,
     pub(crate) key: Arc<DecryptionKey>,
 }
 
@@ -72,9 +73,10 @@ impl Secret {
 
     pub fn from_bytes(name: SecretName, bytes: &[u8; 32]) -> Option<Self> {
         match name {
-            SecretName::Share { .. } | SecretName::DealerSeed(_) => {
-                SecretScalar::from_bytes(bytes).map(Self::from_scalar)
-            }
+            SecretName::Share { .. }
+            | SecretName::DealerSeed(_)
+            | SecretName::LaunchKey
+            | SecretName::Floor(_) => SecretScalar::from_bytes(bytes).map(Self::from_scalar),
             _ => DecryptionKey::from_bytes(bytes).map(|key| {
                 let encryption_key = Bytes(key.get_encryption_key());
                 Self::Key(Arc::new(key), encryption_key)
@@ -148,7 +150,7 @@ impl ReceiverSecret {
         needs_share: bool,
         rng: &mut RandomGenerator,
     ) -> KeyRegistration {
-        let SecretName::FreshKey(position) = self.name else { panic!("{} is not a fresh key", self.name) };
+        let position = self.position.expect("K1: only a fresh key is registered");
         let owner = self.identity.derive_peer_id();
         let context = KeyRegistration::compute_context(genesis_hash, &owner, position, needs_share);
         let proof = Registration::create(&context, &self.key, &self.identity.authentication_key, rng);
@@ -183,7 +185,7 @@ impl ReceiverSecret {
     }
 
     /// Derives and stores the share of the sharing `root`. The result is empty if `sources` do not yield it, or if it has
-    /// been erased (S10): an inherited key outlives that share, and a restored store has the other sources.
+    /// been erased (S10): the authentication key outlives that share, and a restored store has the other sources.
     pub fn recover_share(
         &self,
         store: SecretAccess<'_>,

@@ -57,13 +57,10 @@ pub struct KeyFacts {
     pub missing_share_epoch: Option<u64>,
     /// Whether it lacks the key that the running Open names for it.
     pub lacks_ceremony_key: bool,
-    /// Whether it holds a share of the newest sharing, and not the key that the Open of that sharing names.
-    pub lacks_inherited_key: bool,
+    /// Whether its authentication key may decrypt nothing (M4).
+    pub lacks_floor: bool,
     /// Whether it is known to have registered a key for the head, which it lacks.
     pub lacks_registered_key: bool,
-    /// Whether the next roster lists it with an initial key that it lacks.
-    pub lacks_listed_initial_key: bool,
-    pub has_unspent_initial_key: bool,
 }
 
 /// The disk and its public files.
@@ -76,8 +73,6 @@ pub struct StorageFacts {
     pub has_synced_history: bool,
     /// Whether R6 has found the live blobs intact.
     pub has_intact_blobs: bool,
-    /// Whether it lacks the genesis seal, which a correct member has.
-    pub lacks_genesis_seal: bool,
     /// Whether it lacks a bundle that R5 makes it keep.
     pub lacks_bundles: bool,
 }
@@ -93,7 +88,6 @@ impl ReadinessFacts {
         }
         // A former member cannot tell whether it has registered to return.
         let may_join = !is_member && (*state == State::Joining || !keys.has_any_share);
-        let lacks_initial_key = keys.lacks_listed_initial_key || (may_join && !keys.has_unspent_initial_key);
         let is_handoff_unopened = log.running.is_none_or(|running| running.kind == CeremonyKind::Refresh);
         // A receiver may have acknowledged a dealing, and a leaver may have endorsed the Activate.
         let has_open_ceremony = log.running.is_some_and(|running| {
@@ -106,22 +100,20 @@ impl ReadinessFacts {
             log.is_outdated.then_some(UnreadyReason::OutdatedLog),
             keys.missing_share_epoch.map(|epoch| UnreadyReason::MissingShare { epoch }),
             keys.lacks_ceremony_key.then_some(UnreadyReason::MissingCeremonyKey),
-            keys.lacks_inherited_key.then_some(UnreadyReason::MissingInheritedKey),
-            (!is_member && lacks_initial_key).then_some(UnreadyReason::MissingInitialKey),
+            keys.lacks_floor.then_some(UnreadyReason::MissingFloor),
             keys.lacks_registered_key.then_some(UnreadyReason::MissingRegisteredKey),
             (*is_member && is_handoff_unopened && log.has_unread_roster)
                 .then_some(UnreadyReason::UnreadRoster),
             (!phase.has_settled_locks()).then_some(UnreadyReason::OpenInstances),
             has_open_ceremony.then_some(UnreadyReason::OpenCeremony),
             missing_heights.or(is_unsynced.then_some(UnreadyReason::UnsyncedHistory)),
-            (!storage.has_intact_blobs || storage.lacks_genesis_seal).then_some(UnreadyReason::DamagedBlobs),
+            (!storage.has_intact_blobs).then_some(UnreadyReason::DamagedBlobs),
             storage.lacks_bundles.then_some(UnreadyReason::MissingBundles),
             (*state != State::Retired && is_handoff_unopened && may_have_registered)
                 .then_some(UnreadyReason::OpenRegistration),
             matches!(phase, SettlementPhase::OpenVotes { .. }).then_some(UnreadyReason::UnseenVotes),
         ];
         let reasons: Vec<UnreadyReason> = candidates.into_iter().flatten().collect();
-        // Any later roster may name an identity whose initial key it has lost, which nothing here need show.
         if reasons.is_empty() && may_join {
             return vec![UnreadyReason::AwaitedHandoff];
         }

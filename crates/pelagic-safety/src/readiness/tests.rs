@@ -35,7 +35,7 @@ fn each_missing_fact_is_one_reason() {
         (|facts| facts.log.was_registration_scheduled = true, UnreadyReason::OpenRegistration),
         (|facts| facts.keys.missing_share_epoch = Some(3), UnreadyReason::MissingShare { epoch: 3 }),
         (|facts| facts.keys.lacks_ceremony_key = true, UnreadyReason::MissingCeremonyKey),
-        (|facts| facts.keys.lacks_inherited_key = true, UnreadyReason::MissingInheritedKey),
+        (|facts| facts.keys.lacks_floor = true, UnreadyReason::MissingFloor),
         (|facts| facts.keys.lacks_registered_key = true, UnreadyReason::MissingRegisteredKey),
         (|facts| facts.storage.stall = Some(UnreadyReason::StalledJob), UnreadyReason::StalledJob),
         (|facts| facts.storage.lacks_heights = true, UnreadyReason::MissingHeights),
@@ -66,7 +66,7 @@ fn only_a_ceremony_that_opened_before_the_settled_head_is_awaited() {
 fn joiner_claims_readiness_and_awaits_its_handoff() {
     let reasons = list_reasons(|facts| {
         (facts.state, facts.is_member) = (State::Joining, false);
-        facts.keys = KeyFacts { has_unspent_initial_key: true, ..KeyFacts::default() };
+        facts.keys = KeyFacts::default();
     });
     assert_eq!(reasons, [UnreadyReason::AwaitedHandoff]);
     assert!(claims_readiness(&reasons));

@@ -75,7 +75,7 @@ fn member_that_returns_after_most_peers_left_finds_the_committee() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-fn wiped_leaver_that_joined_after_genesis_reports_retired() {
+fn wiped_leaver_that_joined_after_genesis_can_delete_its_data() {
     let devnet = Devnet::start("--validators 4 --round-interval-ms 100 --epoch-length 50");
     let leaver = devnet.wait_for_handoffs(1).into_iter().find(|node| node.name == "validator-0004").unwrap();
     let (config, directory) = (leaver.load_config(), devnet.workspace.join("leaver"));
@@ -94,5 +94,5 @@ fn wiped_leaver_that_joined_after_genesis_reports_retired() {
 
     let _restarted = devnet.workspace.spawn_command("node --config leaver/node.toml", "leaver.log");
     let leaver = Node { client_url: format!("http://{client}"), ..leaver };
-    leaver.wait_for_status("retires", TIMEOUT, |status| status["state"] == "retired");
+    leaver.wait_for_status("can delete its data", TIMEOUT, |status| status["can_delete_data"] == true);
 }

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 
 use pelagic_node::NodeConfig;
+use pelagic_node::files::read_genesis_file;
 use serde_json::Value;
 
 use crate::support::PortBlock;
@@ -131,7 +132,7 @@ fn keygen_writes_new_keys_only_to_the_given_identity_file() {
     workspace.write_file("node.toml", r#"identity_file = "custom/keys.json""#);
     let command = "keygen --directory . --address a:1 --identity-file identity.json";
     workspace.expect_success(command);
-    let paths = ["identity.json", "custom/initial-key.json", "custom/keys.json", "chain-token"];
+    let paths = ["identity.json", "custom/first-start.json", "custom/keys.json", "chain-token"];
     assert_eq!(paths.map(|path| workspace.join(path).exists()), [true, true, false, true]);
     workspace.expect_failure(command, 1, "identity.json exists");
     fs::rename(workspace.join(paths[0]), workspace.join(paths[2])).unwrap();
@@ -184,31 +185,25 @@ fn keygen_as_root_gives_only_its_new_files_to_the_owner_of_the_directory() {
 #[test]
 fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     let workspace = Workspace::new();
-    let identity =
-        workspace.expect_success("keygen --directory keys --address example.org:7400 --first-epoch 7");
+    let identity = workspace.expect_success("keygen --directory keys --address example.org:7400");
     assert_eq!(fs::read_to_string(workspace.join("keys/public-identity.json")).unwrap(), identity);
-    for name in ["keys/identity.json", "keys/initial-key.json", "keys/chain-token"] {
+    for name in ["keys/identity.json", "keys/first-start.json", "keys/chain-token"] {
         assert_eq!(fs::metadata(workspace.join(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     let secret_keys = fs::read(workspace.join("keys/identity.json")).unwrap();
     workspace.expect_failure("keygen --directory keys --address example.org:7400", 1, "never overwrites");
     let moved_identity = workspace
         .expect_success("keygen --directory keys --address example.net:7400 --reuse-keys --staker 0xAb");
-    let renewed_identity = workspace.expect_success("keygen --directory keys --reuse-keys --first-epoch 7");
+    let renewed_identity = workspace.expect_success("keygen --directory keys --reuse-keys");
     let [first, moved, renewed] = [identity, moved_identity, renewed_identity]
         .map(|text| serde_json::from_str::<Value>(&text).unwrap());
     for (previous, next) in [(&first, &moved), (&moved, &renewed)] {
         assert_eq!((&next["address"], &next["vote_key"]), (&"example.net:7400".into(), &first["vote_key"]));
         assert_eq!(next["staker"], "0xAb");
-        assert_eq!(next["genesis_hash"], Value::Null, "no node has used the keys");
-        assert!(next["validity"]["sequence"].as_u64() > previous["validity"]["sequence"].as_u64());
+        assert_eq!(next["launch_key"].as_str(), Some(first["launch_key"].as_str().unwrap()));
+        assert_eq!(next["sequence"], previous["sequence"].as_u64().unwrap() + 1);
     }
-    assert_eq!([&moved, &renewed].map(|identity| identity["validity"]["last_epoch"].clone()), [1030; 2]);
-    // One of two identities could make the keys a member, and the later one could seat them again.
-    for (first_epoch, message) in [(8, "has reached first_epoch 8"), (6, "has reached first_epoch 7")] {
-        let command = format!("keygen --directory keys --reuse-keys --first-epoch {first_epoch}");
-        workspace.expect_failure(&command, 2, message);
-    }
+    workspace.expect_failure("keygen --directory keys --reuse-keys --sequence 3", 2, "does not exceed 3");
     assert_eq!(fs::read(workspace.join("keys/identity.json")).unwrap(), secret_keys);
 
     workspace.expect_failure("keygen --directory other --address example.org", 2, "expected HOST:PORT");
@@ -216,7 +211,7 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
     workspace.expect_failure("keygen --directory other --address a:1 --staker=", 2, "1 to 128 ASCII");
     workspace.expect_failure("keygen --directory other --reuse-keys", 2, "--address is required");
     workspace.expect_failure(
-        "keygen --directory other --address a:1 --reuse-keys --no-staker",
+        "keygen --directory other --address a:1 --reuse-keys --no-staker --sequence 2 --founder",
         2,
         "other/identity.json",
     );
@@ -224,21 +219,39 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
 }
 
 #[test]
-fn keygen_ignores_the_first_epoch_of_a_former_network() {
+fn keygen_binds_a_joiner_to_one_chain_and_gives_only_new_keys_a_floor() {
     let workspace = Workspace::new();
     generate_identities(&workspace);
-    workspace.expect_success("keygen --directory keys --address a:1 --first-epoch 500");
-    let genesis =
-        workspace.expect_success(&format!("genesis --chain-id a --first-height 9 {IDENTITY_FILES}"));
-    workspace.write_file("keys/genesis.json", &genesis);
-    let command = "keygen --directory keys --reuse-keys";
-    workspace.expect_failure(&format!("{command} --first-epoch 0"), 2, "has reached first_epoch 500");
+    for name in ["a", "b"] {
+        let genesis = workspace.expect_success(&format!("genesis --chain-id {name} {IDENTITY_FILES}"));
+        workspace.write_file(&format!("{name}.json"), add_windows_encoding(&genesis));
+    }
+    let command = "keygen --directory keys --address a:1 --seed b:2 --seed c:3 --genesis a.json";
+    workspace.expect_failure(command, 2, "a joiner needs --staker");
+    workspace.expect_failure(&format!("{command}x --no-staker"), 2, "a.jsonx");
+    assert!(!workspace.join("keys").exists());
+    let identity: Value =
+        serde_json::from_str(&workspace.expect_success(&format!("{command} --staker 0xAb"))).unwrap();
+    let hash = read_genesis_file(&workspace.join("keys/genesis.json")).unwrap().hash.to_string();
+    assert_eq!((&identity["genesis_hash"], &identity["launch_key"]), (&hash.as_str().into(), &Value::Null));
+    assert!(workspace.expect_success("verify-identity keys/public-identity.json").contains(&hash));
+    workspace.expect_failure(
+        "genesis --chain-id c 0.json 1.json 2.json keys/public-identity.json",
+        2,
+        "keys/public-identity.json: member 3 is not a founder",
+    );
 
-    let mut genesis: Value = serde_json::from_str(&genesis).unwrap();
-    genesis["checkpoint_hash"] = "01".repeat(32).into();
-    workspace.write_file("keys/genesis.json", genesis.to_string());
-    let identity: Value = serde_json::from_str(&workspace.expect_success(command)).unwrap();
-    assert_eq!(identity["validity"]["first_epoch"], 0);
+    assert_eq!(NodeConfig::load(&workspace.join("keys/node.toml")).unwrap().seeds, ["b:2", "c:3"]);
+    workspace.expect_failure("keygen --directory keys --reuse-keys --seed d:4", 2, "edit its `seeds`");
+
+    // The first start consumes this file.
+    fs::remove_file(workspace.join("keys/first-start.json")).unwrap();
+    let command = "keygen --directory keys --reuse-keys";
+    assert!(workspace.expect_success(command).contains(&hash));
+    assert!(!workspace.join("keys/first-start.json").exists());
+    workspace.expect_failure(&format!("{command} --genesis b.json"), 2, "the genesis file of another chain");
+    fs::remove_file(workspace.join("keys/genesis.json")).unwrap();
+    workspace.expect_failure(command, 2, "--genesis or --founder is required");
 }
 
 #[test]
@@ -250,6 +263,8 @@ fn genesis_and_roster_name_the_file_at_fault() {
         |name| serde_json::from_slice::<Value>(&fs::read(workspace.join(name)).unwrap()).unwrap();
     let mut forged_identity = read_identity("3.json");
     forged_identity["proof_of_possession"] = read_identity("2.json")["proof_of_possession"].clone();
+    workspace
+        .write_file("twin.json", workspace.expect_success("keygen --directory twin --address HOST-1.:7400"));
     workspace.write_file("forged.json", forged_identity.to_string());
     workspace.write_file("0.json", add_windows_encoding(&format!("{:#}", read_identity("0.json"))));
 
@@ -265,6 +280,7 @@ fn genesis_and_roster_name_the_file_at_fault() {
         for (last_file, message) in [
             ("", "member_count 3 is outside"),
             ("1.json", "1.json: members 1 and 3 have a duplicate"),
+            ("twin.json", "1.json and twin.json: members 1 and 3 have the same address and port"),
             ("forged.json", "forged.json: proof_of_possession of member 3 is invalid"),
             ("3/identity.json", "3/identity.json holds secret keys"),
             ("missing.json", "cannot read missing.json"),
@@ -289,13 +305,6 @@ fn genesis_prints_its_durations_and_refuses_a_handoff_that_cannot_finish() {
     workspace.expect_success(&format_command("--epoch-length 40 --phase-window-ms 2999"));
     let message = "leave a handoff 9s, which must exceed 3 phase windows of 3s";
     workspace.expect_failure(&format_command("--epoch-length 40 --phase-window-ms 3000"), 2, message);
-    workspace
-        .write_file("3.json", workspace.expect_success("keygen --directory 4 --address a:4 --first-epoch 1"));
-    workspace.expect_failure(
-        &format_command(""),
-        2,
-        "3.json: member 3 is invalid: first_epoch 1 is after epoch 0",
-    );
 }
 
 #[test]
@@ -409,7 +418,7 @@ fn verify_identity_names_the_invalid_field() {
     for (field, value) in [
         ("address", "a:1:1".into()),
         ("address", "example.net:7400".into()),
-        ("validity", Value::Null),
+        ("sequence", Value::Null),
         ("transport_key", "00".repeat(32).into()),
         ("vote_key", "00".repeat(96).into()),
         ("authentication_key", "00".repeat(48).into()),
@@ -435,7 +444,7 @@ fn version_is_the_newest_one_of_the_changelog() {
 #[test]
 fn no_command_prints_the_keys_of_a_file_that_it_gets_by_mistake() {
     let (directory, key) = (tempfile::tempdir().unwrap(), "5a".repeat(32));
-    for field in ["vote_secret_key", "decryption_key"] {
+    for field in ["vote_secret_key", "launch_secret_key", "decryption_key"] {
         let content = serde_json::json!({field: key}).to_string();
         std::fs::write(directory.path().join("input"), serde_json::json!(content).to_string()).unwrap();
         for arguments in ["verify-identity input", "provision --hosts input --output-directory output"] {

@@ -79,7 +79,7 @@ impl Deployment {
             for file_name in ["identity.json", "anchor.json"] {
                 fs::remove_file(network.workspace.join(name).join(file_name)).unwrap();
             }
-            network.run_binary(&format!("keygen --directory {name} --address {address}"));
+            network.run_binary(&format!("keygen --founder --directory {name} --address {address}"));
             identity_paths += &format!(" {name}/public-identity.json");
         }
         let checkpoint_path = "checkpoints/relay/checkpoint.json";
@@ -199,13 +199,13 @@ fn documented_commands_erase_only_the_old_shares_of_any_data_directory() {
             r#"{setup_commands}
             secrets=${{data_directory:-state/data}}/secrets
             mkdir credentials $secrets
-            touch credentials/identity.json credentials/chain-token state/initial-key.json $secrets/share-old
+            touch credentials/identity.json credentials/chain-token state/first-start.json $secrets/share-old
             {move_commands}
             {setup_commands}
             mkdir -p $secrets
             touch $secrets/share-new
             {erase_commands}
-            find . -regex '.*/\(share\|initial\)-.*' -printf %f"#
+            find . -regex '.*/\(share\|first\)-.*' -printf %f"#
         );
         let workspace = Workspace::new();
         let output = Command::new("bash")

@@ -512,7 +512,7 @@ fn failed_keygen_leaves_no_key_and_can_be_repeated() {
     const KEYGEN: &str = "keygen --directory validator --address 127.0.0.1:7400";
     let workspace = Workspace::new();
     let has_key = || {
-        ["identity", "initial-key"]
+        ["identity", "first-start"]
             .iter()
             .any(|name| workspace.join(format!("validator/{name}.json")).exists())
     };

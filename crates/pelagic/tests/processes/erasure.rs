@@ -17,9 +17,10 @@ fn classify_secret(path: &Path) -> Option<&'static str> {
     Some(match SecretName::parse_name(path.file_stem()?.to_str()?)? {
         SecretName::Share { .. } => "share",
         SecretName::FreshKey(_) => "fresh key",
-        SecretName::InitialKey { .. } => "initial key",
+        SecretName::LaunchKey => "launch key",
+        SecretName::Floor(_) => "floor",
         SecretName::DealerSeed(_) => "dealer seed",
-        SecretName::InheritedKey(_) => {
+        SecretName::InheritedKey(_) | SecretName::InitialKey { .. } => {
             panic!("only an older version writes {}", path.display())
         }
     })
@@ -29,11 +30,11 @@ fn classify_secret(path: &Path) -> Option<&'static str> {
 fn no_file_contains_a_secret_of_any_kind_once_its_sharing_is_superseded() {
     let (mut network, mut secrets) = (Network::create(CURRENT_BINARY, 4, None), BTreeMap::new());
     let directory = network.workspace.join("");
-    for path in (0..5).map(|index| network.locate_file(index, "initial-key.json")) {
+    for path in (0..4).map(|index| network.locate_file(index, "first-start.json")) {
         let file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        secrets.insert(hex::FromHex::from_hex(file["decryption_key"].as_str().unwrap()).unwrap(), path);
+        secrets.insert(hex::FromHex::from_hex(file["launch_secret_key"].as_str().unwrap()).unwrap(), path);
     }
-    assert_eq!(find_secrets(&directory, &secrets).len(), 5, "the search must find each initial-key.json");
+    assert_eq!(find_secrets(&directory, &secrets).len(), 4, "the search must find each first-start.json");
     let mut collect_kinds = |network: &Network, kinds: &[&str]| {
         for kind in kinds {
             wait_until(&format!("a disk holds a secret of the kind {kind}"), TIMEOUT, || {
@@ -45,7 +46,7 @@ fn no_file_contains_a_secret_of_any_kind_once_its_sharing_is_superseded() {
 
     // The dealers keep their seeds while they wait a window for member 3.
     network.start_nodes(0..3);
-    collect_kinds(&network, &["initial key", "fresh key", "dealer seed", "share"]);
+    collect_kinds(&network, &["launch key", "floor", "fresh key", "dealer seed", "share"]);
     network.finalize_height(1);
     network.start_nodes(3..5);
     network.wait_for_shares(0..4);

@@ -78,6 +78,8 @@ fn complete_turnover_keeps_the_key_and_history_and_erases_old_secrets() {
         collect_secrets(&devnet.list_nodes(), &mut secrets);
         (devnet.list_nodes()[0].name.as_str() >= "validator-0002").then_some(())
     });
+    // A floor is public data. It stays, so that no erased share is derived again.
+    secrets.retain(|_, path| !path.to_string_lossy().contains("/floor-"));
     let share_count = secrets.values().filter(|path| path.to_string_lossy().contains("/share-")).count();
     assert!(share_count >= 12, "only {share_count} shares of three sharings were seen");
 

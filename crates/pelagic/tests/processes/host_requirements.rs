@@ -94,7 +94,7 @@ fn validator_refuses_a_secret_that_a_foreign_group_can_read() {
 /// Moves the secret files of validator 0 into the directory `keys`, which each start mounts read-only.
 fn mount_keys_read_only(network: &mut Network, setup: &str) {
     fs::create_dir(network.locate_file(0, "keys")).unwrap();
-    for name in ["identity.json", "initial-key.json"] {
+    for name in ["identity.json", "first-start.json"] {
         fs::rename(network.locate_file(0, name), network.locate_file(0, "keys").join(name)).unwrap();
     }
     network.nodes[0].edit_config(|config| config.identity_file = "keys/identity.json".into());

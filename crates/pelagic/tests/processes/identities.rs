@@ -1,16 +1,11 @@
-//! Which identities the chain API admits, and how an operator renews one.
+//! Which identities the chain API admits, and how a validator moves, leaves and returns.
 
 use std::fs;
 
-use pelagic_node::create_random_generator;
-use pelagic_node::files::read_genesis_file;
-use pelagic_node::identity_file::read_identity_file;
-use pelagic_node::initial_key::create_signed_identity;
-use pelagic_protocol::{PublicIdentity, Validity};
 use serde_json::{Value, json};
 
 use crate::shares::{JOINER, hand_off_to_absent_joiner};
-use crate::support::network::{CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
+use crate::support::network::{EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET};
 use crate::support::node::fetch_json;
 use crate::support::{TIMEOUT, wait_until};
 
@@ -27,7 +22,8 @@ fn replace_field(identity: &Value, field: &str, value: Value) -> Value {
 }
 
 fn strip_signature(identity: &Value) -> Value {
-    replace_field(&replace_field(identity, "initial_key", Value::Null), "validity", Value::Null)
+    let fields = ["genesis_hash", "launch_key", "staker", "sequence", "signature"];
+    fields.into_iter().fold(identity.clone(), |identity, field| replace_field(&identity, field, Value::Null))
 }
 
 /// Returns an identity with another address, from a copy of the keys of validator `index`. The copy's directory has the
@@ -40,29 +36,15 @@ fn sign_foreign_identity(network: &Network, index: usize, has_genesis: bool) -> 
     }
     if has_genesis {
         let genesis =
-            serde_json::from_slice(&fs::read(network.locate_file(index, "../genesis.json")).unwrap())
-                .unwrap();
+            serde_json::from_slice(&fs::read(network.workspace.join("genesis.json")).unwrap()).unwrap();
         fs::write(
             directory.join("genesis.json"),
             replace_field(&genesis, "chain_id", "other".into()).to_string(),
         )
         .unwrap();
     }
-    let command = format!(
-        "keygen --reuse-keys --first-epoch 0 --address localhost:9 --directory {}",
-        directory.display()
-    );
+    let command = format!("keygen --reuse-keys --address localhost:9 --directory {}", directory.display());
     serde_json::from_str(&network.run_binary(&command)).unwrap()
-}
-
-/// Returns an identity of validator `index` with `first_epoch` 3, as the `keygen` of an earlier build signed it in any epoch.
-fn sign_future_identity(network: &Network, index: usize) -> Value {
-    let key_path = network.locate_file(index, "identity.json");
-    let mut identity: PublicIdentity = serde_json::from_value(read_identity(network, index)).unwrap();
-    identity.genesis_hash = Some(read_genesis_file(&network.workspace.join("genesis.json")).unwrap().hash);
-    let validity = Validity::new(identity.validity.unwrap().sequence + 1, 3);
-    let (keys, mut rng) = (read_identity_file(&key_path).unwrap(), create_random_generator());
-    json!(create_signed_identity(Some(&key_path), &keys, identity, validity, &mut rng).unwrap())
 }
 
 fn fetch_results(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec<Value> {
@@ -80,58 +62,33 @@ fn check_candidates(network: &Network, epoch: u64, candidates: &[&Value]) -> Vec
     fetch_results(network, epoch, candidates).iter().map(get_verdict).collect()
 }
 
-#[test]
-fn chain_api_reports_the_first_staker_only_for_an_unaltered_identity_that_entered_the_chain() {
-    let mut network = Network::create(CURRENT_BINARY, 4, None);
-    fs::remove_file(network.workspace.join("genesis.json")).unwrap();
-    let [leaver, member, joiner] =
-        [LEAVER, 1, JOINER].map(|index| network.renew_identity(index, "--staker 0xab"));
-    network.write_genesis();
-    network.start_nodes(0..4);
-    network.wait_for_shares(0..4);
-    let network = hand_off_to_absent_joiner(network);
-    let copy = replace_field(&member, "address", "127.0.0.1:9".into());
-    let [later_leaver, later_joiner] = [LEAVER, JOINER].map(|index| sign_future_identity(&network, index));
-    let without_staker = read_identity(&network, 2);
-    let results = fetch_results(
-        &network,
-        2,
-        &[&leaver, &member, &joiner, &copy, &later_leaver, &later_joiner, &without_staker],
-    );
-    assert_eq!(
-        Vec::from_iter(results.iter().map(|result| result["has_first_staker"] == true)),
-        [true, true, true, false, false, false, false]
-    );
-    assert_eq!(results[0]["genesis_sequence"], leaver["validity"]["sequence"].as_u64().unwrap());
-    assert_eq!(results[2].get("genesis_sequence"), None);
-}
-
-#[test]
-fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
+/// Returns a network in epoch 1, whose joiner runs and whose leaver does not, and its members.
+fn replace_leaver() -> (Network, Vec<Value>) {
     let mut network = hand_off_to_absent_joiner(Network::start(4));
     network.start_nodes([JOINER]);
     network.wait_for_shares([JOINER]);
     let epoch_report = fetch_json(&format!("{}/v1/epochs/1", network.nodes[2].client_url)).unwrap();
-    let mut members = epoch_report["members"].as_array().unwrap().clone();
-    let used = read_identity(&network, LEAVER);
+    (network, epoch_report["members"].as_array().unwrap().clone())
+}
+
+#[test]
+fn chain_api_refuses_unbound_foreign_and_altered_identities() {
+    let (network, members) = replace_leaver();
+    let leaf = strip_signature(&read_identity(&network, LEAVER));
     let copy = replace_field(&read_identity(&network, 1), "address", "127.0.0.1:9".into());
-    let partial_match =
-        replace_field(&strip_signature(&used), "transport_key", members[0]["transport_key"].clone());
-    let premature = sign_future_identity(&network, LEAVER);
-    let [foreign_joiner, foreign_member, chainless_member] = [(LEAVER, true), (1, true), (1, false)]
+    let partial_match = replace_field(&leaf, "transport_key", members[0]["transport_key"].clone());
+    let [foreign_joiner, foreign_member, foreign_founder] = [(LEAVER, true), (1, true), (1, false)]
         .map(|(index, has_genesis)| sign_foreign_identity(&network, index, has_genesis));
-    let unbound = replace_field(&foreign_member, "genesis_hash", Value::Null);
+    let without_chain = replace_field(&foreign_member, "genesis_hash", Value::Null);
     for (index, identity, code, message) in [
         (0, &foreign_joiner, "wrong_chain", "is not that of this chain"),
         (1, &foreign_member, "wrong_chain", "is not that of this chain"),
-        (1, &chainless_member, "wrong_chain", "is not that of this chain"),
-        (1, &unbound, "invalid_signature", "signature on this address"),
-        (0, &used, "initial_key_used", "initial_key was used in an earlier epoch"),
-        (0, &strip_signature(&used), "unsigned", "needs initial_key and validity"),
+        (1, &foreign_founder, "wrong_chain", "genesis file does not list it"),
+        (1, &without_chain, "invalid_signature", "has not signed this address"),
+        (1, &copy, "invalid_signature", "has not signed this address"),
+        (0, &leaf, "unbound", "needs an identity that names this chain"),
+        (1, &strip_signature(&copy), "unbound", "needs an identity that names this chain"),
         (0, &partial_match, "partial_key_match", "transport_key is that of member 0"),
-        (0, &premature, "not_yet_valid", "first_epoch 3 is after epoch 2"),
-        (1, &copy, "invalid_signature", "signature on this address"),
-        (1, &strip_signature(&copy), "unsigned", "needs initial_key and validity"),
     ] {
         assert_eq!(check_candidates(&network, 2, &[identity]), [code]);
         let mut roster = members.clone();
@@ -157,18 +114,36 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
         let (status, reply) = network.nodes[2].call_chain_api("POST", "/v1/probes", identity);
         assert_eq!((status, reply["reachable"].as_bool()), expected, "{reply}");
     }
+}
 
-    // The roster names neither the first nor the last of the initial keys that await the leaver's start.
-    members[0] = network.renew_identity(LEAVER, "");
-    assert_eq!(members[0]["validity"]["first_epoch"], 1);
-    assert!(members[0]["genesis_hash"].is_string());
-    network.renew_identity(LEAVER, "");
+/// Follows "Changing an address", "Leaving" and "Returning" in docs/membership.md.
+#[test]
+fn member_moves_without_a_restart_and_leaver_returns_without_its_data_or_a_new_identity() {
+    let (mut network, mut members) = replace_leaver();
+    network.start_nodes([LEAVER]);
+    network.finalize_height(EPOCH_LENGTH + 2);
+    network.nodes[LEAVER].wait_for_status("may delete its data", TIMEOUT, |status| {
+        status["can_delete_data"] == true && status["state"] == "retired"
+    });
+    assert_eq!(network.nodes[1].wait_for_status("answers", TIMEOUT, |_| true)["can_delete_data"], false);
+    network.kill_nodes([LEAVER]);
+    fs::remove_dir_all(&network.nodes[LEAVER].data_directory).unwrap();
+    network.start_nodes([LEAVER]);
+    network.nodes[LEAVER]
+        .wait_for_status("lacks only a seat", TIMEOUT, |status| status["problems"][0]["code"] == "joining");
+    network.kill_nodes([LEAVER]);
+
+    members[0] = read_identity(&network, LEAVER);
     let address = members[1]["address"].as_str().unwrap().replace("127.0.0.1", "localhost");
-    members[1] = network.renew_identity(1, &format!("--address {address}"));
+    members[1] = network.renew_identity(1, &format!("--address {address} --staker 0xab"));
     let candidates = [&members[0], &members[1], &members[2], &json!("text")];
     assert_eq!(
         check_candidates(&network, 2, &candidates),
         ["joiner", "address_change", "member", "malformed"]
+    );
+    assert_eq!(
+        fetch_results(&network, 2, &candidates)[1]["binding"],
+        json!({"staker": "0xab", "sequence": 2})
     );
     network.iterate_running_nodes().for_each(|node| node.submit_roster(2, &members));
     network.finalize_height(EPOCH_LENGTH + SUPPLIED_HANDOFF_OFFSET);
@@ -180,51 +155,4 @@ fn chain_api_refuses_used_and_altered_identities_and_admits_renewed_ones() {
     network.kill_nodes([JOINER, 3]);
     network.start_nodes([LEAVER]);
     network.finalize_height(2 * EPOCH_LENGTH + 2);
-}
-
-/// Follows "Leaving" in docs/membership.md.
-#[test]
-fn identity_that_a_member_signed_expires_when_it_leaves() {
-    let mut network = Network::start(4);
-    let unused = network.renew_identity(LEAVER, "--staker 0xab");
-    let command = format!("keygen --reuse-keys --directory {}", network.nodes[LEAVER].name);
-    network.workspace.expect_failure(&format!("{command} --first-epoch 1"), 2, "first_epoch 1 exceeds 0");
-    network.submit_roster();
-    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
-    network.wait_for_seal(1);
-    network.workspace.expect_failure(&command, 2, "first_epoch 1 exceeds 0");
-    network.finalize_height(EPOCH_LENGTH + 1);
-    assert_eq!(check_candidates(&network, 2, &[&unused]), ["expired"]);
-
-    network.kill_nodes([LEAVER]);
-    network.start_nodes([LEAVER, JOINER]);
-    network.wait_for_shares([JOINER]);
-    network.finalize_height(EPOCH_LENGTH + 2);
-    network.nodes[LEAVER].wait_for_status("is retired", TIMEOUT, |status| status["state"] == "retired");
-    assert_eq!(check_candidates(&network, 2, &[&network.renew_identity(LEAVER, "")]), ["joiner"]);
-}
-
-/// Follows "Returning" in docs/membership.md.
-#[test]
-fn keys_without_a_data_directory_get_an_identity_for_a_return_only_after_the_departure() {
-    let mut network = Network::start(4);
-    let command = format!("keygen --reuse-keys --first-epoch 1 --directory {}", network.nodes[LEAVER].name);
-    let (data_directory, moved_directory) =
-        (network.nodes[LEAVER].data_directory.clone(), network.locate_file(LEAVER, "moved"));
-    network.kill_nodes([LEAVER]);
-    fs::rename(&data_directory, &moved_directory).unwrap();
-    network.workspace.expect_failure(&command, 2, "has reached first_epoch 1");
-    assert!(!network.locate_file(LEAVER, "initial-key.json").exists());
-    fs::rename(&moved_directory, &data_directory).unwrap();
-    network.start_nodes([LEAVER]);
-    network.wait_for_shares([LEAVER]);
-
-    let mut network = hand_off_to_absent_joiner(network);
-    fs::remove_dir_all(&data_directory).unwrap();
-    network.workspace.expect_failure(&command, 2, "has reached first_epoch 1");
-    network.start_nodes([LEAVER, JOINER]);
-    network.nodes[LEAVER].wait_for_status("has caught up", TIMEOUT, |status| {
-        status["state"] == "joining" || status["state"] == "retired"
-    });
-    assert_eq!(check_candidates(&network, 2, &[&network.renew_identity(LEAVER, "")]), ["joiner"]);
 }

@@ -22,7 +22,7 @@ fn validator_refuses_secrets_that_other_users_can_read() {
         (0, network.locate_file(0, "identity.json"), 0o602, 0o400),
         (0, network.locate_file(0, "chain-token"), 0o644, 0o640),
         (0, share_path, 0o644, 0o600),
-        (4, network.locate_file(4, "initial-key.json"), 0o604, 0o600),
+        (4, network.locate_file(4, "first-start.json"), 0o604, 0o600),
     ] {
         fs::set_permissions(&path, Permissions::from_mode(refused_mode)).unwrap();
         let mut process = network.nodes[index].restart();
@@ -112,7 +112,7 @@ fn validator_refuses_a_data_directory_on_tmpfs_unless_it_is_allowed() {
     let mut process = network.nodes[0].restart();
     assert_eq!(process.wait_for_exit().code(), Some(1));
     process.wait_for_output("is on tmpfs");
-    assert!(network.locate_file(0, "initial-key.json").exists(), "the refusal moved the initial key");
+    assert!(network.locate_file(0, "first-start.json").exists(), "the refusal moved the launch key");
     network.start_nodes(1..4);
     network.wait_for_shares(1..4);
 }
@@ -123,14 +123,13 @@ fn restored_data_directory_revives_no_erased_share() {
 }
 
 #[test]
-fn inherited_key_in_a_restored_data_directory_derives_no_erased_share() {
+fn restored_data_directory_of_an_absent_receiver_derives_no_erased_share() {
     let mut network = Network::start(4);
     network.finalize_height(1);
     network.fetch_chain(0, 1);
     network.kill_nodes([0]);
     copy_directory(&network, "data", "backup");
     let share_path = network.list_files(0, "secrets", "share-").remove(0);
-    // An absent receiver inherits its decryption key.
     network.finalize_height(DEFAULT_HANDOFF_OFFSET);
     network.wait_for_seal(1);
     network.finalize_height(EPOCH_LENGTH + 1);
@@ -143,7 +142,6 @@ fn inherited_key_in_a_restored_data_directory_derives_no_erased_share() {
     network.start_nodes([0]);
     network.nodes[0].wait_for_status("answers", TIMEOUT, |_| true);
     network.assert_stalled(Some(1));
-    assert!(!network.list_files(0, "secrets", "").is_empty(), "the inherited key is kept");
     assert!(!share_path.exists());
     network.start_nodes(1..4);
     network.wait_for_shares(0..4);

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use pelagic_devnet::chain::Block;
-use pelagic_protocol::{Hash, PublicIdentity};
+use pelagic_protocol::PublicIdentity;
 use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -36,20 +36,12 @@ fn prepare_network(network: Network) -> Network {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-fn joiner_is_ready_only_with_an_initial_key_which_keygen_writes_beside_identity_file() {
+fn joiner_without_its_first_floor_gets_one_from_a_quorum_and_is_ready_after_its_handoff() {
     let mut network = start_network();
-    let identity_path = network.workspace.join("identity.json");
-    fs::rename(network.locate_file(JOINER, "identity.json"), &identity_path).unwrap();
-    fs::remove_file(network.locate_file(JOINER, "initial-key.json")).unwrap();
-    network.nodes[JOINER].edit_config(|config| config.identity_file = identity_path);
-    network.start_nodes([JOINER]);
-    assert_problem(&network.nodes[JOINER], "no_key");
-
-    network.kill_nodes([JOINER]);
-    network.renew_identity(JOINER, "--identity-file identity.json");
+    fs::remove_file(network.locate_file(JOINER, "first-start.json")).unwrap();
     network.start_nodes([JOINER]);
     assert_problem(&network.nodes[JOINER], "joining");
-    assert_eq!(network.list_files(JOINER, "secrets", "initial-").len(), 1);
+    assert_eq!(network.list_files(JOINER, "secrets", "floor-").len(), 1);
     network.submit_roster();
     network.finalize_height(2);
     assert_problem(&network.nodes[JOINER], "joining");
@@ -134,11 +126,12 @@ fn member_with_datagrams_but_no_streams_is_not_ready() {
 #[test]
 fn node_that_takes_no_part_in_the_genesis_does_not_start_without_an_anchor() {
     let network = Network::create(CURRENT_BINARY, 4, None);
-    fs::remove_file(network.locate_file(0, "initial-key.json")).unwrap();
+    fs::remove_file(network.locate_file(0, "first-start.json")).unwrap();
     for index in [0, JOINER] {
         let command = format!("node --config {}", network.locate_file(index, "node.toml").display());
         network.workspace.expect_failure(&command, 1, "copy the trust anchor from a source that you trust");
     }
+    assert!(network.locate_file(JOINER, "first-start.json").exists(), "a refused start must keep the file");
 }
 
 #[test]
@@ -161,18 +154,6 @@ fn node_outside_every_roster_reaches_the_members_with_its_probes() {
     wait_for_members(&network.nodes[JOINER], "every member is reachable", |members| {
         members.iter().all(|member| member["reachable"] == true)
     });
-}
-
-#[test]
-fn keygen_needs_the_epoch_for_keys_whose_data_is_deleted() {
-    let mut network = Network::start(4);
-    network.finalize_height(1);
-    network.kill_nodes([0]);
-    fs::remove_dir_all(&network.nodes[0].data_directory).unwrap();
-    let command = format!("keygen --reuse-keys --directory {}", network.nodes[0].name);
-    network.workspace.expect_failure(&command, 2, "has no epoch of this chain");
-    network.workspace.expect_success(&format!("{command} --config-only"));
-    network.renew_identity(0, "--first-epoch 0");
 }
 
 fn wait_for_margin(network: &Network, expected: i32, timeout: Duration) -> Value {
@@ -224,33 +205,29 @@ fn keygen_reports_a_token_that_it_cannot_create() {
 }
 
 #[test]
-fn keygen_does_not_drop_the_staker_of_a_lost_public_identity() {
-    const COMMAND: &str = "keygen --directory keys --address a:1 --reuse-keys";
+fn keygen_does_not_drop_the_staker_or_sequence_of_a_lost_public_identity() {
+    const COMMAND: &str = "keygen --directory keys --address a:1 --reuse-keys --founder";
     let workspace = Workspace::new();
     workspace.expect_success("keygen --directory keys --address a:1 --staker 0xAb");
     for (option, expected) in [("--staker 0xAb", Some("0xAb")), ("--no-staker", None)] {
         fs::remove_file(workspace.join("keys/public-identity.json")).unwrap();
         workspace.expect_failure(COMMAND, 2, "--staker or --no-staker is required");
-        let output = workspace.expect_success(&format!("{COMMAND} {option}"));
+        workspace.expect_failure(&format!("{COMMAND} {option}"), 2, "--sequence is required");
+        let output = workspace.expect_success(&format!("{COMMAND} {option} --sequence 9"));
         assert_eq!(serde_json::from_str::<PublicIdentity>(&output).unwrap().staker.as_deref(), expected);
     }
 }
 
 #[test]
-fn recreating_the_configuration_leaves_no_identity_that_delays_a_retirement() {
+fn recreating_the_configuration_creates_no_floor() {
     let workspace = Workspace::new();
     workspace.expect_success("keygen --directory keys --address a:1");
-    for name in ["initial-key.json", "public-identity.json", "node.toml", "chain-token"] {
+    for name in ["first-start.json", "public-identity.json", "node.toml", "chain-token"] {
         fs::remove_file(workspace.join("keys").join(name)).unwrap();
     }
     workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys --config-only");
-    let names = ["initial-key.json", "node.toml", "chain-token"];
+    let names = ["first-start.json", "node.toml", "chain-token"];
     assert_eq!(names.map(|name| workspace.join("keys").join(name).exists()), [false, true, true]);
-
-    let output = workspace.expect_success("keygen --directory keys --address a:1 --reuse-keys --no-staker");
-    let identity: PublicIdentity = serde_json::from_str(&output).unwrap();
-    assert_eq!((identity.genesis_hash, identity.validity.unwrap().last_epoch), (Some(Hash::ZERO), 0));
-    workspace.expect_failure("verify-identity keys/public-identity.json", 1, "signed without a genesis file");
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! The known issue "Rolled-back hosts revive erased shares". Each restores more hosts than the fault bound allows.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
 use crate::support::network::{
-    EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
+    DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
 };
 use crate::support::node::fetch_json;
 use crate::support::{TIMEOUT, wait_until};
@@ -90,4 +91,50 @@ fn two_rollbacks_in_a_past_committee_certify_no_sibling() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn restored_data_directories_of_a_quorum_certify_no_sibling() {
     assert!(!restore_and_fork(&[0, 1, 2], &[], Scope::DataDirectory));
+}
+
+/// Member 3 is down from the backup until after a handoff, so its authentication key decrypts its share of epoch 1.
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn data_directory_from_before_a_share_was_stored_derives_it_no_more() {
+    const ABSENT: usize = 3;
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    network.kill_nodes([ABSENT]);
+    run_tar(&network, ABSENT, &["--create", "./data"]);
+    let finish_epoch = |network: &Network, epoch: u64| {
+        network.finalize_height(epoch * EPOCH_LENGTH + DEFAULT_HANDOFF_OFFSET);
+        network.wait_for_seal(epoch + 1);
+        network.finalize_height((epoch + 1) * EPOCH_LENGTH + 1);
+    };
+    finish_epoch(&network, 0);
+    // These copies still serve epoch 1 with its bundle, as dishonest members can.
+    network.kill_nodes(0..ABSENT);
+    (0..ABSENT).for_each(|index| run_tar(&network, index, &["--create", "."]));
+    network.start_nodes(0..=ABSENT);
+    let share_path = wait_until("member 3 has its share of epoch 1", TIMEOUT, || {
+        network.list_files(ABSENT, "secrets", "share-000000000001").pop()
+    });
+    finish_epoch(&network, 1);
+    wait_until("that share is erased", TIMEOUT, || (!share_path.exists()).then_some(()));
+    network.kill_nodes(0..=ABSENT);
+
+    for index in 0..=ABSENT {
+        let directory = network.locate_file(index, if index == ABSENT { "data" } else { "" });
+        std::fs::remove_dir_all(&directory).unwrap();
+        std::fs::create_dir(&directory).unwrap();
+        run_tar(&network, index, &["--extract", "--preserve-permissions"]);
+    }
+    // The backup's floor and share are erased again, so it implies no floor, and two others cannot supply one.
+    network.start_nodes([1, 2, ABSENT]);
+    network.submit_block(&derive_main_block(EPOCH_LENGTH + 2));
+    network.assert_stalled(Some(EPOCH_LENGTH + 1));
+    assert_eq!(network.list_files(ABSENT, "secrets", ""), [] as [PathBuf; 0]);
+
+    // Three others can, and then the list of erased secrets refuses the share itself.
+    network.start_nodes([0]);
+    wait_until("member 3 has a share from a refresh", TIMEOUT, || {
+        assert!(!share_path.exists(), "S10: the erased share is back");
+        network.list_files(ABSENT, "secrets", "share-").pop()
+    });
 }

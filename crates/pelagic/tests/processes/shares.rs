@@ -32,7 +32,7 @@ fn hand_off_and_kill_leaver(mut network: Network) -> Network {
     network
 }
 
-/// Like [`hand_off_and_kill_leaver`], but awaits the erasure, before which the leaver can sign no identity.
+/// Like [`hand_off_and_kill_leaver`], but awaits the erasure.
 pub fn hand_off_to_absent_joiner(mut network: Network) -> Network {
     finalize_handoff(&mut network);
     wait_until("member 0 has erased its share", TIMEOUT, || {

@@ -67,6 +67,9 @@ fn absent_validator_derives_its_share_from_a_stored_bundle_and_initial_key() {
         assert!(entries.any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with("initial-")));
         let share_holders = absence.absent_index - 3..absence.absent_index;
         assert!(share_holders.clone().all(|index| !network.list_files(index, "blobs", "bundle-").is_empty()));
+        // A genesis without launch keys has no seal that a founder could trust (M5).
+        let anchors = [1, absence.absent_index].map(|index| network.locate_file(index, "anchor.json"));
+        fs::copy(&anchors[0], &anchors[1]).unwrap();
         network.start_nodes(share_holders.clone());
         network.wait_for_shares(share_holders);
         assert_start_ends_a_stall(network, absence.absent_index, absence.final_height);

@@ -164,7 +164,14 @@ impl Model for RetirementModel {
                     *receivers = unregistered;
                 }
             }
-            Action::Advance(id) => next.members[usize::from(id)].advance_instance(self.rules),
+            Action::Advance(id) => {
+                let member = &mut next.members[usize::from(id)];
+                member.advance_instance(self.rules);
+                // Without its share, a member that has its data can only do less, so no path needs to omit this step.
+                if !member.has_deleted_data && member.can_derive_share(self.rules, &state.unregistered) {
+                    member.derive_share();
+                }
+            }
             Action::DeriveShare(id) => next.members[usize::from(id)].derive_share(),
             Action::DeleteData { id, keeps_floor, has_anchor } => {
                 next.members[usize::from(id)].delete_data(self.rules, keeps_floor, has_anchor);

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_crypto::bls::PublicKey;
-use pelagic_protocol::types::entry::{Entry, Open};
+use pelagic_protocol::types::entry::{Entry, Open, ReceiverKey};
 use pelagic_protocol::types::identifiers::{ControlLogId, LogPosition};
-use pelagic_protocol::types::identity_table::IdentityTable;
 use pelagic_protocol::types::object::{ObjectKind, Origin};
 use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::{Bytes, CeremonyKind, Committee, Genesis, Hash, SecretName};
@@ -36,12 +35,10 @@ pub(crate) struct ControlLog {
     activations: Vec<Activation>,
     /// The index of the newest activated sharing under which a height is final.
     final_activation_index: usize,
-    /// The Open entry of the running ceremony, its receivers and their table.
-    running: Option<(Open, Arc<Committee>, IdentityTable)>,
+    /// The Open entry of the running ceremony and its receivers.
+    running: Option<(Open, Arc<Committee>)>,
     /// The rosters that have been submitted for each epoch.
     rosters: BTreeMap<u64, Vec<Arc<Committee>>>,
-    /// That of the newest activated sharing.
-    identity_table: IdentityTable,
     decisions: BTreeMap<LogPosition, Hash>,
 }
 
@@ -54,7 +51,6 @@ impl ControlLog {
             final_activation_index: 0,
             running: None,
             rosters: BTreeMap::new(),
-            identity_table: IdentityTable::default(),
             decisions: BTreeMap::new(),
         }
     }
@@ -117,13 +113,6 @@ impl ControlLog {
         self.running.as_ref().map(|(open, ..)| open)
     }
 
-    /// Returns the committee of each epoch, up to the one whose handoff or genesis led to the newest final sharing.
-    pub fn get_final_committees(&self) -> &[Arc<Committee>] {
-        let mut activations = self.activations.iter().take(self.final_activation_index + 1);
-        let seal = activations.rfind(|activation| activation.open.header.kind != CeremonyKind::Refresh);
-        seal.map_or(&[], |seal| &self.committees[1..][..=seal.open.header.ceremony.log.0 as usize])
-    }
-
     /// Returns the activated sharings that no final height has superseded.
     pub fn get_live_activations(&self) -> &[Activation] {
         &self.activations[self.final_activation_index..]
@@ -156,21 +145,11 @@ impl ControlLog {
         self.apply_entry(cluster, &entry);
     }
 
-    /// Returns the roster and the identity table that `open` names. Only the table tells apart rosters that differ in
-    /// initial keys.
-    fn find_receivers(&self, Open { header, .. }: &Open) -> Option<(&Arc<Committee>, IdentityTable)> {
-        let (epoch, sealed, table) = (self.get_newest_log(), self.committees.last()?, &self.identity_table);
-        let default_table = match header.kind {
-            CeremonyKind::Genesis => table.derive_successor(sealed, epoch),
-            CeremonyKind::Handoff => table.derive_default_successor(sealed, epoch),
-            CeremonyKind::Refresh => table.clone(),
-        };
-        let rosters = self.get_rosters(epoch).iter().map(|roster| {
-            (roster, table.add_departures(sealed, roster, epoch).derive_successor(roster, epoch))
-        });
-        [(sealed, default_table)].into_iter().chain(rosters).find(|(roster, table)| {
-            roster.get_root() == header.receivers && header.identity_table == Some(table.compute_hash())
-        })
+    /// Returns the committee or roster that `open` names.
+    fn find_receivers(&self, open: &Open) -> Option<&Arc<Committee>> {
+        let mut candidates =
+            self.committees.last().into_iter().chain(self.get_rosters(self.get_newest_log()));
+        candidates.find(|roster| roster.get_root() == open.header.receivers)
     }
 
     fn apply_entry(&mut self, cluster: Cluster<'_>, entry: &Entry) {
@@ -178,19 +157,23 @@ impl ControlLog {
             entry.get_activation().map(|activation| find_object(cluster, activation.transcript_root));
         match (entry, sharing) {
             (Entry::Open(open), _) => {
-                let (receivers, table) =
-                    self.find_receivers(open).expect("log: Open names an unknown roster");
+                let receivers = self.find_receivers(open).expect("log: Open names an unknown roster");
                 let source = self.activations.last().map_or(Hash::ZERO, |activation| activation.root);
                 assert_eq!(open.header.source, source, "log: Open does not name the last activated sharing");
-                self.running = Some((open.clone(), receivers.clone(), table));
+                for (key, member) in open.keys.iter().zip(receivers.get_members()) {
+                    assert!(
+                        !matches!(key, ReceiverKey::Unregistered(key) if *key != Some(member.authentication_key)),
+                        "M3: Open names an earlier key of an unregistered receiver"
+                    );
+                }
+                self.running = Some((open.clone(), receivers.clone()));
             }
             (Entry::Activate { activation, complaints, .. }, Some(sharing)) => {
                 self.check_group_key(activation.group_key.0, cluster.genesis);
-                let (open, receivers, table) =
+                let (open, receivers) =
                     self.running.take().expect("log: Activate without a running ceremony");
                 let kind = open.header.kind;
                 if kind != CeremonyKind::Refresh {
-                    self.identity_table = table;
                     self.committees.push(receivers.clone());
                 }
                 self.activations.push(Activation {

@@ -47,6 +47,13 @@ impl Secrets {
                     log.get_live_activations().iter().all(|activation| activation.get_share_name() != *name),
                     "S10: node {index} erased {name} before a height was final under a successor"
                 );
+                if let Some(SecretName::Share { ceremony, .. }) = SecretName::parse_name(name) {
+                    let floor = disk.lock_contents().find_floor();
+                    assert!(
+                        floor > Some(ceremony),
+                        "M4: node {index} erased {name}, and has the floor {floor:?}"
+                    );
+                }
             }
         }
         if changes.iter().any(Change::is_deletion) {
@@ -78,7 +85,8 @@ impl Secrets {
             let (ceremony, share_name) = (activation.open.header.ceremony, activation.get_share_name());
             for ((receiver, index), disk) in receivers.into_iter().zip(&disks) {
                 if !disk.lock_contents().secrets.contains_key(&share_name)
-                    && let Err(cause) = self.derive_share(activation, receiver, disk, &disks)
+                    && let Err(cause) =
+                        self.derive_share(activation, receiver, &cluster.nodes[index], disk, &disks)
                 {
                     panic!("P7: node {index} cannot derive its share of {ceremony}: {cause}");
                 }
@@ -91,6 +99,7 @@ impl Secrets {
         &mut self,
         activation: &Activation,
         receiver: u16,
+        node: &Node,
         disk: &Disk,
         holders: &[Disk],
     ) -> Result<(), String> {
@@ -105,7 +114,10 @@ impl Secrets {
         let bundle = bundle_id.map(|(_, id)| read_object(id)).transpose()?.unwrap_or_default();
         let (contents, named_key) =
             (disk.lock_contents(), activation.open.keys[usize::from(receiver)].get_encryption_key());
-        let mut keys = contents.secrets.values().filter_map(|secret| parse_key(secret));
+        let is_above_floor = contents.find_floor().is_some_and(|floor| floor <= header.ceremony);
+        let fallback_key = parse_key(&*node.keys.authentication_key.to_bytes()).filter(|_| is_above_floor);
+        let mut keys =
+            fallback_key.into_iter().chain(contents.secrets.values().filter_map(|secret| parse_key(secret)));
         let key = keys.find(|key| Some(Bytes(key.get_encryption_key())) == named_key);
         let key = key.ok_or(format!("it lacks the decryption key of {named_key:?}"))?;
         let acknowledged = contents.journal.iter().filter_map(|record| match borsh::from_slice(record) {
@@ -153,23 +165,15 @@ pub(super) fn find_obsolete_secret(log: &ControlLog, node: &Node) -> Option<Stri
         opens().flat_map(|open| &open.keys).any(|named| named.get_encryption_key() == key)
     };
     let contents = node.disk.lock_contents();
-    let committees = log.get_final_committees();
-    let is_used = |secret: &[u8]| {
-        let key = parse_key(secret).map(|key| Bytes(key.get_encryption_key()));
-        let members = committees.iter().flat_map(|committee| committee.get_members());
-        members.filter_map(|member| member.initial_key).any(|used| Some(used.get_encryption_key()) == key)
-    };
     let obsolete = contents.secrets.iter().find(|(name, secret)| match SecretName::parse_name(name) {
         Some(SecretName::Share { ceremony, .. }) => ceremony < oldest.ceremony,
         Some(SecretName::FreshKey(ceremony) | SecretName::InheritedKey(ceremony)) => {
             ceremony < oldest.ceremony && !is_named(secret)
         }
-        Some(SecretName::InitialKey { validity, .. }) => {
-            let has_expired =
-                validity.is_none_or(|validity| validity.last_epoch + 1 < committees.len() as u64);
-            !is_named(secret) && (has_expired || is_used(secret))
+        Some(SecretName::Floor(floor)) => floor < oldest.ceremony,
+        Some(SecretName::InitialKey { .. } | SecretName::DealerSeed(_) | SecretName::LaunchKey) | None => {
+            true
         }
-        Some(SecretName::DealerSeed(_)) | None => true,
     });
     obsolete.map(|(name, _)| name.clone())
 }

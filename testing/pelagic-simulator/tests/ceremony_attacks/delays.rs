@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_dishonest::{Behavior, create_ticket};
-use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, ReceiverKey};
+use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, OpenVersion, ReceiverKey};
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
-use pelagic_protocol::{Bytes, CeremonyKind, IdentityTable, load_ceremony, rank_members};
+use pelagic_protocol::{Bytes, CeremonyKind, load_ceremony, rank_members};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
 use crate::script::{ACTIVATION, CEREMONY, Script, get_contribution};
@@ -125,9 +125,7 @@ fn obtain_refresh_endorsements(script: &mut Script) -> QuorumCertificate {
         dealers: root,
         receivers: root,
         source,
-        identity_table: Some(
-            IdentityTable::default().derive_successor(&script.simulation.genesis.committee, 0).compute_hash(),
-        ),
+        version: OpenVersion::V3,
     };
     let draft = Draft::Open(Open { header, keys: keys.into_values().collect() });
     script.broadcast_message(
@@ -209,7 +207,8 @@ fn open_that_omits_an_early_registration_loses_to_a_correct_one() {
     let inherited_key = read_keys(&script, LogPosition::default())[3].get_encryption_key();
     script.submit_roster();
     script.simulation.submit_roster(0, 1, genesis.committee.clone()).unwrap();
-    let (mut keys, mut draft, mut served_count) = (vec![ReceiverKey::Inherited(inherited_key); 4], None, 0);
+    let (mut keys, mut draft, mut served_count) =
+        (vec![ReceiverKey::Unregistered(inherited_key); 4], None, 0);
     script.assert_handoff(|script, traffic| {
         for (Envelope { sender, recipient, .. }, message) in traffic {
             match (*sender, message) {

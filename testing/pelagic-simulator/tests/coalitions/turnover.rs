@@ -373,9 +373,9 @@ fn final_height_stays_on_nodes_that_have_not_retired() {
     (0..4).for_each(|leaver| stop_retired_leaver(&mut simulation, leaver));
 }
 
-/// The joiner is down for its only epoch, whose public transcript encrypts its share to its initial key.
+/// The joiner is down for its only epoch, whose public transcript encrypts its share to its authentication key.
 #[test]
-fn former_member_erases_the_initial_key_that_decrypts_a_superseded_sharing() {
+fn former_member_raises_its_floor_above_a_superseded_sharing() {
     let mut simulation = create_simulation();
     let joiner = replace_member(&mut simulation, 1, 3);
     simulation.crash_node(joiner);
@@ -389,7 +389,7 @@ fn former_member_erases_the_initial_key_that_decrypts_a_superseded_sharing() {
     let names: Vec<String> =
         node.get_store().read_secrets().unwrap().into_iter().map(|(name, _)| name).collect();
     assert!(
-        names.is_empty(),
+        names == ["floor-000000000003-0000"],
         "S10: the former member is {:?} and keeps {names:?}",
         node.get_status().unwrap().state
     );

@@ -330,37 +330,33 @@ fn failing_proposers_do_not_delay_a_first_fork_with_a_private_sibling() {
     assert_timely(&(0..10).flat_map(|seed| experiment.measure_latencies(seed).rounds).collect::<Vec<_>>());
 }
 
-/// Returns ten seeds of late locks and failing proposers in every third round.
+/// Late locks and failing proposers in every third round.
+const FAILING_PROPOSERS: Experiment = Experiment {
+    committee_size: 10,
+    one_way_delay: Some(Duration::from_millis(110)),
+    round_count: 42,
+    attack: Attack::LATE_LOCKS,
+    ..DEFAULT_EXPERIMENT
+};
+
+/// Returns the first ten seeds of [`FAILING_PROPOSERS`].
 fn measure_failing_proposers() -> &'static [Latencies] {
-    static RUNS: LazyLock<Vec<Latencies>> = LazyLock::new(|| {
-        let experiment = Experiment {
-            committee_size: 10,
-            one_way_delay: Some(Duration::from_millis(110)),
-            round_count: 42,
-            attack: Attack::LATE_LOCKS,
-            ..DEFAULT_EXPERIMENT
-        };
-        (0..10).map(|seed| experiment.measure_latencies(seed)).collect()
-    });
+    static RUNS: LazyLock<Vec<Latencies>> =
+        LazyLock::new(|| (0..10).map(|seed| FAILING_PROPOSERS.measure_latencies(seed)).collect());
     &RUNS
 }
 
-/// Expected to fail: the election of seed 2 starts in round 10, and orphans round 14.
+/// Expected to fail: in a few seeds the first election starts late, and orphans a round after the 12th.
 #[test]
 #[should_panic(expected = "rounds exceed 2 s")]
 fn failing_proposers_delay_no_fork_after_the_first() {
-    measure_failing_proposers().iter().for_each(|run| assert_timely(&run.rounds[12..]));
+    (10..ELECTION_SEED_COUNT)
+        .for_each(|seed| assert_timely(&FAILING_PROPOSERS.measure_latencies(seed).rounds[12..]));
 }
 
-/// Checks all that the preceding test would, and lets only that one round take up to 2.1 s.
 #[test]
-fn failing_proposers_delay_no_other_round_after_the_first_12() {
-    for (seed, run) in measure_failing_proposers().iter().enumerate() {
-        for (round, latency) in (1..).zip(&run.rounds).skip(12) {
-            let limit = if (seed, round) == (2, 14) { Duration::from_millis(2100) } else { LATENCY_LIMIT };
-            assert!(*latency <= limit, "P6: round {round} of seed {seed} takes {latency:?}");
-        }
-    }
+fn failing_proposers_delay_no_round_after_the_first_12_in_ten_seeds() {
+    measure_failing_proposers().iter().for_each(|run| assert_timely(&run.rounds[12..]));
 }
 
 /// The coalition does not always force an election at the first fork.

@@ -32,13 +32,18 @@ fn block_is_final_only_once_a_quorum_of_chain_nodes_has_submitted_it() {
     assert!(simulation.run_until(LATENCY_LIMIT, |simulation| simulation.get_final_height() == Some(2)));
 }
 
-/// Half of the validators first see, at every height, a losing block with three descendants.
 #[test]
 fn backlog_in_which_every_round_forked_drains_faster_than_it_grows() {
+    (0..10).for_each(assert_forked_backlog_drains);
+}
+
+/// Half of the validators first see, at every height, a losing block with three descendants. At the last heights, that
+/// branch is the longer one, and may win.
+fn assert_forked_backlog_drains(seed: u64) {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 7,
         epoch_length: 1000,
-        ..Parameters::new_fault_free(1)
+        ..Parameters::new_fault_free(seed)
     });
     stop_chain_at(&mut simulation, 1);
     let create_child = |parent: &Block, tag: u8| {
@@ -60,9 +65,9 @@ fn backlog_in_which_every_round_forked_drains_faster_than_it_grows() {
     }
     assert!(
         simulation.run_until(Duration::from_secs(5), |simulation| simulation.get_final_height()
-            == Some(tip.height))
+            >= Some(tip.height)),
+        "seed {seed}"
     );
-    assert_eq!(simulation.get_certified_hash(tip.height), Some(tip.block_hash));
 }
 
 #[test]

@@ -11,7 +11,9 @@ use pelagic_protocol::types::statement::{Statement, Value, Vote};
 use pelagic_simulator::Step::{
     AwaitEntries, AwaitHeights, CrashVictims, GoSilent, Heal, IsolateVictims, RestartAll, Wait, WipeDisks,
 };
-use pelagic_simulator::{Envelope, Parameters, Placement, Plan, Simulation, Statistics, Step, run_seed};
+use pelagic_simulator::{
+    Envelope, Parameters, Placement, Plan, Role, Simulation, Statistics, Step, run_seed,
+};
 
 use crate::support::{create_quorum, record_traffic, stop_chain_at, wait_until};
 
@@ -99,9 +101,7 @@ fn conflicting_registrations_and_candidates_veto_no_handoff() {
     assert_eq!(assert_chain_continues(Parameters { checks_handoffs: true, ..parameters })["handoffs"], 2);
 }
 
-/// Expected to fail: no erasable key signs the genesis seal.
 #[test]
-#[should_panic(expected = "P2")]
 fn member_without_an_anchor_refuses_a_seal_from_leaked_vote_keys() {
     const ABSENT: usize = 3;
     let mut simulation = Simulation::new(Parameters::new_fault_free(1));
@@ -126,7 +126,9 @@ fn member_without_an_anchor_refuses_a_seal_from_leaked_vote_keys() {
         response.is_some()
     });
     let payload = Message::Response { request: Request::GenesisSeal, payload: seal }.encode().into();
-    simulation.inject_message(Envelope { payload, ..response.unwrap().0 });
+    let envelope = Envelope { payload, ..response.unwrap().0 };
+    simulation.nodes[envelope.sender].role = Role::Dishonest(Behavior::Silent);
+    simulation.inject_message(envelope);
     simulation.advance_time(Duration::from_secs(1));
     let anchor = &simulation.nodes[ABSENT].anchor;
     assert!(

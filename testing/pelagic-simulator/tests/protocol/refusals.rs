@@ -4,11 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::DecryptionKey;
-use pelagic_protocol::{
-    Block, BlockError, Bytes, Committee, CommitteeError, Hash, IdentityKeys, RosterError, Validity,
-    sign_identity,
-};
+use pelagic_membership::AdmissionError;
+use pelagic_protocol::{Block, BlockError, Bytes, Committee, Hash, IdentityKeys, IdentityScope, RosterError};
 use pelagic_simulator::Simulation;
 
 use crate::support::{
@@ -20,12 +17,11 @@ use crate::support::{
 fn create_roster(simulation: &Simulation, retained_count: usize, new_count: usize) -> Arc<Committee> {
     let mut rng = RandomGenerator::from_seed([9; 32]);
     let new_members = (0..new_count).map(|_| {
-        let (keys, initial_key) = (IdentityKeys::generate(&mut rng), DecryptionKey::generate(&mut rng));
-        sign_identity(
-            &keys,
-            keys.derive_public_identity("joiner.invalid:1".into()),
-            &initial_key,
-            Validity::new(1, 0),
+        IdentityKeys::generate(&mut rng).sign_identity(
+            "joiner.invalid:1".into(),
+            IdentityScope::Chain(simulation.genesis.hash),
+            None,
+            1,
         )
     });
     let retained = simulation.genesis.committee.get_members()[..retained_count].iter().cloned();
@@ -121,8 +117,8 @@ fn refuses_invalid_rosters() {
     for (epoch, retained_count, new_count, expected) in [
         (0, 3, 1, RosterError::AlreadyFixed { epoch: 0 }),
         (2, 3, 1, RosterError::PredecessorUnknown { epoch: 2 }),
-        (1, 4, 1, CommitteeError::WrongSize { member_count: 5, expected: 4 }.into()),
-        (1, 2, 2, CommitteeError::ExcessiveChurn { replaced_count: 2, limit: 1 }.into()),
+        (1, 4, 1, AdmissionError::WrongSize { member_count: 5, expected: 4 }.into()),
+        (1, 2, 2, AdmissionError::ExcessiveChurn { replaced_count: 2, limit: 1 }.into()),
     ] {
         let roster = create_roster(&simulation, retained_count, new_count);
         assert_eq!(simulation.submit_roster(0, epoch, roster), Err(expected));

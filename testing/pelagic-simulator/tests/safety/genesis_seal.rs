@@ -17,15 +17,15 @@ const EPOCH_LENGTH: u64 = 24;
 const ABSENT: usize = 3;
 const SEAL_POSITION: LogPosition = LogPosition { log: ControlLogId::GENESIS, index: 1 };
 
-/// Replaces the other genesis members while [`ABSENT`] is isolated, and returns the joiners.
-fn replace_genesis_members() -> (Simulation, [usize; 3]) {
+/// Replaces the first `COUNT` founders while [`ABSENT`] is isolated, and returns the joiners.
+fn replace_founders<const COUNT: usize>() -> (Simulation, [usize; COUNT]) {
     let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
     assert!(simulation.run_until(TIMEOUT, |simulation| {
         simulation.nodes[ABSENT].get_status().is_some_and(|status| status.state == State::Genesis)
     }));
     simulation.set_message_filter(|envelope| envelope.sender != ABSENT && envelope.recipient != ABSENT);
     stop_chain_at(&mut simulation, 2);
-    let joiners = [0, 1, 2].map(|leaver| {
+    let joiners = std::array::from_fn(|leaver| {
         let (joiner, epoch) = (start_joiner(&mut simulation), leaver as u64 + 1);
         replace_member(&mut simulation, epoch, leaver, joiner);
         stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
@@ -37,27 +37,28 @@ fn replace_genesis_members() -> (Simulation, [usize; 3]) {
 }
 
 #[test]
-fn running_member_learns_the_group_key_from_joiners() {
-    let (mut simulation, joiners) = replace_genesis_members();
+fn running_founder_learns_the_group_key_from_the_last_other_founder() {
+    let (mut simulation, joiners) = replace_founders::<2>();
+    GENESIS_SEAL_NAMES.iter().for_each(|name| simulation.corrupt_blob(2, name));
     simulation.crash_node(joiners[0]);
     assert!(wait_for_progress(&mut simulation));
 }
 
 #[test]
-fn restarted_member_learns_the_group_key_from_joiners_that_replaced_corrupt_seals() {
-    let (mut simulation, joiners) = replace_genesis_members();
-    for joiner in joiners {
-        simulation.crash_node(joiner);
-        GENESIS_SEAL_NAMES.iter().for_each(|name| simulation.corrupt_blob(joiner, name));
-        simulation.start_node(joiner);
-        assert!(simulation.run_until(TIMEOUT, |simulation| {
-            let store = simulation.nodes[joiner].get_store();
-            GENESIS_SEAL_NAMES.iter().all(|name| matches!(store.read_blob(name), Ok(Some(_))))
-        }));
-    }
-    [joiners[0], ABSENT].into_iter().for_each(|index| simulation.crash_node(index));
+fn founder_asks_for_the_anchor_if_no_peer_has_the_seal_and_joins_with_it() {
+    let (mut simulation, joiners) = replace_founders::<3>();
+    simulation.crash_node(ABSENT);
+    simulation.set_message_filter(|_| true);
     simulation.start_node(ABSENT);
-    assert!(wait_for_progress(&mut simulation));
+    let needs_anchor = |simulation: &Simulation| {
+        simulation.nodes[ABSENT].get_status().unwrap().diagnostics.is_seal_unavailable
+    };
+    assert!(simulation.run_until(Duration::from_secs(60), needs_anchor));
+
+    [joiners[0], ABSENT].into_iter().for_each(|index| simulation.crash_node(index));
+    simulation.nodes[ABSENT].anchor = simulation.nodes[joiners[1]].anchor.clone();
+    simulation.start_node(ABSENT);
+    assert!(wait_for_progress(&mut simulation) && !needs_anchor(&simulation));
 }
 
 /// Only [`DISHONEST`] receives the last commits of the genesis. It serves the seal to `recipients`, and stops.
@@ -139,29 +140,7 @@ fn control_genesis_ends_if_the_only_correct_holder_of_its_last_decision_restarts
 }
 
 #[test]
-fn leaver_retires_only_once_a_quorum_of_successors_has_fetched_the_seal() {
-    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
-    stop_chain_at(&mut simulation, 2);
-    let is_seal_request =
-        |payload: &[u8]| Message::decode(payload).unwrap() == Message::Request(Request::GenesisSeal);
-    simulation.set_message_filter(move |envelope| !is_seal_request(&envelope.payload));
-    for leaver in 0..2 {
-        let (joiner, epoch) = (start_joiner(&mut simulation), leaver as u64 + 1);
-        replace_member(&mut simulation, epoch, leaver, joiner);
-        stop_chain_at(&mut simulation, epoch * EPOCH_LENGTH + 2);
-    }
-    simulation.advance_time(Duration::from_secs(120));
-    let is_retired =
-        |simulation: &Simulation| simulation.nodes[1].get_status().unwrap().state == State::Retired;
-    assert!(!is_retired(&simulation), "S12: two of four successors lack the genesis seal");
-    // Only the leaver serves the seal.
-    simulation
-        .set_message_filter(move |envelope| envelope.recipient == 1 || !is_seal_request(&envelope.payload));
-    assert!(simulation.run_until(TIMEOUT, is_retired));
-}
-
-#[test]
-fn member_without_its_initial_key_and_anchor_takes_no_part_in_the_genesis() {
+fn founder_without_its_launch_key_and_anchor_takes_no_part_in_the_genesis() {
     let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
     stop_chain_at(&mut simulation, 2);
     simulation.set_message_filter(|_| false);

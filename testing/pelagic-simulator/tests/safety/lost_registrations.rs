@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
-use pelagic_protocol::{Committee, PublicIdentity, UnreadyReason};
+use pelagic_protocol::{Committee, UnreadyReason};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
     Inbox, TIMEOUT, create_parameters, filter_messages, get_first_position, is_ready, list_secrets,
-    list_unready_reasons, mark_dishonest, replace_member, send_dishonest_message, start_joiner,
-    stop_chain_at, wait_until_restored,
+    list_unready_reasons, mark_dishonest, replace_member, request_refreshes, send_dishonest_message,
+    start_joiner, stop_chain_at, wait_until_restored,
 };
 
 /// The handoff's receivers register from height 28 on, and it opens at height 48.
@@ -72,13 +72,9 @@ fn member_awaits_the_handoff_for_which_it_may_have_registered() {
 }
 
 #[test]
-fn member_awaits_the_handoff_of_a_roster_that_lists_it_without_an_initial_key() {
+fn member_awaits_the_handoff_of_a_roster_of_leaves() {
     let mut simulation = create_simulation();
-    let shorten_identity = |index: usize| PublicIdentity {
-        initial_key: None,
-        validity: None,
-        ..simulation.nodes[index].identity.clone()
-    };
+    let shorten_identity = |index: usize| simulation.nodes[index].identity.to_leaf();
     let roster = Arc::new(Committee::new((0..4).map(shorten_identity).collect()).unwrap());
     (0..4).for_each(|index| simulation.submit_roster(index, 1, roster.clone()).unwrap());
     assert_lost_key_is_awaited(simulation, |simulation| stop_chain_at(simulation, 29));
@@ -102,24 +98,6 @@ fn member_awaits_the_handoff_for_whose_roster_only_it_has_registered_during_the_
     let mut simulation = Simulation::new(create_parameters(160));
     stop_chain_at(&mut simulation, 80);
     assert_lost_key_is_awaited(simulation, submit_own_roster);
-}
-
-/// Members of fb28473 register without invitations, and report no keys. Here members 2 and 3 have none.
-#[test]
-fn member_awaits_an_upcoming_handoff_for_which_one_peer_has_a_roster() {
-    let mut simulation = create_simulation();
-    simulation.set_message_filter(|envelope| {
-        !matches!(
-            Message::decode(&envelope.payload),
-            Ok(Message::Ceremony(CeremonyMessage::Invitation { .. }))
-        )
-    });
-    simulation.submit_roster(0, 1, simulation.genesis.committee.clone()).unwrap();
-    stop_chain_at(&mut simulation, 30);
-    simulation.crash_node(1);
-    simulation.start_node(1);
-    stop_chain_at(&mut simulation, 47);
-    assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OpenRegistration]);
 }
 
 #[test]
@@ -186,11 +164,7 @@ fn invitation_without_an_open_causes_a_refresh_only_for_a_restarted_member() {
 fn member_awaits_the_refresh_for_which_it_may_have_registered() {
     let mut simulation = Simulation::new(create_parameters(400));
     stop_chain_at(&mut simulation, 2);
-    assert_lost_key_is_awaited(simulation, |simulation| {
-        simulation.crash_node(2);
-        simulation.nodes[2].get_store().erase_secret("fresh-000000000000-0000").unwrap();
-        simulation.start_node(2);
-    });
+    assert_lost_key_is_awaited(simulation, |simulation| request_refreshes(simulation, 2));
 }
 
 #[test]

@@ -101,7 +101,8 @@ fn absent_member_does_not_delay_the_repairs_beyond_a_minute() {
 #[test]
 fn member_derives_its_share_of_a_refresh_that_its_jump_skipped() {
     const EPOCH_LENGTH: u64 = 24;
-    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let mut simulation = Simulation::new(Parameters { committee_size: 7, ..create_parameters(EPOCH_LENGTH) });
+    stop_chain_at(&mut simulation, 2);
     // Member 1 gets no decision, and epoch 1 no receipt.
     simulation.set_message_filter(|envelope| match Message::decode(&envelope.payload).unwrap() {
         Message::Agreement(message) => match (message.get_position(), *message) {
@@ -114,8 +115,7 @@ fn member_derives_its_share_of_a_refresh_that_its_jump_skipped() {
         Message::Response { request: Request::Decision(_), .. } => envelope.recipient != 1,
         _ => true,
     });
-    simulation.crash_node(2);
-    simulation.nodes[2].get_store().erase_secret("fresh-000000000000-0000").unwrap();
+    simulation.wipe_disk(2);
     simulation.start_node(2);
     simulation.advance_time(Duration::from_secs(120));
     stop_chain_at(&mut simulation, EPOCH_LENGTH);

@@ -5,14 +5,14 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Message, PeerStatus, Request};
 use pelagic_protocol::types::record::Record;
-use pelagic_protocol::{CeremonyKind, Config, Phase, State, UnreadyReason, Validity};
+use pelagic_protocol::{CeremonyKind, Config, Phase, State, UnreadyReason};
 use pelagic_simulator::{Envelope, Parameters, Simulation};
 
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, has_commit,
-    is_activate_candidate, is_ready, list_secrets, list_unready_reasons, mark_dishonest, renew_identity,
-    replace_member, send_dishonest_message, start_joiner, stop_chain_at, submit_replacement,
-    wait_for_progress, wait_until_repaired, wait_until_restored,
+    is_activate_candidate, list_secrets, list_unready_reasons, mark_dishonest, replace_member,
+    request_refreshes, send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress,
+    wait_until_repaired, wait_until_restored,
 };
 
 const EPOCH_LENGTH: u64 = 48;
@@ -51,7 +51,7 @@ fn assert_handoff_can_be_missed(simulation: &mut Simulation, index: usize) {
 }
 
 #[test]
-fn member_replaces_the_key_that_it_would_inherit() {
+fn member_without_the_key_of_its_share_can_miss_a_handoff() {
     let mut simulation = create_simulation();
     simulation.crash_node(1);
     simulation.nodes[1].get_store().erase_secret("fresh-000000000000-0000").unwrap();
@@ -132,68 +132,14 @@ fn member_that_may_have_lost_acknowledged_sub_shares_is_not_restored() {
 }
 
 #[test]
-fn wiped_joiner_lacks_its_initial_key_until_the_roster_has_a_new_identity() {
+fn wiped_joiner_can_miss_its_handoff_once_it_has_caught_up() {
     let mut simulation = create_simulation();
     let joiner = start_joiner(&mut simulation);
     assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::AwaitedHandoff]);
     replace_member(&mut simulation, 1, 3, joiner);
     simulation.wipe_disk(joiner);
-    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
-
-    // It has no roster, and the members' one still names the lost key.
-    simulation.crash_node(joiner);
-    renew_identity(&mut simulation, joiner, Validity::new(2, 0));
-    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
-
-    replace_member(&mut simulation, 1, 3, joiner);
-    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::AwaitedHandoff]);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::AwaitedHandoff]);
     assert_handoff_can_be_missed(&mut simulation, joiner);
-}
-
-/// The next roster is missing, adds another joiner, or has the new identity and carries over. The one after it has the
-/// former identity.
-#[test]
-fn joiner_with_a_new_identity_is_restored_only_by_its_handoff() {
-    for listed_index in [None, Some(0), Some(1)] {
-        let mut simulation = create_simulation();
-        let joiners @ [_, joiner] = [(); 2].map(|()| start_joiner(&mut simulation));
-        let former_identity = simulation.nodes[joiner].identity.clone();
-        simulation.wipe_disk(joiner);
-        renew_identity(&mut simulation, joiner, Validity::new(2, 0));
-        start_and_list_unready_reasons(&mut simulation, joiner);
-        if let Some(index) = listed_index {
-            replace_member(&mut simulation, 1, 3, joiners[index]);
-        }
-        simulation
-            .set_message_filter(move |envelope| listed_index != Some(1) || !is_activate_candidate(envelope));
-        for height in [LEAD_HEIGHT - 2, LEAD_HEIGHT + 2, EPOCH_LENGTH + 2] {
-            stop_chain_at(&mut simulation, height);
-            assert!(!is_ready(&simulation, joiner), "S15: height {height}, listed_index {listed_index:?}");
-        }
-        simulation.set_message_filter(|_| true);
-        submit_replacement(&mut simulation, 2, 2, &former_identity).unwrap();
-        assert!(list_unready_reasons(&simulation, joiner).contains(&UnreadyReason::MissingInitialKey));
-        stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH - 8);
-        assert_eq!(list_unready_reasons(&simulation, joiner), []);
-    }
-}
-
-/// Returns a stopped joiner whose disk is older than its newest identity.
-fn roll_back_renewed_joiner(simulation: &mut Simulation) -> usize {
-    let joiner = start_joiner(simulation);
-    let backup = simulation.copy_disk(joiner);
-    renew_identity(simulation, joiner, Validity::new(2, 0));
-    simulation.restore_disk(joiner, backup);
-    joiner
-}
-
-#[test]
-fn joiner_that_is_rolled_back_to_its_first_identity_is_not_restored() {
-    let mut simulation = create_simulation();
-    let joiner = roll_back_renewed_joiner(&mut simulation);
-    simulation.start_node(joiner);
-    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
-    assert!(!is_ready(&simulation, joiner), "S15: a roster can name the joiner's lost key");
 }
 
 #[test]
@@ -220,10 +166,12 @@ fn margin_excludes_an_absent_joiner_from_the_registrations_of_its_handoff() {
 #[test]
 fn margin_excludes_a_present_joiner_that_lacks_the_key_of_the_running_open() {
     let mut simulation = create_simulation();
-    let joiner = roll_back_renewed_joiner(&mut simulation);
+    let joiner = start_joiner(&mut simulation);
+    let backup = simulation.copy_disk(joiner);
     replace_member(&mut simulation, 1, 3, joiner);
     simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
     stop_chain_at(&mut simulation, LEAD_HEIGHT + 2);
+    simulation.restore_disk(joiner, backup);
     assert!(
         start_and_list_unready_reasons(&mut simulation, joiner).contains(&UnreadyReason::MissingCeremonyKey)
     );
@@ -235,7 +183,7 @@ fn wiped_joiner_outside_every_roster_is_restored_by_its_handoff() {
     let mut simulation = create_simulation();
     let joiner = start_joiner(&mut simulation);
     simulation.wipe_disk(joiner);
-    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::MissingInitialKey]);
+    assert_eq!(start_and_list_unready_reasons(&mut simulation, joiner), [UnreadyReason::AwaitedHandoff]);
     replace_member(&mut simulation, 1, 3, joiner);
     stop_chain_at(&mut simulation, EPOCH_LENGTH - 8);
     assert_eq!(list_unready_reasons(&simulation, joiner), []);
@@ -307,20 +255,6 @@ fn false_bounds_of_one_member_do_not_prevent_a_restoration() {
 }
 
 #[test]
-fn joiner_is_restored_only_with_the_genesis_seal_that_the_members_hold() {
-    let mut simulation = create_simulation();
-    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
-    simulation.set_message_filter(|envelope| {
-        !matches!(Message::decode(&envelope.payload), Ok(Message::Request(Request::GenesisSeal)))
-    });
-    let joiner = start_joiner(&mut simulation);
-    assert_eq!(list_unready_reasons(&simulation, joiner), [UnreadyReason::DamagedBlobs]);
-    simulation.set_message_filter(|_| true);
-    assert!(simulation.run_until(TIMEOUT, |simulation| list_unready_reasons(simulation, joiner)
-        == [UnreadyReason::AwaitedHandoff]));
-}
-
-#[test]
 fn member_whose_log_lacks_the_final_sharing_is_not_restored() {
     let mut simulation = create_simulation();
     simulation.set_message_filter(|envelope| {
@@ -331,9 +265,7 @@ fn member_whose_log_lacks_the_final_sharing_is_not_restored() {
                 _ => true,
             }
     });
-    simulation.crash_node(2);
-    simulation.nodes[2].get_store().erase_secret("fresh-000000000000-0000").unwrap();
-    simulation.start_node(2);
+    request_refreshes(&mut simulation, 2);
     simulation.advance_time(Duration::from_secs(120));
     stop_chain_at(&mut simulation, 4);
     assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OutdatedLog]);

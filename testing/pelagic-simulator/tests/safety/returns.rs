@@ -4,24 +4,34 @@
 
 use std::time::Duration;
 
+use pelagic_protocol::State;
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::log_file::LogFile;
-use pelagic_protocol::types::message::{Message, Outcome, PeerStatus};
-use pelagic_protocol::{State, Validity};
+use pelagic_protocol::types::message::{CeremonyMessage, Message, Outcome, PeerStatus};
 use pelagic_simulator::Simulation;
 
 use crate::partition::{LAGGING, RESTARTED, start_in_partition};
 use crate::support::{
-    DISHONEST, TIMEOUT, create_parameters, create_simulation, filter_messages, get_first_position,
-    mark_dishonest, renew_identity, replace_member, send_dishonest_message, start_joiner, stop_chain_at,
+    DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, mark_dishonest,
+    replace_member, send_dishonest_message, start_joiner, stop_chain_at,
 };
 
 const EPOCH_LENGTH: u64 = 24;
 const FINAL_HEIGHT: u64 = EPOCH_LENGTH + 2;
 
-/// Returns the cluster with member 2 stopped. Member 3 has received no log entry, and no height above `lagging_height`.
+/// Returns the cluster with member 2 stopped. Its authentication key decrypts its share of epoch 0.
+/// Member 3 has received no log entry, and no height above `lagging_height`.
 fn retire_member(lagging_height: u64, deletes_data: bool) -> Simulation {
-    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let mut simulation = Simulation::new(create_parameters(EPOCH_LENGTH));
+    simulation.set_message_filter(|envelope| {
+        let message = Message::decode(&envelope.payload).unwrap();
+        envelope.sender != RESTARTED
+            || !matches!(
+                message,
+                Message::Ceremony(CeremonyMessage::Registration { .. } | CeremonyMessage::Contribution(_))
+            )
+    });
+    stop_chain_at(&mut simulation, 2);
     let joiner = start_joiner(&mut simulation);
     replace_member(&mut simulation, 1, RESTARTED, joiner);
     mark_dishonest(&mut simulation);
@@ -41,7 +51,6 @@ fn stop_after_retirement(simulation: &mut Simulation, deletes_data: bool) {
     if deletes_data {
         simulation.wipe_disk(RESTARTED);
     }
-    renew_identity(simulation, RESTARTED, Validity::new(9, FINAL_HEIGHT / EPOCH_LENGTH));
 }
 
 fn assert_catch_up(simulation: &mut Simulation) {

@@ -3,10 +3,8 @@
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::x25519::X25519SecretKey;
 use pelagic_dishonest::Behavior;
-use pelagic_dkg::DecryptionKey;
-use pelagic_protocol::{
-    CommitteeError, IdentityError, IdentityKeys, PublicIdentity, RosterError, State, Validity, sign_identity,
-};
+use pelagic_membership::{AdmissionError, CandidateError};
+use pelagic_protocol::{IdentityKeys, IdentityScope, PublicIdentity, RosterError, State};
 use pelagic_simulator::{Node, Role, Simulation};
 
 use crate::support::{
@@ -19,25 +17,21 @@ const CRASHED: usize = 0;
 const LEAVER: usize = 3;
 
 /// Returns a signed identity with new keys, except for the transport key of `owner`.
-fn create_foreign_identity(owner: Option<&Node>) -> PublicIdentity {
+fn create_foreign_identity(simulation: &Simulation, owner: Option<&Node>) -> PublicIdentity {
     let rng = &mut RandomGenerator::from_seed([7; 32]);
     let mut keys = IdentityKeys::generate(rng);
     if let Some(owner) = owner {
         keys.transport_key = X25519SecretKey::from_bytes(*owner.keys.transport_key.to_bytes());
     }
-    sign_identity(
-        &keys,
-        keys.derive_public_identity("joiner.invalid:1".into()),
-        &DecryptionKey::generate(rng),
-        Validity::new(1, 0),
-    )
+    keys.sign_identity("joiner.invalid:1".into(), IdentityScope::Chain(simulation.genesis.hash), None, 1)
 }
 
 /// The joiner never runs.
 fn replace_leaver_by_foreign_keys(copies_transport_key: bool) -> Result<(), RosterError> {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     simulation.crash_node(CRASHED);
-    let identity = create_foreign_identity(copies_transport_key.then_some(&simulation.nodes[LEAVER]));
+    let identity =
+        create_foreign_identity(&simulation, copies_transport_key.then_some(&simulation.nodes[LEAVER]));
     let result = submit_replacement(&mut simulation, 1, LEAVER, &identity);
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     result
@@ -45,10 +39,10 @@ fn replace_leaver_by_foreign_keys(copies_transport_key: bool) -> Result<(), Rost
 
 #[test]
 fn roster_with_the_transport_key_of_a_leaver_and_other_keys_does_not_crash_the_leaver() {
-    let cause = IdentityError::PartialKeyMatch { field: "transport_key", index: 3 };
+    let cause = CandidateError::PartialKeyMatch { field: "transport_key", index: 3 };
     assert_eq!(
         replace_leaver_by_foreign_keys(true),
-        Err(CommitteeError::InvalidMember { index: 3, cause }.into())
+        Err(AdmissionError::InvalidMember { index: 3, cause }.into())
     );
 }
 
@@ -64,7 +58,7 @@ fn pending_joiner_does_not_take_an_identity_with_its_transport_key_for_its_own()
     let joiner = start_joiner(&mut simulation);
     // The checker identifies members by transport key, and the listed one never runs.
     simulation.nodes[joiner].role = Role::Dishonest(Behavior::Silent);
-    let identity = create_foreign_identity(Some(&simulation.nodes[joiner]));
+    let identity = create_foreign_identity(&simulation, Some(&simulation.nodes[joiner]));
     assert_eq!(submit_replacement(&mut simulation, 1, LEAVER, &identity), Ok(()));
     stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
     assert_eq!(simulation.get_committee(2).unwrap().get_members()[LEAVER].vote_key, identity.vote_key);

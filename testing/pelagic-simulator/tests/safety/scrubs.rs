@@ -114,7 +114,7 @@ fn running_member_replaces_every_blob_of_the_current_and_past_epochs() {
         |simulation: &Simulation| Vec::from_iter((0..=5).map(|epoch| read_report(simulation, 1, epoch)));
     let expected = read_reports(&simulation);
     assert!(expected.iter().all(Option::is_some));
-    for prefix in ["log-", "committee-", "entry-", "sharing-", "identities-", "genesis-seal"] {
+    for prefix in ["log-", "committee-", "entry-", "sharing-", "genesis-seal"] {
         corrupt_blobs(&mut simulation, 1, prefix);
         simulation.advance_time(FAULT_INTERVAL);
         for name in list_blobs(&simulation, 1, prefix) {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::{Block, Bytes, State, Validity};
+use pelagic_protocol::{Block, Bytes, State};
 use pelagic_simulator::{Envelope, Role, Simulation};
 
 use crate::support::{
-    DISHONEST, TIMEOUT, create_simulation, get_first_position, list_secrets, mark_dishonest, renew_identity,
-    replace_member, send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress,
+    DISHONEST, TIMEOUT, create_simulation, get_first_position, list_secrets, mark_dishonest, replace_member,
+    send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress,
 };
 
 const EPOCH_LENGTH: u64 = 24;
@@ -47,16 +47,10 @@ fn control_member_with_an_intact_sealed_log_keeps_its_refreshed_share() {
     restart_after_refresh_and_seal(false);
 }
 
-/// Does what `keygen --reuse-keys` and the next start of the stopped node `index` do.
-fn start_with_new_initial_key(simulation: &mut Simulation, index: usize) {
-    renew_identity(simulation, index, Validity::new(2, 2));
-    simulation.start_node(index);
-    simulation.advance_time(Duration::from_secs(10));
-}
-
-/// A validator joins epoch 1 while it is down, is left out of epoch 2, and joins epoch 3 with a new initial key.
-/// It misses that handoff too. Member 0 then crashes, which is the only fault.
-fn rejoin_with_new_initial_key(renews_before_catch_up: bool) {
+/// A validator joins epoch 1 while it is down, is left out of epoch 2, and joins epoch 3. It misses that handoff too.
+/// Member 0 then crashes, which is the only fault.
+#[test]
+fn joiner_that_misses_both_of_its_handoffs_completes_a_quorum() {
     let mut simulation = create_simulation(EPOCH_LENGTH);
     let returning = start_joiner(&mut simulation);
     replace_member(&mut simulation, 1, LEAVER, returning);
@@ -64,17 +58,9 @@ fn rejoin_with_new_initial_key(renews_before_catch_up: bool) {
     stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
     let substitute = start_joiner(&mut simulation);
     replace_member(&mut simulation, 2, returning, substitute);
-    if renews_before_catch_up {
-        start_with_new_initial_key(&mut simulation, returning);
-    } else {
-        simulation.start_node(returning);
-    }
+    simulation.start_node(returning);
     stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
     simulation.crash_node(returning);
-    if !renews_before_catch_up {
-        start_with_new_initial_key(&mut simulation, returning);
-        simulation.crash_node(returning);
-    }
 
     replace_member(&mut simulation, 3, substitute, returning);
     stop_chain_at(&mut simulation, 3 * EPOCH_LENGTH + 2);
@@ -82,16 +68,6 @@ fn rejoin_with_new_initial_key(renews_before_catch_up: bool) {
     simulation.crash_node(0);
     simulation.start_node(returning);
     assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
-}
-
-#[test]
-fn initial_key_for_a_later_roster_survives_the_derivation_of_an_earlier_share() {
-    rejoin_with_new_initial_key(true);
-}
-
-#[test]
-fn control_initial_key_that_is_imported_after_retirement_survives() {
-    rejoin_with_new_initial_key(false);
 }
 
 #[track_caller]

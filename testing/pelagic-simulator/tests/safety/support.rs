@@ -5,17 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pelagic_crypto::random::RandomGenerator;
 use pelagic_dishonest::Behavior;
-use pelagic_dkg::DecryptionKey;
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId, LogPosition};
 use pelagic_protocol::types::message::{
     AgreementMessage, CeremonyMessage, DraftKind, Message, Outcome, PeerStatus, Request, Subject,
 };
 use pelagic_protocol::types::statement::Statement;
-use pelagic_protocol::{
-    Bytes, Committee, Lane, PublicIdentity, RosterError, SecretName, UnreadyReason, Validity, sign_identity,
-};
+use pelagic_protocol::{Bytes, Committee, Lane, PublicIdentity, RosterError, UnreadyReason};
 use pelagic_simulator::{Envelope, Parameters, Role, Simulation};
 
 /// The node index of the dishonest member, in the tests that have one.
@@ -40,6 +36,13 @@ pub fn create_simulation(epoch_length: u64) -> Simulation {
 /// Returns the first position of the log that the committee of `epoch` keeps.
 pub fn get_first_position(epoch: u64) -> LogPosition {
     LogPosition { log: ControlLogId::from_epoch(epoch), index: 0 }
+}
+
+/// Restarts member `index` as a dishonest one, which asks for refreshes although it keeps its share and votes.
+pub fn request_refreshes(simulation: &mut Simulation, index: usize) {
+    simulation.crash_node(index);
+    simulation.nodes[index].role = Role::Dishonest(Behavior::RefreshRequests);
+    simulation.start_node(index);
 }
 
 /// Counts [`DISHONEST`] toward `f`. Its running process keeps following the protocol.
@@ -113,22 +116,6 @@ pub fn start_joiner(simulation: &mut Simulation) -> usize {
     joiner
 }
 
-/// Does for the stopped node `index` what `keygen --reuse-keys` and the import of the initial key do.
-pub fn renew_identity(simulation: &mut Simulation, index: usize, validity: Validity) {
-    let mut seed = [index as u8; 32];
-    seed[..8].copy_from_slice(&validity.sequence.to_be_bytes());
-    let (key, node) =
-        (DecryptionKey::generate(&mut RandomGenerator::from_seed(seed)), &mut simulation.nodes[index]);
-    node.identity = sign_identity(
-        &node.keys,
-        node.keys.derive_public_identity(node.identity.address.clone()),
-        &key,
-        validity,
-    );
-    let name = SecretName::from_initial_key(&key, Some(validity)).to_string();
-    node.get_store().write_secret(&name, &*key.to_bytes()).unwrap();
-}
-
 /// Submits the roster of `epoch`, in which `identity` replaces node `leaver`, to each node that can judge it.
 pub fn submit_replacement(
     simulation: &mut Simulation,
@@ -154,8 +141,14 @@ pub fn replace_member(simulation: &mut Simulation, epoch: u64, leaver: usize, jo
     submit_replacement(simulation, epoch, leaver, &identity).unwrap();
 }
 
+/// Returns the names of the secrets of node `index`, but for its floor.
 pub fn list_secrets(simulation: &Simulation, index: usize) -> Vec<String> {
-    simulation.nodes[index].get_store().read_secrets().unwrap().into_iter().map(|(name, _)| name).collect()
+    let names = simulation.nodes[index].get_store().read_secrets().unwrap().into_iter().map(|(name, _)| name);
+    names.filter(|name| !name.starts_with("floor-")).collect()
+}
+
+pub fn can_delete_data(simulation: &Simulation, index: usize) -> bool {
+    simulation.nodes[index].get_status().unwrap().can_delete_data
 }
 
 /// Delivers the messages for which `is_delivered` holds, and records all that are sent to [`DISHONEST`].

@@ -2,14 +2,9 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::types::message::{Message, Request};
-use pelagic_protocol::types::object::ObjectId;
 use pelagic_simulator::{Parameters, Simulation};
 
-use crate::support::{
-    TIMEOUT, create_simulation, is_activate_candidate, is_ready, list_unready_reasons, replace_member,
-    start_joiner, stop_chain_at,
-};
+use crate::support::{TIMEOUT, is_activate_candidate, is_ready, replace_member, start_joiner, stop_chain_at};
 
 const MEMBER: usize = 1;
 
@@ -19,39 +14,6 @@ fn has_share(simulation: &Simulation) -> bool {
 
 fn get_sealed_epoch(simulation: &Simulation) -> Option<u64> {
     simulation.nodes[MEMBER].get_status().unwrap().sealed_epoch
-}
-
-#[test]
-fn open_that_precedes_the_repair_of_the_identity_table_is_endorsed() {
-    const EPOCH_LENGTH: u64 = 24;
-    /// Longer than an unused object stays in memory.
-    const PAUSE_DURATION: Duration = Duration::from_secs(30);
-    let list_tables =
-        |simulation: &Simulation| simulation.nodes[MEMBER].get_store().list_blobs("identities-").unwrap();
-    let mut simulation = create_simulation(EPOCH_LENGTH);
-    let (joiner, genesis_tables) = (start_joiner(&mut simulation), list_tables(&simulation));
-    replace_member(&mut simulation, 1, 3, joiner);
-    simulation.set_message_filter(|envelope| !is_activate_candidate(envelope));
-    stop_chain_at(&mut simulation, EPOCH_LENGTH / 2 + 1);
-    simulation.advance_time(PAUSE_DURATION);
-    let table = list_tables(&simulation).into_iter().find(|name| !genesis_tables.contains(name)).unwrap();
-    simulation.corrupt_blob(MEMBER, &table);
-    simulation.set_message_filter(|envelope| {
-        let message = Message::decode(&envelope.payload);
-        envelope.sender != MEMBER
-            || !matches!(message, Ok(Message::Request(Request::Object(ObjectId::IdentityTable(_)))))
-    });
-    assert!(simulation.run_until(TIMEOUT, |simulation| get_sealed_epoch(simulation) == Some(1)));
-
-    // The handoff to the same members then needs the endorsement of `MEMBER`.
-    stop_chain_at(&mut simulation, EPOCH_LENGTH + 1);
-    simulation.crash_node(2);
-    stop_chain_at(&mut simulation, EPOCH_LENGTH * 7 / 4);
-    simulation.advance_time(PAUSE_DURATION);
-    assert_eq!(get_sealed_epoch(&simulation), Some(1));
-    simulation.set_message_filter(|_| true);
-    let is_sealed = simulation.run_until(TIMEOUT, |simulation| get_sealed_epoch(simulation) == Some(2));
-    assert!(is_sealed, "P8: q correct members ended no handoff in {TIMEOUT:?}");
 }
 
 /// Returns a cluster whose epochs are shorter than a ceremony.
@@ -75,16 +37,6 @@ fn lost_share_is_replaced_in_epochs_that_are_shorter_than_a_ceremony() {
     let timeout = Duration::from_secs(20);
     let has_succeeded = lose_disk_in_short_epochs().run_until(timeout, has_share);
     assert!(has_succeeded, "P7: node {MEMBER} has no share after {timeout:?}");
-}
-
-#[test]
-fn lost_inherited_key_is_replaced_in_epochs_that_are_shorter_than_a_ceremony() {
-    let mut simulation = start_short_epochs();
-    simulation.crash_node(MEMBER);
-    simulation.nodes[MEMBER].get_store().erase_secret("fresh-000000000000-0000").unwrap();
-    simulation.start_node(MEMBER);
-    simulation.run_until(Duration::from_secs(60), |simulation| is_ready(simulation, MEMBER));
-    assert_eq!(list_unready_reasons(&simulation, MEMBER), []);
 }
 
 /// Runs up to the first height of `epoch`, and returns the longest time in which no height became final.

@@ -43,9 +43,11 @@ impl SeenSecrets {
         });
         let has_ended =
             |name: &SecretName| signing_ceremony.is_some() && get_ceremony(name) <= signing_ceremony;
-        // The signing ceremony names one decryption key, which it may have inherited from an earlier one.
+        // The signing ceremony names one decryption key, which in version 0.3 may be that of an earlier one.
         let named_key = (stored.iter())
-            .filter(|(name, _)| !matches!(name, SecretName::Share { .. } | SecretName::DealerSeed(_)))
+            .filter(|(name, _)| {
+                !matches!(name, SecretName::Share { .. } | SecretName::DealerSeed(_) | SecretName::LaunchKey)
+            })
             .filter(|(name, _)| has_ended(name))
             .max_by_key(|(name, _)| get_ceremony(name));
         let is_superseded = |(name, secret): &(SecretName, Secret)| match name {
@@ -66,15 +68,16 @@ impl SeenSecrets {
 }
 
 /// Describes each file that contains one of the `superseded` secrets, as bytes or hex, or whose secret is the
-/// secret key of `group_public_key`. It searches `data_directory`, and the initial key's file beside it.
+/// secret key of `group_public_key`. It searches `data_directory`, and the key files beside it.
 pub fn find_forbidden_secrets(
     data_directory: &Path,
     superseded: &[(SecretName, Secret)],
     group_public_key: &[u8],
 ) -> Vec<String> {
     let mut findings = Vec::new();
-    for path in
-        list_files(data_directory).into_iter().chain([data_directory.with_file_name("initial-key.json")])
+    for path in list_files(data_directory)
+        .into_iter()
+        .chain(["first-start.json", "initial-key.json"].map(|name| data_directory.with_file_name(name)))
     {
         let contents = fs::read(&path).unwrap_or_default();
         for (name, secret) in superseded {
@@ -91,22 +94,24 @@ pub fn find_forbidden_secrets(
     findings
 }
 
-/// Skips a file that is being written or erased.
+/// Skips a file that is being written or erased, and the floor, which is not confidential.
 fn read_secrets(data_directory: &Path) -> BTreeMap<SecretName, Secret> {
     let read_secret = |path: &Path| {
-        let name = SecretName::parse_name(path.file_name()?.to_str()?)?;
+        let name = SecretName::parse_name(path.file_name()?.to_str()?)
+            .filter(|name| !matches!(name, SecretName::Floor(_)))?;
         Some((name, *fs::read(path).ok()?.first_chunk().filter(|secret| **secret != [0; 32])?))
     };
     list_files(&data_directory.join("secrets")).iter().filter_map(|path| read_secret(path)).collect()
 }
 
-/// Returns `None`, which precedes every ceremony, for the initial key.
+/// Returns `None`, which precedes every ceremony, for a key of `keygen`.
 fn get_ceremony(name: &SecretName) -> Option<CeremonyId> {
     match *name {
-        SecretName::InitialKey { .. } => None,
+        SecretName::InitialKey { .. } | SecretName::LaunchKey => None,
         SecretName::Share { ceremony, .. }
         | SecretName::FreshKey(ceremony)
         | SecretName::InheritedKey(ceremony)
+        | SecretName::Floor(ceremony)
         | SecretName::DealerSeed(ceremony) => Some(ceremony),
     }
 }

@@ -54,7 +54,7 @@ pub fn renew_joiners(layout: &Layout, output_directory: &Path) -> Result<()> {
         layout.addresses.iter().map(|address| Deployment::open(&output_directory.join(address)));
     let deployments = deployments.collect::<Result<Vec<_>>>()?;
     for joiner in plan.get_committee(0).end..plan.get_committee(plan.handoff_count.unwrap_or(0)).end {
-        let identity = deployments[plan.get_host_index(joiner)].renew_identity(joiner, 0)?;
+        let identity = deployments[plan.get_host_index(joiner)].bind_identity(joiner)?;
         for deployment in &deployments {
             deployment.store_identity(joiner, &identity)?;
         }

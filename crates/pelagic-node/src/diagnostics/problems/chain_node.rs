@@ -80,7 +80,7 @@ impl Observations {
         let supplied = own_root.map_or_else(|| "none".into(), |root| root.to_string());
         Some(format!(
             "other members have a roster for epoch {epoch} with committee_root {other_root}, and this node's chain \
-             node supplied {supplied}; compare the members, their order, and each one's address, initial_key and validity"
+             node supplied {supplied}; compare the members, their order, and each one's address"
         ))
     }
 }

@@ -80,6 +80,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
         node.check_wire_version().or_else(|| node.check_seeds(node.seeds.other_version_count, difference))
     }),
     (DUPLICATE_IDENTITY, Observations::check_duplicate),
+    ("anchor_required", Observations::check_missing_anchor),
     (CATCHING_UP, |node| node.check_unready_reasons(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),
     (BEHIND, |node| node.check_lag().or_else(|| node.check_unready_reasons(BEHIND))),

@@ -33,20 +33,11 @@ impl Observations {
                 format!("this member has no share for epoch {epoch}; it derives one, or awaits a refresh or handoff"),
             ),
             UnreadyReason::MissingCeremonyKey => (NO_KEY, describe_key("the running ceremony uses")),
-            UnreadyReason::MissingInheritedKey => (NO_KEY, describe_key("it needs if it misses the next ceremony")),
             UnreadyReason::MissingRegisteredKey => (NO_KEY, describe_key("it has registered for the next ceremony")),
-            UnreadyReason::MissingInitialKey if self.status.state != State::Joining => (
+            UnreadyReason::MissingFloor => (
                 NO_KEY,
-                "this former member has no initial key, so it gets no share if a roster lists it again and it misses that \
-                 handoff. If it has registered to return, run `pelagic keygen --reuse-keys`, register the new identity, \
-                 and restart the node. Otherwise stop it once its state is retired"
-                    .into(),
-            ),
-            UnreadyReason::MissingInitialKey => (
-                NO_KEY,
-                "this joiner lacks the initial key of its public identity, or that identity has expired, so it gets no \
-                 share if it misses its handoff. If an initial-key*.json exists, move it beside identity_file; \
-                 otherwise run `pelagic keygen --reuse-keys`, and register the new identity. Then restart the node"
+                "this node has lost its secrets, and cannot decrypt the share of a ceremony that it misses until it has \
+                 caught up with a quorum of other members; keep it running"
                     .into(),
             ),
             UnreadyReason::OpenInstances => (
@@ -88,6 +79,17 @@ impl Observations {
             }
         };
         Problem { code, message }
+    }
+
+    /// Without an anchor, a founder can verify neither a certificate nor the upgrade that a peer announces.
+    pub(super) fn check_missing_anchor(&self) -> Option<String> {
+        let has_missed_upgrade = self.status.diagnostics.lacks_anchor
+            && self.other_version_count + self.seeds.other_version_count > 0;
+        (self.status.diagnostics.is_seal_unavailable || has_missed_upgrade).then(|| {
+            "the chain may have started without this founder, and no peer serves the proof of its group key; copy the trust \
+             anchor to anchor_file from a source that you trust, and restart the node"
+                .into()
+        })
     }
 
     fn describe_recovery(&self) -> String {

@@ -16,7 +16,7 @@ fn list_codes(change: impl FnOnce(&mut Observations)) -> Vec<&'static str> {
 fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
     let status = json!({
         "state": "active", "final_height": 50, "epoch": 0, "handoff_height": 100, "epoch_length": 100,
-        "member_index": 0, "committee_size": 7, "has_share": true, "term": 0, "collector_index": 0,
+        "member_index": 0, "committee_size": 7, "has_share": true, "can_delete_data": false, "term": 0, "collector_index": 0,
         "share_holder_margin": 2, "carried_over": false, "sealed_epoch": 1, "missing_height_count": 0,
     });
     let mut node = Observations {
@@ -40,17 +40,14 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
 }
 
 #[test]
-fn leaver_is_not_called_a_joiner_before_its_retirement() {
-    let problems = list_problems(|node| {
-        (node.status.member_index, node.status.diagnostics.unready_reasons) =
-            (None, vec![UnreadyReason::MissingInitialKey])
-    });
-    assert!(problems[0].message.starts_with("this former member"), "{problems:?}");
-}
-
-#[test]
 fn each_cause_has_one_code() {
     assert_eq!(list_codes(|node| node.other_anchor_count = 3), ["wrong_anchor"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.is_seal_unavailable = true), ["anchor_required"]);
+    assert_eq!(
+        list_codes(|node| (node.status.diagnostics.lacks_anchor, node.seeds.other_version_count) = (true, 1))
+            .last(),
+        Some(&"anchor_required")
+    );
     assert_eq!(
         list_codes(|node| {
             (node.status.state, node.reachable_count) = (State::Recovering, 1);
@@ -95,8 +92,7 @@ fn each_unready_reason_has_one_code() {
         (UnreadyReason::StalledJournal, "disk_stalled"),
         (UnreadyReason::OutdatedLog, "behind"),
         (UnreadyReason::MissingCeremonyKey, "no_key"),
-        (UnreadyReason::MissingInheritedKey, "no_key"),
-        (UnreadyReason::MissingInitialKey, "no_key"),
+        (UnreadyReason::MissingFloor, "no_key"),
         (UnreadyReason::MissingRegisteredKey, "no_key"),
         (UnreadyReason::OpenInstances, "restoring"),
         (UnreadyReason::OpenCeremony, "restoring"),

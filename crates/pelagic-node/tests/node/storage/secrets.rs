@@ -34,7 +34,9 @@ fn errors_about_a_malformed_key_file_quote_none_of_it() {
         json!({SECRET: 1}),
         json!([SECRET]),
     ];
-    for (member, name) in network.members.iter().zip(["identity.json", "initial-key.json"]) {
+    for (member, name) in
+        network.members.iter().zip(["identity.json", "initial-key.json", "first-start.json"])
+    {
         let path = member.config.identity_file.with_file_name(name);
         for document in &documents {
             let _ = fs::remove_file(&path);

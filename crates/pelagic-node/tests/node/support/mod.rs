@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicU16, Ordering};
 
 use pelagic_node::files::{create_identity_file, create_secret_file, read_genesis_file};
 use pelagic_node::{NodeConfig, create_random_generator};
-use pelagic_protocol::{GENESIS_VERSION, GenesisFile, Hash, IdentityKeys, PeerId, PublicIdentity};
+use pelagic_protocol::{
+    GENESIS_VERSION, GenesisFile, Hash, IdentityKeys, IdentityScope, LaunchKey, PeerId, PublicIdentity,
+};
 use pelagic_test_support::fetch_metric;
 pub use raw_peer::{RawPeer, assert_closed};
 pub use scripted_node::{Script, ScriptedNode, run_scripted_node};
@@ -80,7 +82,8 @@ impl Member {
         let keys = IdentityKeys::generate(&mut create_random_generator());
         create_identity_file(&config.identity_file, &keys).unwrap();
         create_secret_file(&config.chain_token_file, format!("\u{feff}{TOKEN}\r\n").as_bytes()).unwrap();
-        Self { config, config_file, identity: keys.derive_public_identity(peer_listen.to_string()) }
+        let scope = IdentityScope::Founder(LaunchKey::from_secret(&keys.vote_key));
+        Self { config, config_file, identity: keys.sign_identity(peer_listen.to_string(), scope, None, 1) }
     }
 
     pub fn get_peer_id(&self) -> PeerId {

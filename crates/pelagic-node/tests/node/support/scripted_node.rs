@@ -115,6 +115,7 @@ impl StateMachine for ScriptedMachine {
             state: if self.0.lock().is_recovering { State::Recovering } else { State::Active },
             final_height,
             epoch: 0,
+            can_delete_data: false,
             handoff_height: 100,
             epoch_length: 100,
             member_index: None,

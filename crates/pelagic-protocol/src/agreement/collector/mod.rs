@@ -539,12 +539,16 @@ fn combine_outcome(
         Some(root) => Some((progress.find_sharing(root)?, root)),
         None => None,
     };
-    let keys =
-        sharing_keys.as_ref().map_or(Keys::Votes(committee), |((anchor, sharing), root)| Keys::Shares {
-            group_key: anchor.get_group_key(),
-            sharing,
-            share_keys: share_keys.entry(*root).or_default(),
-        });
+    let genesis = context.genesis.clone();
+    let signers = match &subject {
+        Subject::Statement(statement) => genesis.select_signers(statement, committee),
+        _ => committee,
+    };
+    let keys = sharing_keys.as_ref().map_or(Keys::Votes(signers), |((anchor, sharing), root)| Keys::Shares {
+        group_key: anchor.get_group_key(),
+        sharing,
+        share_keys: share_keys.entry(*root).or_default(),
+    });
     let creates_hint = committee.get_size() >= context.config.min_hinted_committee_size;
     let (hasher, rng) = context.get_hasher_and_rng();
     let (combined, invalid_senders) =

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use pelagic_dkg::Complaint;
+use pelagic_membership::select_fallback_key;
 use pelagic_safety::{CheckedCompletion, CheckedEntry, OpenInputs};
 use pelagic_types::entry::{CompleteDealing, Draft, Open, ReceiverKey};
 use pelagic_types::identifiers::Height;
 use pelagic_types::identity::PublicIdentity;
-use pelagic_types::report::CeremonyKind;
 
 use super::board::{Board, Evidence};
 use super::confirmations::Confirmations;
@@ -49,7 +49,7 @@ impl DraftSource for OpenDrafts<'_> {
         let choose_key =
             |member: &PublicIdentity| match self.registry.find_registration(&member.transport_key) {
                 Some(registration) => ReceiverKey::Fresh(registration.clone()),
-                None => self.inputs.find_inherited_key(member),
+                None => select_fallback_key(member),
             };
         let open = Open {
             header: self.plan.header,
@@ -73,12 +73,7 @@ impl DraftSource for OpenDrafts<'_> {
         if open.header != self.plan.header || !self.plan.is_due(open.iterate_requesters()) {
             return Preparation::Invalid;
         }
-        // A verdict is final, so the check of a roster waits for the source's identity table.
-        let lacks_table = open.header.kind == CeremonyKind::Handoff
-            && self.inputs.source.as_ref().is_some_and(|source| source.find_sealed_table().is_none());
-        if !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height)
-            || lacks_table
-        {
+        if !self.registry.poll_acceptance(context, open, &self.plan.receivers, self.next_height) {
             return Preparation::Waiting;
         }
         let known: Vec<_> = self
@@ -88,9 +83,9 @@ impl DraftSource for OpenDrafts<'_> {
             .map(|peer| self.registry.find_verified(&peer).cloned())
             .collect();
         let (open, inputs) = (open.clone(), self.inputs.clone());
-        let (genesis_hash, mut rng) = (context.genesis.hash, context.get_rng().fork());
+        let (genesis, mut rng) = (context.genesis.clone(), context.get_rng().fork());
         Preparation::Ready(Box::new(move |store| {
-            CheckedEntry::check_open(store, &genesis_hash, open, &inputs, &known, &mut rng)
+            CheckedEntry::check_open(store, &genesis, open, &inputs, &known, &mut rng)
         }))
     }
 }

@@ -37,7 +37,6 @@ use drafts::OpenDrafts;
 pub(crate) use jobs::CeremonyResult;
 use participation::Participation;
 use pelagic_safety::{OpenInputs, Signer};
-use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{KeyRegistration, OpenHeader};
 use pelagic_types::identifiers::{Height, LogPosition, PeerId, Position};
@@ -194,11 +193,6 @@ impl Ceremonies {
         self.registry.list_registrations(owner)
     }
 
-    /// See [`Shares::holds_inherited_key`].
-    pub fn holds_inherited_key(&self, root: &Hash) -> Option<bool> {
-        self.shares.holds_inherited_key(root)
-    }
-
     pub fn take_observations(&mut self) -> Option<DealerObservations> {
         Some(self.participation.get_session()?.take_observations())
     }
@@ -284,7 +278,7 @@ impl Ceremonies {
         if !is_due && demand == KeyDemand::None {
             demand = self.prepare_handoff(context, signer, log, next_height, downloader);
         }
-        let is_invited = self.registry.is_invited() && may_receive_share(signer, log);
+        let is_invited = self.registry.is_invited(context, &current.committee);
         if demand == KeyDemand::None && (is_invited || signer.has_lost_registration(log.get_head())) {
             demand = KeyDemand::Receiver;
         }
@@ -297,9 +291,8 @@ impl Ceremonies {
         // R1: an Open that is valid supersedes the running ceremony.
         match (&plan, self.participation.get_running_session()) {
             (Some(plan), _) if plan.header.get_source().is_some() == source.is_some() => {
-                let (receivers, identity_table) = (plan.receivers.clone(), plan.identity_table.clone());
-                let inputs =
-                    OpenInputs { dealers: current.committee.clone(), receivers, source, identity_table };
+                let receivers = plan.receivers.clone();
+                let inputs = OpenInputs { dealers: current.committee.clone(), receivers, source };
                 let mut drafts =
                     OpenDrafts { plan, inputs, is_due, registry: &mut self.registry, next_height };
                 self.candidates.advance_roles(
@@ -386,7 +379,7 @@ impl Ceremonies {
     }
 
     /// K1, K6: a receiver registers for an Open that `is_due`, and asks for a refresh if it cannot derive its share,
-    /// has lost a key that the next Open may name, or awaits an Open that nobody pursues.
+    /// has lost a key that it has registered, or awaits an Open that nobody pursues.
     fn find_key_demand(
         &self,
         context: &Context,
@@ -397,7 +390,6 @@ impl Ceremonies {
         let header = &plan.header;
         let needs_refresh = header.kind == CeremonyKind::Refresh
             && (self.shares.is_unobtainable(&header.source)
-                || self.holds_inherited_key(&header.source) == Some(false)
                 || signer.has_lost_registration(header.ceremony)
                 || self.is_head_abandoned);
         match plan.receivers.find_member(&context.own_keys) {
@@ -406,12 +398,4 @@ impl Ceremonies {
             _ => KeyDemand::None,
         }
     }
-}
-
-/// Returns whether this validator is a member or may join. A former member would keep a key, and so never retire.
-fn may_receive_share(signer: &Signer, log: &ControlLog) -> bool {
-    let is_outsider = log.iterate_epochs().all(|(_, epoch)| epoch.own_index.is_none());
-    let table = log.succession.get_sealed_table();
-    log.get_current_epoch().own_index.is_some()
-        || (is_outsider && table.is_some_and(|table| signer.get_keys().has_unspent_initial_key(table)))
 }

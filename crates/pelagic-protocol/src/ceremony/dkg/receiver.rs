@@ -31,7 +31,11 @@ impl Receiver {
         }
         let (index, named_key) =
             (self.index, self.parameters.open.keys[usize::from(self.index)].get_encryption_key());
-        let Some(key) = named_key.and_then(|key| signer.get_keys().find_receiver_key(&key)) else { return };
+        let Some(key) =
+            named_key.and_then(|key| signer.get_keys().find_receiver_key(self.parameters.get_id(), &key))
+        else {
+            return;
+        };
         let dealers = (0..self.parameters.dealers.get_size())
             .filter(|dealer| !self.acknowledgements.contains_key(dealer));
         let dealings: Vec<Arc<Dealing>> =

@@ -102,9 +102,14 @@ impl Registry {
         }
     }
 
-    /// Returns whether a member has asked for a key, as when only its chain node has supplied the roster.
-    pub fn is_invited(&self) -> bool {
-        self.invitations.values().any(|position| *position == self.position)
+    /// Returns whether `members` have asked for a key, as when only their chain nodes have supplied the roster. A validator
+    /// outside them needs a correct one to ask, since a key keeps it from retiring.
+    pub fn is_invited(&self, context: &Context, members: &Committee) -> bool {
+        let required_count =
+            if members.find_member(&context.own_keys).is_some() { 1 } else { members.get_weak_quorum() };
+        let inviters =
+            members.iterate_peers().filter(|peer| self.invitations.get(peer) == Some(&self.position));
+        inviters.count() >= required_count
     }
 
     /// Returns whether `f + 1` of `members` have registered. A correct one has then established all that S15 needs.
@@ -303,7 +308,7 @@ impl Registry {
             compute_registration_window(context, &open.header),
         );
         let is_omitted = |(owner, key): (PeerId, &ReceiverKey)| {
-            matches!(key, ReceiverKey::Inherited(_))
+            matches!(key, ReceiverKey::Unregistered(_))
                 && self.verified.get(&owner).is_some_and(|(_, time)| *time <= start.time + window / 2)
         };
         !receivers.iterate_peers().zip(&open.keys).any(is_omitted)
@@ -355,7 +360,7 @@ mod tests {
         let create_open = |omitted: usize| {
             let mut keys =
                 vec![ReceiverKey::Fresh(KeyRegistration { needs_share: true, ..registration.clone() }); 4];
-            keys[omitted] = ReceiverKey::Inherited(None);
+            keys[omitted] = ReceiverKey::Unregistered(None);
             Open { header: plan.header, keys }
         };
         let verdicts = [0, 1, 2].map(|window_count| {

@@ -65,7 +65,7 @@ impl Session {
         let unregistered = receivers
             .iterate_peers()
             .zip(&parameters.open.keys)
-            .filter(|(_, key)| matches!(key, ReceiverKey::Inherited(_)));
+            .filter(|(_, key)| matches!(key, ReceiverKey::Unregistered(_)));
         Self {
             absent: unregistered.map(|(peer, _)| peer).collect(),
             board: Board::new(parameters.clone(), exemption),

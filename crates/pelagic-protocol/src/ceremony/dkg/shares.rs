@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use pelagic_dkg::ShareSources;
-use pelagic_safety::Signer;
+use pelagic_safety::{SecretName, Signer};
 use pelagic_types::bytes::Hash;
 use pelagic_types::entry::compute_ceremony_hash;
 use pelagic_types::object::{Object, ObjectId};
@@ -28,8 +28,6 @@ enum Derivation {
 #[derive(Default)]
 pub(super) struct Shares {
     derivations: BTreeMap<Hash, Derivation>,
-    /// By live sharing whose Open is loaded: whether this validator holds the key that the Open names for it.
-    held_keys: BTreeMap<Hash, bool>,
     pub bundles: Bundles,
 }
 
@@ -37,11 +35,6 @@ impl Shares {
     /// Returns whether only a later ceremony can replace this validator's share of `root`.
     pub fn is_unobtainable(&self, root: &Hash) -> bool {
         self.derivations.get(root) == Some(&Derivation::Impossible)
-    }
-
-    /// Returns whether this validator holds the key that it inherits from the sharing `root`, once that is known.
-    pub fn holds_inherited_key(&self, root: &Hash) -> Option<bool> {
-        self.held_keys.get(root).copied()
     }
 
     pub fn handle_recovered(&mut self, root: Hash, has_succeeded: bool) {
@@ -63,12 +56,9 @@ impl Shares {
             live.extend(epoch.get_live_sharings().iter().map(|root| (*root, epoch.own_index)));
         }
         self.derivations.retain(|root, _| live.iter().any(|(other, _)| other == root));
-        self.held_keys.retain(|root, _| live.iter().any(|(other, _)| other == root));
         let mut sharings: Vec<SharingWithOpen> = Vec::new();
         for &(root, own_index) in &live {
             let Some(sharing) = objects.request_sharing(context, root) else { continue };
-            let named_key = own_index.and_then(|receiver| sharing.find_encryption_key(receiver));
-            self.held_keys.insert(root, signer.get_keys().has_receiver_key(named_key));
             // After a jump, the log activates the sharings that precede the certificate's once more.
             let is_superseded = sharings.iter().any(|other| other.get_ceremony() > sharing.get_ceremony());
             if let Some(receiver) = own_index
@@ -84,6 +74,9 @@ impl Shares {
         if sharings.len() == live.len() {
             self.bundles.advance_bundles(context, signer, log, &sharings);
         }
+        if let Some(floor) = signer.select_next_floor(log.get_epochs(), &sharings) {
+            context.generate_secret(signer, SecretName::Floor(floor));
+        }
         if let Some(erasure) = signer.erase_obsolete_secrets(log.get_epochs(), &sharings) {
             context.spawn_secret_job(JobQueue::Storage, |store| {
                 erasure.apply_to(store).map(SecretResult::Erased)
@@ -93,7 +86,8 @@ impl Shares {
     }
 }
 
-/// Starts the job that derives the share of `receiver`. Returns `None` while its bundle is being fetched.
+/// Starts the job that derives the share of `receiver`. Returns `None` while its bundle is being fetched, or
+/// while it needs a floor.
 fn derive_share(
     context: &mut Context,
     signer: &Signer,
@@ -101,8 +95,12 @@ fn derive_share(
     source: &SharingWithOpen,
     receiver: u16,
 ) -> Option<Derivation> {
-    let key = source.find_encryption_key(receiver).and_then(|key| signer.get_keys().find_receiver_key(&key));
-    let Some(key) = key else { return Some(Derivation::Impossible) };
+    let (keys, named_key) = (signer.get_keys(), source.find_encryption_key(receiver));
+    let Some(key) = named_key.and_then(|key| keys.find_receiver_key(source.get_ceremony(), &key)) else {
+        let awaits_floor =
+            named_key.is_some_and(|key| keys.is_fallback_key(&key)) && keys.find_floor().is_none();
+        return (!awaits_floor).then_some(Derivation::Impossible);
+    };
     let (root, sharing) = (source.get_root(), source.get_sharing().clone());
     let transcript = source.get_sharing().get_transcript()?;
     let bundle = match ObjectId::iterate_bundles(transcript).find(|(other, _)| *other == receiver) {

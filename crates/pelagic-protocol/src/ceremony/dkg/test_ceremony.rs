@@ -39,7 +39,7 @@ impl TestCeremony {
         let fixture = Fixture::new(committee_size);
         let (mut context, committee) = (fixture.create_context(0), fixture.genesis.committee.clone());
         let create_key = |_| {
-            ReceiverKey::Inherited(Some(Bytes(
+            ReceiverKey::Unregistered(Some(Bytes(
                 DecryptionKey::generate(context.get_rng()).get_encryption_key(),
             )))
         };

@@ -8,6 +8,7 @@ use pelagic_safety::finality::{Epoch, Epochs};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{Entry, LegacyEntry, Open, OpenHeader};
+use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::{ControlLogId, InstanceId, LogPosition};
 use pelagic_types::log_file::LogFile;
 use pelagic_types::report::CeremonyKind;
@@ -80,7 +81,7 @@ impl AppliedLog {
             epochs: Epochs::default(),
             unfinished: None,
             refreshes: RefreshHistory::default(),
-            succession: Succession::new(&context.genesis),
+            succession: Succession::new(),
             last_decision: None,
             group_key: None,
             unreported: Vec::new(),
@@ -187,7 +188,12 @@ impl AppliedLog {
 
     /// Accepts the chain's committee for `epoch`, which may be replaced until the handoff opens.
     /// Returns whether it is new.
-    pub fn submit_roster(&mut self, epoch: u64, roster: Arc<Committee>) -> Result<bool, RosterError> {
+    pub fn submit_roster(
+        &mut self,
+        genesis: &Genesis,
+        epoch: u64,
+        roster: Arc<Committee>,
+    ) -> Result<bool, RosterError> {
         let (own_log, sealing_log) = (ControlLogId::from_epoch(epoch), ControlLogId(epoch));
         let handoff = self.get_running().filter(|running| running.open.header.kind != CeremonyKind::Refresh);
         let fixed = match handoff {
@@ -199,25 +205,17 @@ impl AppliedLog {
             _ => None,
         };
         if let Some(committee) = fixed {
-            if committee.get_root() != roster.get_root() {
-                return Err(RosterError::AlreadyFixed { epoch });
-            }
-            match (handoff, self.find_epoch(sealing_log)) {
-                _ if epoch == 0 => {}
-                (Some(handoff), _) if sealing_log == self.id => {
-                    self.succession.check_opened_roster(&roster, &handoff.open.header)?
-                }
-                (_, Some(predecessor)) if own_log == self.id => {
-                    self.succession.check_sealed_roster(&roster, &predecessor.committee)?
-                }
-                _ => {}
-            }
-            return Ok(false);
+            return if committee.get_root() == roster.get_root() {
+                Ok(false)
+            } else {
+                Err(RosterError::AlreadyFixed { epoch })
+            };
         }
         if sealing_log > self.id.max(ControlLogId(1)) {
             return Err(RosterError::PredecessorUnknown { epoch });
         }
-        self.succession.submit_roster(roster)
+        let sealed = self.get_current_epoch().committee.clone();
+        self.succession.submit_roster(genesis, &sealed, roster)
     }
 
     /// Supersedes the sharings before that of the final certificate `body`.
@@ -293,13 +291,7 @@ impl AppliedLog {
         self.epochs.record_entry(&entry);
         self.group_key = entry.get_activation().map(|activation| activation.group_key).or(self.group_key);
         if let Some((committee, sharing)) = self.find_successor(&entry) {
-            let table = self
-                .succession
-                .find_next_table(&entry, self.unfinished.as_ref().map(UnfinishedCeremony::get_header));
             self.start_log(context, self.id + 1, committee, sharing);
-            if let Some(table) = table {
-                self.succession.set_sealed_table(table);
-            }
             self.succession.has_carried_over = Some(*entry == Entry::CarryOver);
         } else if let Some(activation) = entry.get_activation() {
             self.epochs.activate_refresh(self.id, activation.transcript_root, context.now);
@@ -327,7 +319,7 @@ impl AppliedLog {
         self.files.insert(id, LogFile { committee: committee.get_root(), sharing, decisions: Vec::new() });
         (self.id, self.unfinished) = (id, None);
         self.refreshes = RefreshHistory::default();
-        self.succession.start_log(id, committee.clone(), sharing);
+        self.succession.start_log(id, sharing);
         self.epochs.insert_epoch(id, committee, sharing, &context.own_keys);
     }
 }

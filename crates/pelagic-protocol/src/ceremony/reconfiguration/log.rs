@@ -11,7 +11,6 @@ use pelagic_types::committee::Committee;
 use pelagic_types::entry::Entry;
 use pelagic_types::genesis_seal::GenesisSeal;
 use pelagic_types::identifiers::{ControlLogId, Height, InstanceId, LogPosition, PeerId};
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::log_file::LogFile;
 use pelagic_types::record::Checkpoint;
 use pelagic_types::statement::{QuorumCertificate, Statement};
@@ -146,22 +145,12 @@ impl ControlLog {
         }
     }
 
-    /// Makes a decided head durable, once its entry and any roster and identity table are.
+    /// Makes a decided head durable, once its entry and any roster are.
     pub fn write_decision(&mut self, context: &mut Context, objects: &mut Objects) -> Option<()> {
         let Head::Decided(decision, holder) = &self.head else { return None };
         let entry = objects.request_object::<Entry>(context, decision.get_decision()?.1, *holder)?;
         let receivers = match entry.get_open_header() {
-            Some(header) => {
-                // Every later Open needs the table, and only one correct endorser may remain to serve it.
-                let has_table = header.identity_table.is_none_or(|hash| {
-                    objects.request_object::<IdentityTable>(context, hash, *holder).is_some()
-                });
-                let receivers = self.request_committee(context, objects, header.receivers, *holder);
-                if !has_table {
-                    return None;
-                }
-                Some(receivers?)
-            }
+            Some(header) => Some(self.request_committee(context, objects, header.receivers, *holder)?),
             None => None,
         };
         let files = self.applied.build_files(decision, &entry);

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_types::committee::Committee;
-use pelagic_types::entry::{Entry, OpenHeader};
+use pelagic_types::entry::{Entry, OpenHeader, OpenVersion};
 use pelagic_types::genesis::Schedule;
 use pelagic_types::identifiers::{CeremonyId, ControlLogId, Height};
-use pelagic_types::identity_table::IdentityTable;
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::sharing_with_open::SharingWithOpen;
 use pelagic_types::statement::{Statement, Value};
@@ -57,7 +56,6 @@ pub(crate) fn is_overdue(ceremony: CeremonyId, log: ControlLogId) -> bool {
 pub(crate) struct OpenPlan {
     pub header: OpenHeader,
     pub receivers: Arc<Committee>,
-    pub identity_table: Arc<IdentityTable>,
     cause: Cause,
 }
 
@@ -138,7 +136,7 @@ pub(crate) fn poll_open_plan(
         CeremonyKind::Refresh if age == SharingAge::Current => Cause::Request(log.get_refreshes().clone()),
         _ => Cause::Schedule,
     };
-    build_plan(log, kind, receivers, cause)
+    Some(build_plan(log, kind, receivers, cause))
 }
 
 /// K1: returns the Open that becomes valid at the lead, if that starts soon and no ceremony would move the head first.
@@ -150,7 +148,7 @@ pub(crate) fn find_upcoming_handoff(
     let is_upcoming = is_before_lead(log, schedule, next_height)
         && is_registration_open(log, schedule, next_height)
         && log.get_running().is_none();
-    build_plan(log, CeremonyKind::Handoff, log.get_roster().filter(|_| is_upcoming)?, Cause::Schedule)
+    Some(build_plan(log, CeremonyKind::Handoff, log.get_roster().filter(|_| is_upcoming)?, Cause::Schedule))
 }
 
 /// K1: returns whether the log and `next_height` alone show that a registration for the head may exist. Otherwise only
@@ -180,22 +178,17 @@ pub(crate) fn is_registration_open(log: &ControlLog, schedule: &Schedule, next_h
         })
 }
 
-fn build_plan(
-    log: &ControlLog,
-    kind: CeremonyKind,
-    receivers: &Arc<Committee>,
-    cause: Cause,
-) -> Option<OpenPlan> {
-    let (current, identities) = (log.get_current_epoch(), log.succession.find_table(kind)?);
+fn build_plan(log: &ControlLog, kind: CeremonyKind, receivers: &Arc<Committee>, cause: Cause) -> OpenPlan {
+    let current = log.get_current_epoch();
     let header = OpenHeader {
         kind,
         ceremony: log.get_head(),
         dealers: current.committee.get_root(),
         receivers: receivers.get_root(),
         source: current.get_newest_sharing(),
-        identity_table: Some(identities.hash),
+        version: OpenVersion::V3,
     };
-    Some(OpenPlan { cause, header, receivers: receivers.clone(), identity_table: identities.table.clone() })
+    OpenPlan { cause, header, receivers: receivers.clone() }
 }
 
 #[cfg(test)]
@@ -218,7 +211,7 @@ mod tests {
         log.record_final(&fixture.create_final(1).body);
         let due_entries = [50, 51, 62, 63, 96, 97].map(|height| find_due_entries(&log, height));
         assert_eq!(due_entries, [refresh, (None, 0), (None, 0), handoff, handoff, (None, 1)]);
-        assert_eq!(log.submit_roster(1, fixture.genesis.committee.clone()), Ok(true));
+        assert_eq!(log.submit_roster(&fixture.genesis, 1, fixture.genesis.committee.clone()), Ok(true));
         assert_eq!(find_due_entries(&log, 51), handoff);
     }
 
@@ -232,7 +225,7 @@ mod tests {
             ..fixture.genesis.schedule
         };
         assert!(find_upcoming_handoff(&log, &schedule, Height(50)).is_none());
-        assert_eq!(log.submit_roster(1, fixture.genesis.committee.clone()), Ok(true));
+        assert_eq!(log.submit_roster(&fixture.genesis, 1, fixture.genesis.committee.clone()), Ok(true));
         let expected = Some(
             poll_open_plan(&mut context, &log, Height(51), SharingAge::Current, Duration::ZERO)
                 .unwrap()

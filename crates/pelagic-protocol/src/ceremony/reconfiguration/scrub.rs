@@ -180,7 +180,6 @@ fn list_references(id: ObjectId, encoded: &[u8], refresh_sources: &mut Vec<Objec
             );
             if let Some(header) = entry.get_open_header() {
                 references.push(ObjectId::Committee(header.receivers));
-                references.extend(header.identity_table.map(ObjectId::IdentityTable));
                 refresh_sources.extend(header.find_refresh_source().map(ObjectId::Sharing));
             }
         }

@@ -34,11 +34,10 @@ fn audit_member(network: &Network, index: usize) -> String {
 
 /// Completes the handoff to the joiner, and one more to the same members.
 fn run_two_handoffs(network: &mut Network) {
-    // Unless its handoff has opened, a pending joiner needs a signed identity. One that an Open has recorded is fixed.
-    if !fs::read_to_string(network.locate_file(JOINER, "public-identity.json")).unwrap().contains("validity")
-    {
-        network.renew_identity(JOINER, "");
-    }
+    // Unless its handoff has opened, a pending joiner needs an identity that names the chain.
+    network.renew_identity(JOINER, "");
+    // Some archives have no anchor yet.
+    network.nodes.iter_mut().for_each(|node| node.command.push("--finish-genesis".into()));
     network.start_nodes(0..=JOINER);
     network.wait_for_shares(0..MEMBER_COUNT);
     network.submit_roster();
@@ -117,6 +116,15 @@ fn resumes_with_the_same_key_and_history_and_completes_two_handoffs() {
             }
         });
     }
+}
+
+#[test]
+fn genesis_without_launch_keys_needs_an_anchor_or_the_option() {
+    let _ports = Snapshot::reserve_ports();
+    let snapshot = Snapshot::iterate_all().find(|snapshot| snapshot.name == "genesis-acknowledged").unwrap();
+    let network = Network::open(unpack_archive(&snapshot.locate_archive()), MEMBER_COUNT, snapshot.peer_port);
+    let command = format!("node --config {}", network.locate_file(0, "node.toml").display());
+    network.workspace.expect_failure(&command, 1, "start with --finish-genesis");
 }
 
 #[test]

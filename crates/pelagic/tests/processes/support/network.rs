@@ -71,10 +71,17 @@ impl Network {
         let ports = PortBlock::reserve();
         let peer_port = peer_port.unwrap_or(ports.base_port + 60);
         let network = Self::describe_nodes(binary, Workspace::new(), member_count, ports);
-        for (node, port) in network.nodes.iter().zip(peer_port..) {
-            network.run_binary(&format!("keygen --directory {} --address 127.0.0.1:{port}", node.name));
-        }
+        let run_keygen = |index: usize, options: &str| {
+            let (name, port) = (&network.nodes[index].name, peer_port + index as u16);
+            network.run_binary(&format!("keygen --directory {name} --address 127.0.0.1:{port} {options}"));
+        };
+        (0..member_count).for_each(|index| run_keygen(index, ""));
         network.write_genesis();
+        // Earlier releases lack these options.
+        run_keygen(
+            member_count,
+            if binary == CURRENT_BINARY { "--genesis genesis.json --no-staker" } else { "" },
+        );
         network.write_configs(peer_port);
         network
     }

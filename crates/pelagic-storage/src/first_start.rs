@@ -1,0 +1,94 @@
+//! `first-start.json`, in which the secrets that `pelagic keygen` may create only once wait beside `identity.json`.
+//!
+//! The node's first start moves them into its data directory, so that they are lost with it (M4, M5).
+
+use std::path::{Path, PathBuf};
+
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_crypto::scalar::SecretScalar;
+use pelagic_types::bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, Zeroizing};
+
+use crate::files::{Disk, FileError, allow_missing, create_secret_file, path_exists, read_secret_json_file};
+use crate::secrets::erase_file;
+
+const FILE_NAME: &str = "first-start.json";
+const VERSION: u32 = 1;
+
+/// What a validator gets for its first start on a chain.
+pub struct FirstStart {
+    /// The content of the first floor. It is random, so that the erasure record can tell it from any other.
+    pub floor: SecretScalar,
+    /// Whether no node has used the identity keys before.
+    pub has_new_keys: bool,
+    /// A founder's launch key.
+    pub launch_key: Option<SecretScalar>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FirstStartFile {
+    version: u32,
+    floor: Bytes<32>,
+    has_new_keys: bool,
+    launch_secret_key: Option<Bytes<32>>,
+}
+
+impl Drop for FirstStartFile {
+    fn drop(&mut self) {
+        self.launch_secret_key.iter_mut().for_each(|key| key.0.zeroize());
+    }
+}
+
+impl FirstStart {
+    /// Generates the secrets, with a launch key if the validator `is_founder`.
+    pub fn generate(is_founder: bool, has_new_keys: bool, rng: &mut RandomGenerator) -> Self {
+        let launch_key = is_founder.then(|| SecretScalar::generate(rng));
+        Self { floor: SecretScalar::generate(rng), has_new_keys, launch_key }
+    }
+
+    /// Returns the path of the file beside `identity_path`.
+    pub fn locate_file(identity_path: &Path) -> PathBuf {
+        identity_path.with_file_name(FILE_NAME)
+    }
+
+    /// Durably writes the file beside `identity_path`, after erasing an earlier one.
+    pub fn write_to(&self, identity_path: &Path) -> Result<(), FileError> {
+        let path = Self::locate_file(identity_path);
+        if path_exists(&path)? {
+            erase_file(&Disk::REAL, &path)?;
+        }
+        let file = FirstStartFile {
+            version: VERSION,
+            floor: Bytes(*self.floor.to_bytes()),
+            has_new_keys: self.has_new_keys,
+            launch_secret_key: self.launch_key.as_ref().map(|key| Bytes(*key.to_bytes())),
+        };
+        let mut content = Zeroizing::new(Vec::with_capacity(512));
+        serde_json::to_writer(&mut *content, &file).expect("strings and integers serialize");
+        create_secret_file(&path, &content)
+    }
+
+    /// Returns `None` if there is no file beside `identity_path`, as after the first start.
+    pub fn read_from(identity_path: &Path) -> Result<Option<Self>, FileError> {
+        let path = Self::locate_file(identity_path);
+        let file = read_secret_json_file::<FirstStartFile>(&path, "the file that `pelagic keygen` writes");
+        let Some(file) = allow_missing(file)? else { return Ok(None) };
+        if file.version != VERSION {
+            let reason = format!("version {} is unsupported; expected {VERSION}", file.version);
+            return Err(FileError::invalid(&path, reason));
+        }
+        let parse_scalar = |field: &str, bytes: &Bytes<32>| {
+            SecretScalar::from_bytes(&bytes.0)
+                .ok_or_else(|| FileError::invalid(&path, format!("{field} is not a valid scalar")))
+        };
+        let launch_key =
+            file.launch_secret_key.as_ref().map(|key| parse_scalar("launch_secret_key", key)).transpose()?;
+        Ok(Some(Self {
+            floor: parse_scalar("floor", &file.floor)?,
+            has_new_keys: file.has_new_keys,
+            launch_key,
+        }))
+    }
+}

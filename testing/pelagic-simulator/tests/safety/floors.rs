@@ -1,0 +1,81 @@
+//! When a validator that has lost its secrets may use its authentication key again (M4).
+
+use std::time::Duration;
+
+use pelagic_protocol::types::identifiers::Position;
+use pelagic_protocol::types::message::Message;
+use pelagic_protocol::{State, UnreadyReason};
+use pelagic_simulator::Simulation;
+
+use crate::support::{
+    TIMEOUT, create_simulation, list_unready_reasons, replace_member, start_joiner, stop_chain_at,
+    wait_for_progress,
+};
+
+const EPOCH_LENGTH: u64 = 24;
+
+#[track_caller]
+fn assert_no_floor(simulation: &mut Simulation, index: usize) {
+    let has_floor = |simulation: &Simulation| simulation.nodes[index].find_floor().is_some();
+    assert!(!simulation.run_until(Duration::from_secs(60), has_floor), "M4: node {index} has a floor");
+}
+
+#[test]
+fn wiped_absent_member_needs_a_quorum_of_others_and_no_refresh() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.wipe_disk(3);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 2);
+    simulation.crash_node(0);
+    simulation.start_node(3);
+    assert_no_floor(&mut simulation, 3);
+
+    simulation.start_node(0);
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[3].get_status().unwrap().has_share));
+    simulation.crash_node(0);
+    assert!(wait_for_progress(&mut simulation));
+    assert_eq!(simulation.get_counter("refreshes"), 0);
+}
+
+/// The members that answer may all have missed the seal, and any number of later epochs.
+#[test]
+fn recovery_that_ends_at_a_handoff_height_yields_no_floor() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    simulation.wipe_disk(joiner);
+    simulation.set_message_filter(|envelope| {
+        !matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(message))
+            if matches!(message.get_position(), Position::Entry(_)))
+    });
+    stop_chain_at(&mut simulation, EPOCH_LENGTH);
+    simulation.start_node(joiner);
+    assert_no_floor(&mut simulation, joiner);
+    assert_eq!(simulation.nodes[joiner].get_status().unwrap().state, State::Joining);
+    assert!(list_unready_reasons(&simulation, joiner).contains(&UnreadyReason::MissingFloor));
+
+    assert!(wait_for_progress(&mut simulation));
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.nodes[joiner].find_floor().is_some()));
+}
+
+#[test]
+fn joiner_that_first_starts_after_its_handoff_completes_a_quorum() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    let joiner = start_joiner(&mut simulation);
+    simulation.crash_node(joiner);
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    [0, 3].into_iter().for_each(|index| simulation.crash_node(index));
+    simulation.start_node(joiner);
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+}
+
+/// A disk of version 0.3 has a share, and no floor.
+#[test]
+fn absent_member_with_only_a_superseded_share_completes_a_quorum() {
+    let mut simulation = create_simulation(EPOCH_LENGTH);
+    simulation.crash_node(3);
+    simulation.nodes[3].get_store().erase_secret("floor-000000000000-0000").unwrap();
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    simulation.crash_node(0);
+    simulation.start_node(3);
+    assert!(wait_for_progress(&mut simulation), "P7: q correct members finalized nothing in {TIMEOUT:?}");
+}
