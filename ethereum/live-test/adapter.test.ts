@@ -1,6 +1,6 @@
 /** One network on anvil, taken through consecutive stages. */
 import assert from "node:assert/strict";
-import { copyFileSync, existsSync, rmSync } from "node:fs";
+import { existsSync, rmSync } from "node:fs";
 import { test } from "node:test";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { startAnvil } from "../test-support/anvil.ts";
@@ -33,9 +33,7 @@ const {
 } = await createNetwork(7);
 
 async function startJoiner(joiner: Operator): Promise<void> {
-  for (const name of ["genesis.json", "anchor.json"]) {
-    copyFileSync(getOperator(0).getPath(name), joiner.getPath(name));
-  }
+  await joiner.installNetworkFiles(getOperator(0));
   joiner.startValidator([0, 2].map(getOperator));
   await (await joiner.restartAdapter(adapterOptions)).waitForOutput(/(computed the roster)/);
 }
@@ -44,7 +42,6 @@ test("attaches at height 20,000,000, and follows a reorganization", async () => 
   const adapter = await getOperator(0).restartAdapter(adapterOptions);
   await adapter.waitForProblem("validator_unavailable");
   await startMembers(4);
-  getOperator(4).renewIdentity({ staker: chain.account.address });
   const { identity } = getOperator(4);
   await registerIdentity(`\ufeff${JSON.stringify(identity, null, 2)}\r\n`, 20n);
   const { proof_of_possession, transport_key } = getOperator(0).identity;
@@ -89,7 +86,7 @@ test("admits a joiner once it runs, despite invalid registrations, by the stakes
     await adapter.waitForOutput(/(computed the roster)/);
     const skips = [...adapter.output.matchAll(/"registration_id":(\d+)/g)];
     assert.deepEqual(
-      skips.map((match) => Number(match[1])),
+      skips.map((match) => Number(match[1])).sort((left, right) => left - right),
       listIntegers(5, 8),
     );
     assert.match(adapter.output, /"registration_id":12,"reason":"wrong_staker/);

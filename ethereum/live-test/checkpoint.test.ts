@@ -1,6 +1,6 @@
 /**
  * Four members whose genesis continues a checkpoint. They were all registered for the former network,
- * whose only other staker has an identity that is newer than theirs.
+ * whose only other staker has the highest stake.
  */
 import assert from "node:assert/strict";
 import { cpSync, renameSync, rmSync, writeFileSync } from "node:fs";
@@ -44,7 +44,8 @@ test("no roster seats a former identity, even before the epoch of its old exclus
       page_hashes: [],
     }),
   );
-  await network.registerIdentity(former.identity, 100n);
+  const formerIdentity = former.identity;
+  await network.registerIdentity(formerIdentity, 100n);
   await network.startMembers(MEMBERS.length, { checkpoint });
   await network.restartAdapters(MEMBERS, {
     ...network.adapterOptions,
@@ -52,16 +53,18 @@ test("no roster seats a former identity, even before the epoch of its old exclus
   });
   await network.finalizeThrough(3, MEMBERS);
   await assertSubmitted(1, MEMBERS);
-  const roster = [0, 1, 2, 4].map((index) => network.getOperator(index).identity);
+  const roster = MEMBERS.map((index) => network.getOperator(index).identity).with(
+    3,
+    formerIdentity,
+  );
   await assert.rejects(member.client.submitRoster(1, roster), {
     status: 422,
-    message: /may be a former network's/,
+    message: /chain|genesis/,
   });
 });
 
 test("a roster seats a joiner that has signed with the genesis file", async () => {
   await joiner.installNetworkFiles(member);
-  joiner.renewIdentity();
   joiner.startValidator([member]);
   await network.registerIdentity(joiner.identity, 50n);
   await network.finalizeThrough(HANDOFF_OFFSET, MEMBERS);

@@ -111,20 +111,18 @@ test("admits no second joiner while the first has never run", async () => {
   await assertSealed(2, [...STAYERS, ABSENTEES[0]]);
 });
 
-test("excludes registrations, and does not elect a leaver's old identity", async () => {
-  await restartAdapters({ "exclude-registration": [...ABSENTEES.map((id) => `${id}@3`), "0@4"] });
+test("excludes registrations, from their epoch on", async () => {
+  await restartAdapters({
+    "exclude-registration": [...[...ABSENTEES, LEAVER].map((id) => `${id}@3`), "0@4"],
+  });
   await finalizeThrough(2 * EPOCH_LENGTH, STAYERS);
   await assertSubmitted(3, [...STAYERS, ABSENTEES[0]]);
   assert.match(await waitForSkipReason(3, ABSENTEES[1]), /exclude-registration/);
-  assert.match(await waitForSkipReason(3, LEAVER), /^initial_key_used/);
+  assert.match(await waitForSkipReason(3, LEAVER), /exclude-registration/);
   assert.doesNotMatch(getAdapter(1).output, /"registration_id":0,/);
 });
 
-test("keeps a roster that the operators have corrected", async () => {
-  const leaver = getOperator(LEAVER);
-  await leaver.validator?.stopProcess();
-  leaver.renewIdentity();
-  leaver.startValidator();
+test("submits the operators' correction, which seats a leaver again with its old identity", async () => {
   const corrected = [...STAYERS, LEAVER].map((index) => getOperator(index).identity);
   for (const operator of STAYERS.map(getOperator)) operator.writeCorrection(3, corrected);
   for (const adapter of STAYERS.map(getAdapter)) await adapter.waitForOutput(/(roster_overridden)/);

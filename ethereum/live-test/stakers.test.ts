@@ -1,4 +1,4 @@
-/** Four members whose unused keys have signed several identities, none of which names a chain. */
+/** Four members whose keys have signed several identities, of which the genesis lists one. */
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
@@ -29,8 +29,11 @@ test("another staker neither keeps a leaver nor moves a member of the genesis", 
   );
   await registerIdentity(formerIdentity, 100n, otherAccount);
   await registerIdentity(trialIdentity, 100n, otherAccount);
+  const { address, vote_key, proof_of_possession, transport_key, authentication_key } =
+    leaver.identity;
+  const leaf = { address, vote_key, proof_of_possession, transport_key, authentication_key };
+  for (const copy of [leaver.identity, leaf]) await registerIdentity(copy, 100n, otherAccount);
   await joiner.installNetworkFiles(member);
-  joiner.renewIdentity();
   joiner.startValidator([member]);
   await registerIdentity(joiner.identity, 5n);
 

@@ -100,13 +100,15 @@ export async function createNetwork(operatorCount: number) {
     for (const index of indices) await getOperator(index).restartAdapter(options);
   }
 
-  /** Starts the first `count` validators as the genesis committee, each with a stake of 10. */
+  /** Starts the first `count` validators as the genesis committee, each with a stake of 10. `candidates` then sign for it. */
   async function startMembers(
     count: number,
     genesisOptions: Options = { "first-height": FIRST_HEIGHT },
+    candidates: readonly Operator[] = operators.slice(count),
   ): Promise<void> {
     const members = operators.slice(0, count);
     startGenesis(members, { "epoch-length": EPOCH_LENGTH, ...genesisOptions });
+    for (const candidate of candidates) candidate.bindIdentity(getOperator(0));
     for (const member of members) await registerIdentity(member.identity, 10n);
   }
 

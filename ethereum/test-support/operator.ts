@@ -6,6 +6,7 @@ import { PELAGIC_BINARY } from "../../clients/test-support/devnet.ts";
 import { type Scope, waitUntil } from "../../clients/test-support/helpers.ts";
 import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
 import { Endpoint } from "../src/endpoint.ts";
+import { FUNDED_ADDRESS } from "./anvil.ts";
 import { TestProcess } from "./process.ts";
 import {
   createRestrictedExecutable,
@@ -45,10 +46,12 @@ export class Operator {
   readonly #directory: string;
   readonly #port: number;
 
-  /** It uses `port` and the next two. */
+  /** It uses `port` and the next two. Its first identity is a founder's. */
   constructor(scope: Scope, directory: string, port: number) {
     [this.#scope, this.#directory, this.#port] = [scope, directory, port];
-    this.identity = JSON.parse(runPelagic("keygen", { directory, address: this.#getAddress(0) }));
+    this.identity = JSON.parse(
+      runPelagic("keygen", { directory, address: this.#getAddress(0), staker: FUNDED_ADDRESS }),
+    );
     mkdirSync(this.getPath("rosters"));
     this.client = new ValidatorClient({
       clientUrl: new Endpoint(`http://${this.#getAddress(1)}`),
@@ -63,6 +66,12 @@ export class Operator {
       "--reuse-keys",
     ]);
     this.identity = JSON.parse(output);
+  }
+
+  /** Installs the genesis file of `member`, and signs an identity that names it. */
+  bindIdentity(member: Operator): void {
+    copyFileSync(member.getPath("genesis.json"), this.getPath("genesis.json"));
+    this.renewIdentity();
   }
 
   writeCorrection(epoch: number, members: readonly PublicIdentity[]): void {

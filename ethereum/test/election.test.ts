@@ -1,7 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
-import { filterRegistrations } from "../src/adapter/candidates.ts";
 import { computeRoster } from "../src/adapter/election.ts";
 import type { PublicIdentity } from "../src/adapter/validator-client.ts";
 
@@ -80,20 +79,11 @@ test("replaces a whole committee at exactly the churn limit, best candidates fir
   }
 });
 
-test("takes the newest identity of a key set, outside the churn limit, whoever stakes more", () => {
-  const older = createIdentity(2, {
-    address: "old:1",
-    validity: { sequence: 1 },
-  });
-  const newer = createIdentity(2, {
-    address: "new:1",
-    validity: { sequence: 2 },
-    initial_key: "a",
-  });
-  const ranking = [createIdentity(2), older, ...createIdentities([9, 1, 3, 0]), newer, older];
+test("takes a member's new address outside the churn limit", () => {
+  const moved = createIdentity(2, { address: "new:1" });
   assert.deepEqual(
-    runElection(MEMBERS, ranking).roster,
-    createIdentities([9, 1, 2, 3]).with(2, newer),
+    runElection(MEMBERS, [moved, ...createIdentities([9, 1, 3, 0])]).roster,
+    createIdentities([9, 1, 2, 3]).with(2, moved),
   );
 });
 
@@ -131,48 +121,6 @@ test("marks a joiner as critical only if it takes the last seat of the margin", 
     assert.deepEqual(election.roster.at(-1), createIdentity(9));
     assert.equal(election.criticalJoiners.length, expectedCount);
   }
-});
-
-function assertNewestStakerCounts(chainFields: {
-  genesis_hash?: string;
-  has_first_staker?: boolean;
-}): void {
-  const [unsigned, first, second] = [
-    createIdentity(0),
-    createIdentity(0, { staker: "AB", validity: { sequence: 1 } }),
-    createIdentity(0, {
-      staker: "0xcd",
-      validity: { sequence: 2 },
-      ...chainFields,
-    }),
-  ];
-  const listIds = (...rows: [`0x${string}`, PublicIdentity, hasEnded?: boolean][]): number[] =>
-    filterRegistrations(
-      rows.map(([owner, identity, hasEnded = false], id) => ({
-        id,
-        owner,
-        identity,
-        hasEnded,
-        hasFirstStaker: identity.has_first_staker === true,
-      })),
-      [],
-      () => undefined,
-      [],
-    ).map(({ registrationId }) => registrationId);
-  assert.deepEqual(listIds(["0xee", first], ["0xee", unsigned], ["0xaB", first]), [2]);
-  assert.deepEqual(listIds(["0xee", unsigned], ["0xab", first, true]), []);
-  assert.deepEqual(listIds(["0xcd", second], ["0xab", first]), [0]);
-  // A mistyped staker does not void the owner's earlier registration.
-  assert.deepEqual(listIds(["0xab", second], ["0xab", first]), [1]);
-  assert.deepEqual(listIds(["0xab", first], ["0xee", createIdentity(1)]), [0, 1]);
-}
-
-test("counts only the registrations of the newest staker that has registered its own identity", () => {
-  assertNewestStakerCounts({ genesis_hash: "01" });
-});
-
-test("excludes a former staker if no identity names a chain, and the newer one is sealed", () => {
-  assertNewestStakerCounts({ has_first_staker: true });
 });
 
 test("replaces an unelected absent member first, even above the limit on absence", () => {

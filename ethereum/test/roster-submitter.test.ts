@@ -7,26 +7,27 @@ import { pino } from "pino";
 import type { Address } from "viem";
 import { createTemporaryDirectory } from "../../clients/test-support/helpers.ts";
 import { sendError, sendJson, startServer } from "../../clients/test-support/mock-server.ts";
-import type { Header } from "../src/adapter/chain.ts";
+import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { RosterSubmitter } from "../src/adapter/roster-submitter.ts";
 import type { StakingContract } from "../src/adapter/staking.ts";
 import { type PublicIdentity, ValidatorClient } from "../src/adapter/validator-client.ts";
 import { Endpoint } from "../src/endpoint.ts";
 import { computeBlockHash, MockChain } from "../test-support/mock-chain.ts";
 
-/** The mock validator refuses an identity with the code in its field `verdict`, and repeats its fields on the first staker and the genesis. */
+/** The mock validator refuses an identity with the code in its field `verdict`. Any other with a `sequence` is bound. */
 function createIdentity(number: number, overrides: PublicIdentity = {}): PublicIdentity {
   const [transport_key, vote_key, authentication_key] = [..."abc"].map((digit) => digit + number);
-  return { address: `host:${number}`, transport_key, vote_key, authentication_key, ...overrides };
+  const keys = { transport_key, vote_key, authentication_key };
+  return { address: `host:${number}`, ...keys, staker: "0xaa", sequence: 1, ...overrides };
 }
 
 const MEMBERS = [0, 1, 2, 3].map((number) => createIdentity(number));
 const JOINER = createIdentity(4);
 const ROSTER_WITH_JOINER = MEMBERS.with(3, JOINER);
 
-type Row = [identity: PublicIdentity, owner?: Address, hasEnded?: boolean, joinHeight?: number];
+type Row = [identity: PublicIdentity, owner?: Address, hasEnded?: boolean];
 
-/** The ranking has `topRows`, then members 0 to 2, then `JOINER`. */
+/** The ranking has `topRows`, then members 0 to 2, then `JOINER`. A row's index is its id. */
 async function createFixture(context: TestContext, topRows: readonly Row[] = []) {
   const state = {
     status: { sealed_epoch: 0, final_height: 10 },
@@ -34,7 +35,8 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     /** By epoch. */
     rosters: new Map<number, PublicIdentity[]>(),
     isJoinerReachable: true,
-    genesisVersion: 2,
+    genesisVersion: 3,
+    checkedCount: 0,
     onRequest: (_request: string): unknown => undefined,
     stateHashes: [] as string[],
   };
@@ -48,22 +50,17 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     const [, , resource = "", parameter] = pathname.split("/");
     const number = Number(parameter);
     if (body.candidates) {
-      const results = body.candidates.map(
-        ({ verdict, has_first_staker, genesis_sequence, precedes_genesis }) => ({
-          valid: !verdict,
-          code: verdict,
-          has_first_staker,
-          genesis_sequence,
-          precedes_genesis,
-        }),
-      );
-      const genesis_indices = body.candidates.flatMap(({ genesis_index: index }) =>
-        index === undefined ? [] : [index],
+      if (body.candidates.some(({ verdict }) => verdict === "unparsable"))
+        return sendError(response, 400, "malformed_body");
+      state.checkedCount += body.candidates.length;
+      const results = body.candidates.map(({ verdict, sequence }) =>
+        verdict
+          ? { valid: false, code: verdict }
+          : { valid: true, binding: sequence && { sequence } },
       );
       return sendJson(response, {
         absent_indices: [],
         genesis_version: state.genesisVersion,
-        genesis_indices,
         results,
       });
     }
@@ -80,18 +77,29 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
   });
   const endpoint = new MockChain(12);
   const rows = [...topRows, ...ROSTER_WITH_JOINER.map((identity): Row => [identity])];
-  const staking = {
-    async rankRegistrations(head: Header) {
-      state.stateHashes.push(head.block_hash);
-      return rows.map(([identity, owner = "0xaa", hasEnded = false, joinHeight = 0], id) => ({
-        id,
-        joinHeight,
-        owner,
-        hasEnded,
-        identityText: JSON.stringify(identity),
-      }));
-    },
-  } as unknown as StakingContract;
+  const createStaking = (): StakingContract => {
+    const reportedIds = new Set<number>();
+    const staking: Pick<StakingContract, "rankRegistrations"> = {
+      async rankRegistrations(head, _height, onEnded) {
+        state.stateHashes.push(head.block_hash);
+        return rows.flatMap(([identity, owner = "0xaa", hasEnded], id) => {
+          const registration = { id, owner, identityText: JSON.stringify(identity) };
+          if (!hasEnded) return registration;
+          if (!reportedIds.has(id)) onEnded(registration);
+          reportedIds.add(id);
+          return [];
+        });
+      },
+    };
+    return staking as StakingContract;
+  };
+  /** Seals `MEMBERS` for `epoch`, and makes its first height final. */
+  const startEpoch = (epoch: number): void => {
+    state.committees[epoch] = MEMBERS;
+    state.rosters.delete(epoch);
+    state.status = { sealed_epoch: epoch, final_height: 100 * epoch + 1 };
+    endpoint.headHash = computeBlockHash(100 * epoch + 1);
+  };
   const api = new Endpoint(url);
   const validator = new ValidatorClient({ clientUrl: api, chainUrl: api, token: "" });
   const correctionDirectory = createTemporaryDirectory(context);
@@ -103,7 +111,7 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
   const sources = {
     chain: endpoint.chain,
     validator,
-    staking,
+    createStaking,
     correctionDirectory,
     exclusions: [],
   };
@@ -111,6 +119,8 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
     new RosterSubmitter(sources, pino({ enabled: false }));
   return {
     state,
+    rows,
+    startEpoch,
     endpoint,
     correctionDirectory,
     writeCorrection,
@@ -119,8 +129,20 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
   };
 }
 
+/** Returns the roster on a new chain, after asserting that a chain of 0.3.0 has the same. */
 async function electRoster(context: TestContext, ...topRows: Row[]): Promise<unknown> {
+  const roster = await electOnGenesis(context, 3, topRows);
+  assert.deepEqual(await electOnGenesis(context, 2, topRows), roster);
+  return roster;
+}
+
+async function electOnGenesis(
+  context: TestContext,
+  version: number,
+  topRows: Row[],
+): Promise<unknown> {
   const { state, submitter } = await createFixture(context, topRows);
+  state.genesisVersion = version;
   await submitter.submitNextRoster();
   return state.rosters.get(1);
 }
@@ -216,229 +238,178 @@ test("changes no roster while a correction or its directory is unreadable", asyn
   assert.deepEqual(state.rosters.get(1), MEMBERS);
 });
 
-/** The first height is 1. Only these identities have a verdict on the genesis. */
-const FORMER_ROWS = [10, 11, 12, 13].map(
-  (number): Row => [createIdentity(number, { genesis_index: null })],
-);
-const NEWCOMER = createIdentity(6, { genesis_index: null });
-const NEWCOMER_ROW: Row = [NEWCOMER, "0xaa", false, 1];
+const NEWCOMER = createIdentity(6);
+/** Identities with the keys of member 3. */
+const OWN = createIdentity(3, { staker: "0xbb" });
+const LATER = createIdentity(3, { staker: "0xee", sequence: 2 });
+const LEAF = createIdentity(3, { staker: undefined, sequence: undefined });
+const UNBOUND = createIdentity(3, { staker: "0xbb", sequence: undefined });
 
-function createGenesisRow(index: number, joinHeight = 1, fields: PublicIdentity = {}): Row {
-  return [createIdentity(index, { genesis_index: index, ...fields }), "0xaa", false, joinHeight];
+for (const verdict of ["unbound", "wrong_chain"]) {
+  test(`seats no former network's registration that is ${verdict}, however many precede the members'`, async (context) => {
+    for (const numbers of [[10], [10, 11, 12, 13]]) {
+      const rows = numbers.map((number): Row => [createIdentity(number, { verdict })]);
+      assert.deepEqual(await electRoster(context, ...rows), ROSTER_WITH_JOINER);
+      assert.deepEqual(await electRoster(context, ...rows, [NEWCOMER]), MEMBERS.with(3, NEWCOMER));
+    }
+  });
+
+  test(`does not seat a joiner by a registration that is ${verdict}, after its bound one has ended`, async (context) => {
+    const rows: Row[] = [[{ ...NEWCOMER, verdict }], [NEWCOMER, "0xaa", true]];
+    assert.deepEqual(await electRoster(context, ...rows), ROSTER_WITH_JOINER);
+  });
 }
 
-test("seats no registration of a former network, or of the outage that followed it", async (context) => {
-  const rows: Row[] = [...FORMER_ROWS, NEWCOMER_ROW];
-  assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
-  // Neither a repetition nor another account's copy is a third genesis member.
-  const others = [
-    ...[0, 1, 1].map((index) => createGenesisRow(index)),
-    createGenesisRow(2, 1, { staker: "0xbb" }),
-  ];
-  assert.deepEqual(await electRoster(context, ...rows, ...others), MEMBERS);
-});
+for (const verdict of ["unbound", "wrong_chain", "invalid_signature"]) {
+  const trial = { ...LATER, address: "trial:1", verdict };
 
-test("seats only a later registration once a quorum of the genesis, with f + 1 former candidates, has registered", async (context) => {
-  const leaver: Row = [createGenesisRow(3)[0], "0xaa", true, 1];
-  const rows = [
-    createGenesisRow(0, 0),
-    createGenesisRow(1, 0),
-    ...FORMER_ROWS,
-    leaver,
-    NEWCOMER_ROW,
-  ];
-  assert.deepEqual(await electRoster(context, ...rows), MEMBERS.with(3, NEWCOMER));
-});
+  test(`neither evicts nor moves a member for a later identity that is ${verdict}`, async (context) => {
+    for (const hasEnded of [false, true])
+      assert.deepEqual(
+        await electRoster(context, [trial, "0xee", hasEnded], [OWN, "0xbb"]),
+        MEMBERS,
+      );
+  });
 
-test("seats an identity that names this chain although no genesis member has registered", async (context) => {
-  const joiner = { ...NEWCOMER, genesis_hash: "01" };
-  assert.deepEqual(await electRoster(context, ...FORMER_ROWS, [joiner]), MEMBERS.with(3, joiner));
-});
+  test(`replaces a leaver despite the stake on a later identity that is ${verdict}`, async (context) => {
+    assert.deepEqual(
+      await electRoster(context, [OWN, "0xbb", true], [trial, "0xee"]),
+      ROSTER_WITH_JOINER,
+    );
+  });
 
-test("seats the earliest registration if a quorum of the genesis also precedes the first height", async (context) => {
-  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
-  const roster = await electRoster(context, [NEWCOMER], ...FORMER_ROWS, ...genesisRows);
-  assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
-});
+  test(`keeps a joiner's address despite a later identity that is ${verdict}`, async (context) => {
+    const other = createIdentity(6, { staker: "0xee", sequence: 2, address: "trial:1", verdict });
+    assert.deepEqual(
+      await electRoster(context, [other, "0xee"], [NEWCOMER]),
+      MEMBERS.with(3, NEWCOMER),
+    );
+  });
+}
 
-test("seats no former network's keys if its candidates are a quorum of the genesis", {
-  todo: "expected to fail: a first network with waiting candidates gives the same registrations",
-}, async (context) => {
-  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
-  assert.deepEqual(await electRoster(context, ...FORMER_ROWS, ...genesisRows), MEMBERS);
-});
-
-test("seats no registration of a former network with one staker, or of the outage that followed it", {
-  todo: "expected to fail: a first network whose genesis members do not stake gives the same registrations",
-}, async (context) => {
-  assert.deepEqual(await electRoster(context, ...FORMER_ROWS.slice(3), NEWCOMER_ROW), MEMBERS);
-});
-
-test("seats a joiner beside genesis members without stake if too few keys for a committee precede them", async (context) => {
-  const earlyRows = FORMER_ROWS.slice(1);
-  const roster = await electRoster(context, NEWCOMER_ROW, ...earlyRows, ...earlyRows);
-  assert.deepEqual(roster, MEMBERS.with(3, NEWCOMER));
-});
-
-test("seats a joiner beside members of a version 1 genesis without stake, whatever precedes them", async (context) => {
-  const { state, submitter } = await createFixture(context, [NEWCOMER_ROW, ...FORMER_ROWS]);
-  state.genesisVersion = 1;
-  await submitter.submitNextRoster();
-  assert.deepEqual(state.rosters.get(1), MEMBERS.with(3, NEWCOMER));
-});
-
-test("seats an identity that is older than the genesis only if its keys were first registered after a quorum", async (context) => {
-  const refused = { ...NEWCOMER, verdict: "stale_sequence" };
-  const older = { ...refused, precedes_genesis: true };
-  const olderRow: Row = [older, "0xaa", false, 1];
-  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index, 0));
-  assert.deepEqual(await electRoster(context, ...genesisRows, olderRow), MEMBERS.with(3, older));
-  const refusedRankings: Row[][] = [
-    [olderRow, ...genesisRows, olderRow],
-    [...genesisRows, [older, "0xaa", true, 0], olderRow],
-    [...genesisRows.slice(1), olderRow],
-    [...genesisRows, [refused, "0xaa", false, 1]],
-  ];
-  for (const rows of refusedRankings)
+test("counts no other account's copy, whether or not the staker has registered", async (context) => {
+  for (const rows of [
+    [[OWN, "0xee"]],
+    [
+      [OWN, "0xee"],
+      [OWN, "0xBB", true],
+    ],
+    [
+      [LEAF, "0xee"],
+      [OWN, "0xbb", true],
+    ],
+  ] as Row[][])
     assert.deepEqual(await electRoster(context, ...rows), ROSTER_WITH_JOINER);
 });
 
-test("seats a first network's candidate whose keys and registration precede the genesis members'", {
-  todo: "expected to fail: a recovery without --checkpoint gives the same registrations",
-}, async (context) => {
-  const older = { ...NEWCOMER, verdict: "stale_sequence", precedes_genesis: true };
-  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index));
-  assert.deepEqual(await electRoster(context, [older], ...genesisRows), MEMBERS.with(3, older));
+test("counts only the staker of the highest sequence ever registered, and of equal ones the first", async (context) => {
+  const equal = { ...LATER, sequence: 1 };
+  for (const [expected, ...rows] of [
+    [MEMBERS, [OWN, "0xbb", true], [LATER, "0xee"]],
+    [ROSTER_WITH_JOINER, [OWN, "0xbb"], [LATER, "0xee", true]],
+    [MEMBERS, [OWN, "0xbb"], [equal, "0xee", true]],
+    [ROSTER_WITH_JOINER, [equal, "0xee", true], [OWN, "0xbb"]],
+    // A mistyped staker does not void the owner's earlier registration.
+    [MEMBERS, [LATER, "0xbb"], [OWN, "0xbb"]],
+  ] as [PublicIdentity[], ...Row[]][])
+    assert.deepEqual(await electRoster(context, ...rows), expected);
 });
 
-test("seats no former identity that is first registered after a recovery without a checkpoint", {
-  todo: "expected to fail: a first network's joiner with older keys gives the same registrations",
-}, async (context) => {
-  const former = { ...NEWCOMER, verdict: "stale_sequence", precedes_genesis: true };
-  const genesisRows = [0, 1, 2].map((index) => createGenesisRow(index));
-  assert.deepEqual(
-    await electRoster(context, ...genesisRows, [former, "0xee", false, 1]),
-    ROSTER_WITH_JOINER,
-  );
-});
-
-for (const verdict of [
-  "initial_key_used",
-  "stale_sequence",
-  "expired",
-  "not_yet_valid",
-  "wrong_chain",
-]) {
-  const fields = { address: "old:1", staker: "0xbb", validity: { sequence: 1 }, verdict };
-
-  test(`counts a member's stake on an identity that is ${verdict}, and no joiner's`, async (context) => {
-    const rows = [5, 3].map((number): Row => [createIdentity(number, fields), "0xbb"]);
-    assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
-  });
-
-  if (verdict === "wrong_chain") continue;
-
-  test(`counts no other account's copy after a staker's identity that is ${verdict}`, async (context) => {
-    const copy: Row = [createIdentity(3), "0xee"];
-    const roster = await electRoster(context, copy, [createIdentity(3, fields), "0xbb", true]);
-    assert.deepEqual(roster, ROSTER_WITH_JOINER);
-  });
-}
-
-for (const verdict of ["invalid_signature", "wrong_chain"]) {
-  test(`does not move a member to the staker of an identity that is ${verdict}`, async (context) => {
-    const own = createIdentity(3, { staker: "0xbb", validity: { sequence: 1 } });
-    const other = createIdentity(3, {
-      staker: "0xee",
-      validity: { sequence: 2 },
-      genesis_hash: "01",
-      verdict,
-    });
-    assert.deepEqual(await electRoster(context, [own, "0xbb"], [other, "0xee", true]), MEMBERS);
-  });
-}
-
-/** The genesis lists `SEALED`. None of these three identities of member 3 names a chain. */
-const SEALED = createIdentity(3, {
-  staker: "0xbb",
-  validity: { sequence: 1 },
-  has_first_staker: true,
-});
-const [EARLIER, LATER] = [0, 2].map((sequence) =>
-  createIdentity(3, { staker: "0xee", validity: { sequence } }),
-) as [PublicIdentity, PublicIdentity];
-
-test("does not move a member to the staker of an identity that names no chain", async (context) => {
-  assert.deepEqual(await electRoster(context, [SEALED, "0xbb"], [LATER, "0xee", true]), MEMBERS);
-});
-
-test("counts no stake of a staker that was replaced before the genesis", async (context) => {
-  const simultaneous = { ...EARLIER, validity: SEALED.validity };
-  for (const former of [EARLIER, simultaneous]) {
-    const roster = await electRoster(context, [SEALED, "0xbb", true], [former, "0xee"]);
-    assert.deepEqual(roster, ROSTER_WITH_JOINER);
+test("gives every registration of a staker its newest address, also if that one has ended", async (context) => {
+  const moved = { ...OWN, address: "new:1", sequence: 2 };
+  for (const older of [OWN, { ...UNBOUND, verdict: "unbound" }]) {
+    const roster = await electRoster(context, [older, "0xbb"], [moved, "0xbb", true]);
+    assert.deepEqual(roster, MEMBERS.with(3, moved));
   }
 });
 
-test("counts no stake of a staker between two identities of the genesis staker", async (context) => {
-  const oldest = { ...SEALED, genesis_sequence: Number.MAX_SAFE_INTEGER };
-  const roster = await electRoster(context, [oldest, "0xbb", true], [LATER, "0xee"]);
-  assert.deepEqual(roster, ROSTER_WITH_JOINER);
+test("elects no identity without a staker on a new chain, so that no copy keeps a leaver", async (context) => {
+  for (const identity of [LEAF, { ...LEAF, sequence: 1 }, { ...NEWCOMER, staker: undefined }])
+    assert.deepEqual(await electOnGenesis(context, 3, [[identity, "0xee"]]), ROSTER_WITH_JOINER);
 });
 
-test("keeps a member that has moved to another staker before it had the genesis file", async (context) => {
-  assert.deepEqual(await electRoster(context, [SEALED, "0xbb", true], [LATER, "0xee"]), MEMBERS);
+test("counts an old registration as a sitting member's stake, until its keys have a bound one", async (context) => {
+  const moved = { ...UNBOUND, address: "old:1", verdict: "unbound" };
+  for (const version of [1, 2]) {
+    for (const [expected, ...rows] of [
+      [MEMBERS, [LEAF, "0xbb"]],
+      [MEMBERS, [LEAF, "0xee", true], [LEAF, "0xbb"]],
+      [MEMBERS, [moved, "0xbb"]],
+      [ROSTER_WITH_JOINER, [{ ...NEWCOMER, staker: undefined }]],
+      [ROSTER_WITH_JOINER, [UNBOUND, "0xee"]],
+      [ROSTER_WITH_JOINER, [UNBOUND, "0xbb", true], [LEAF, "0xee"]],
+      [ROSTER_WITH_JOINER, [LEAF, "0xee"], [OWN, "0xbb", true]],
+    ] as [PublicIdentity[], ...Row[]][])
+      assert.deepEqual(await electOnGenesis(context, version, rows), expected);
+  }
 });
 
-test("replaces a leaver despite the stake on a trial chain's later identity", {
-  todo: "expected to fail: the owner's move to another account gives the same registrations",
-}, async (context) => {
-  const roster = await electRoster(context, [SEALED, "0xbb", true], [LATER, "0xee"]);
-  assert.deepEqual(roster, ROSTER_WITH_JOINER);
-});
-
-test("keeps a member without a staker despite a trial chain's later identity", {
-  todo: "expected to fail: a leaver that has added --staker gives the same registrations",
-}, async (context) => {
-  const own = createIdentity(3, { validity: { sequence: 1 } });
-  assert.deepEqual(await electRoster(context, [own, "0xbb"], [LATER, "0xee", true]), MEMBERS);
-});
-
-test("keeps a joiner's address despite a trial chain's later identity", {
-  todo: "expected to fail: a joiner that has corrected its address and staker gives the same registrations",
-}, async (context) => {
-  const own = createIdentity(5, { staker: "0xbb", validity: { sequence: 1 } });
-  const other = createIdentity(5, {
-    staker: "0xee",
-    validity: { sequence: 2 },
-    address: "trial:1",
-  });
-  const roster = await electRoster(context, [own, "0xbb"], [other, "0xee"]);
-  assert.deepEqual(roster, MEMBERS.with(3, own));
-});
-
-test("does not bind keys without a staker to the staker of another chain", async (context) => {
-  const fields = { staker: "0xee", validity: { sequence: 2 }, verdict: "wrong_chain" };
-  const rows: Row[] = [[createIdentity(3)], [createIdentity(3, fields), "0xee", true]];
-  assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
-});
-
-test("counts no other account's copy after the owner of keys without a staker has left", {
+test("counts no copy of an old member's identity without a staker, before it has signed again", {
   todo: "expected to fail: the chain cannot tell the owner's account from the other",
 }, async (context) => {
   const rows: Row[] = [
-    [createIdentity(3), "0xbb", true],
-    [createIdentity(3), "0xee"],
+    [LEAF, "0xbb", true],
+    [LEAF, "0xee"],
   ];
+  assert.deepEqual(await electOnGenesis(context, 2, rows), ROSTER_WITH_JOINER);
+});
+
+test("keeps an old member without a staker despite a trial chain's identity, before it has signed again", {
+  todo: "expected to fail: a leaver that has added --staker gives the same registrations",
+}, async (context) => {
+  assert.deepEqual(
+    await electOnGenesis(context, 2, [
+      [LEAF, "0xee"],
+      [UNBOUND, "0xbb", true],
+    ]),
+    MEMBERS,
+  );
+});
+
+test("skips what is no identity, and what only the validator cannot parse", async (context) => {
+  const texts = [
+    null,
+    [],
+    "{",
+    { ...NEWCOMER, vote_key: { toString: 1 } },
+    { ...NEWCOMER, verdict: "unparsable" },
+  ];
+  const rows = texts.map((text): Row => [text as PublicIdentity]);
   assert.deepEqual(await electRoster(context, ...rows), ROSTER_WITH_JOINER);
 });
 
-test("keeps a member without a staker whose copier has registered first and left", async (context) => {
-  const rows: Row[] = [
-    [createIdentity(3), "0xee", true],
-    [createIdentity(3), "0xbb"],
-  ];
-  assert.deepEqual(await electRoster(context, ...rows), MEMBERS);
+test("checks an ended registration once, and only when its keys have a current one", async (context) => {
+  const endedRows = [3, 6].flatMap((number) =>
+    listIntegers(1, 100).map(
+      (sequence): Row => [createIdentity(number, { sequence }), "0xaa", true],
+    ),
+  );
+  const { state, rows, startEpoch, submitter } = await createFixture(context, [
+    [OWN, "0xbb"],
+    ...endedRows,
+  ]);
+  const runElection = async (epoch: number): Promise<number> => {
+    startEpoch(epoch);
+    state.checkedCount = 0;
+    await submitter.submitNextRoster();
+    return state.checkedCount;
+  };
+  assert.deepEqual([await runElection(0), await runElection(1)], [105, 5]);
+  assert.deepEqual(state.rosters.get(2), ROSTER_WITH_JOINER);
+  rows.push([NEWCOMER]);
+  assert.deepEqual([await runElection(2), await runElection(3)], [106, 6]);
+});
+
+test("forgets later registrations when a rolled-back validator repeats an election", async (context) => {
+  const { state, rows, startEpoch, submitter } = await createFixture(context, [[OWN, "0xbb"]]);
+  rows.push([LATER, "0xee", true]);
+  startEpoch(1);
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(2), ROSTER_WITH_JOINER);
+  rows.pop();
+  startEpoch(0);
+  await submitter.submitNextRoster();
+  assert.deepEqual(state.rosters.get(1), MEMBERS);
 });
 
 test("reports a committee that was sealed with another roster, until its epoch starts", async (context) => {

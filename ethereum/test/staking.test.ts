@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { ExampleStaking } from "pelagic-contracts";
-import type { Address } from "viem";
+import { type Address, decodeFunctionData } from "viem";
 import { privateKeyToAddress } from "viem/accounts";
 import { listIntegers } from "../../clients/test-support/test-chain.ts";
 import { Chain } from "../src/adapter/chain.ts";
@@ -82,32 +82,58 @@ test("ranks the candidates of a past height across pages, and reads nothing agai
   provider.requests.length = 0;
   provider.behavior = (exchange) =>
     (provider.requests.length > PAGE_SIZE ? FAULTS.nullResult : forwardRequest)(exchange);
-  await assert.rejects(staking.rankRegistrations(head, joinHeight), /returned null/);
-  provider.requests.length = 0;
-  assert.equal((await staking.rankRegistrations(head, joinHeight)).length, PAGE_SIZE + 1);
-  // The check of `block.number`, and the four identities that were missing.
-  assert.equal(provider.requests.length, 5);
-  for (const [offset, ...expectedIds] of [
-    [-1, 0, 1, 2],
-    [0, PAGE_SIZE, 0, 1],
-    [1, PAGE_SIZE, 1, 2],
-  ] as const) {
-    const registrations = await staking.rankRegistrations(head, joinHeight + offset);
-    assert.deepEqual(
-      registrations
-        .filter(({ hasEnded }) => !hasEnded)
-        .slice(0, 3)
-        .map(({ id }) => id),
-      expectedIds,
+  const endedIds: number[] = [];
+  const rankIds = async (offset: number): Promise<number[]> => {
+    provider.requests.length = 0;
+    const ranking = await staking.rankRegistrations(head, joinHeight + offset, ({ id }) =>
+      endedIds.push(id),
     );
+    return ranking.map(({ id }) => id);
+  };
+  await assert.rejects(rankIds(-1), /returned null/);
+  provider.behavior = forwardRequest;
+  assert.deepEqual(await rankIds(-1), listIntegers(0, PAGE_SIZE));
+  // The check of `block.number`, and the three identities that were missing.
+  assert.equal(provider.requests.length, 4);
+  assert.deepEqual(await rankIds(0), [PAGE_SIZE, ...listIntegers(0, PAGE_SIZE)]);
+  assert.equal(endedIds.length, 0);
+  assert.deepEqual(await rankIds(1), [PAGE_SIZE, ...listIntegers(1, PAGE_SIZE - 1)]);
+  assert.deepEqual(endedIds, [0]);
+});
+
+test("reads an ended registration for no later snapshot", async (context) => {
+  const { chain, staking, provider, client, contract, registerIdentity } =
+    await deployStaking(context);
+  for (const _ of listIntegers(0, 40)) await registerIdentity("{}", 10n);
+  for (const id of listIntegers(1, 38))
+    await client.writeContract({
+      ...contract,
+      functionName: "deregisterIdentity",
+      args: [BigInt(id)],
+      gas: 100_000n,
+    });
+  const onEnded = context.mock.fn();
+  for (const _ of listIntegers(0, 2)) {
+    await client.mine({ blocks: 1 });
+    const head = await chain.getHead(0);
+    provider.requests.length = 0;
+    const ranking = await staking.rankRegistrations(head, head.height, onEnded);
+    assert.deepEqual([ranking.map(({ id }) => id), onEnded.mock.callCount()], [[0, 39], 38]);
   }
+  const calls = provider.requests
+    .slice(1)
+    .map(({ params }) => decodeFunctionData({ ...contract, data: Object(params?.[0]).data }).args);
+  assert.deepEqual(new Set(calls.map(String)), new Set(["0,1", "39,1", `40,${PAGE_SIZE}`]));
 });
 
 test("refuses a chain on which block.number is not the JSON-RPC height", async (context) => {
   const { chain, staking } = await deployStaking(context);
   const head = { ...(await chain.getHead(0)), height: 900 };
-  await assert.rejects(staking.rankRegistrations(head, 1), {
-    code: "unsupported_chain",
-    message: /block.number is 1 at height 900/,
-  });
+  await assert.rejects(
+    staking.rankRegistrations(head, 1, () => undefined),
+    {
+      code: "unsupported_chain",
+      message: /block.number is 1 at height 900/,
+    },
+  );
 });

@@ -161,8 +161,8 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
 
   const { rosterDirectory: correctionDirectory, excludeRegistration: exclusions = [] } = options;
   if (stakingContract === undefined && correctionDirectory === undefined) return;
-  const staking = stakingContract && new StakingContract(rpc, stakingContract);
-  const sources = { chain, validator, staking, correctionDirectory, exclusions };
+  const createStaking = stakingContract && (() => new StakingContract(rpc, stakingContract));
+  const sources = { chain, validator, createStaking, correctionDirectory, exclusions };
   startRosterTask(service, new RosterSubmitter(sources, service.logger), waitForCheck);
 }
 

@@ -5,7 +5,7 @@
 import type { PublicIdentity } from "./validator-client.ts";
 
 /** The fields that must be unique in a committee. */
-const KEY_FIELDS = ["transport_key", "vote_key", "authentication_key"];
+export const KEY_FIELDS = ["transport_key", "vote_key", "authentication_key"];
 
 export interface SealedCommittee {
   readonly members: readonly PublicIdentity[];
@@ -15,7 +15,7 @@ export interface SealedCommittee {
 
 export interface Candidate {
   readonly registrationId: number;
-  /** It is valid in the roster that follows the sealed committee. */
+  /** It is valid in the roster that follows the sealed committee, and the same for all candidates with its keys. */
   readonly identity: PublicIdentity;
 }
 
@@ -121,7 +121,7 @@ export function isSameRoster(
 
 /**
  * Returns the best candidates that can be in one committee with each other and with `members`, by
- * fingerprint and best first. Each has the newest identity that is registered with its keys.
+ * fingerprint and best first.
  */
 function electCandidates(
   members: readonly PublicIdentity[],
@@ -134,10 +134,7 @@ function electCandidates(
   const elected = new Map<string, Candidate>();
   for (const { registrationId, identity } of candidates) {
     const [keys, fingerprint] = [listKeys(identity), computeFingerprint(identity)];
-    const higher = elected.get(fingerprint);
-    if (higher && getSequence(identity) > getSequence(higher.identity)) {
-      elected.set(fingerprint, { ...higher, identity });
-    } else if (higher) {
+    if (elected.has(fingerprint)) {
       onSkip(registrationId, "a higher-ranked registration has the same keys");
     } else if (keys.some((key) => (keyOwners.get(key) ?? fingerprint) !== fingerprint)) {
       onSkip(registrationId, "it shares a key with another identity");
@@ -147,11 +144,6 @@ function electCandidates(
     }
   }
   return elected;
-}
-
-/** An identity of 0.2 has no sequence number, and precedes every other. */
-export function getSequence({ validity }: PublicIdentity): number {
-  return validity?.sequence ?? -1;
 }
 
 /** The result is equal for two identities exactly if all their keys are. */

@@ -14,7 +14,7 @@ import { subscribeToHeads } from "./head-subscription.ts";
 /** The delay between polls grows to this part of the head's age, which is all that it adds to a block time. */
 const IDLE_DELAY_RATIO = 0.05;
 /** The limit of that growth, and the delay after a failed poll. */
-const MAX_IDLE_DELAY_MS = 500;
+const MAX_IDLE_DELAY_MS = 1000;
 const SUBSCRIPTION_CHECK_INTERVAL_MS = 1000;
 /** A subscription that trails the chain node's replies for this long is replaced. */
 const MAX_SUBSCRIPTION_LAG_MS = 10_000;

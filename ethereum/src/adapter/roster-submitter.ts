@@ -21,6 +21,7 @@ import {
   isSameSignedRoster,
   type SkipHandler,
 } from "./election.ts";
+import { Registry } from "./registry.ts";
 import { readCorrection } from "./roster-directory.ts";
 import type { StakingContract } from "./staking.ts";
 import { type PublicIdentity, ResponseError, type ValidatorClient } from "./validator-client.ts";
@@ -29,7 +30,7 @@ export interface RosterSources {
   readonly chain: Chain;
   readonly validator: ValidatorClient;
   /** Without it, only corrections are submitted. */
-  readonly staking: StakingContract | undefined;
+  readonly createStaking: (() => StakingContract) | undefined;
   readonly correctionDirectory: string | undefined;
   readonly exclusions: readonly Exclusion[];
 }
@@ -47,6 +48,9 @@ export class RosterSubmitter {
   readonly #sources: RosterSources;
   readonly #logger: Logger;
   #election: (Election & { readonly epoch: number }) | undefined;
+  #registry:
+    | { readonly registry: Registry; readonly groupKey: string | undefined; readonly epoch: number }
+    | undefined;
   /** The epoch of the last step that had a roster. */
   #rosterEpoch: number | undefined;
   /** The last epoch whose sealed committee needs no further comparison with its roster. */
@@ -146,8 +150,8 @@ export class RosterSubmitter {
     snapshotHeight: number,
     finalHeight: number,
   ): Promise<Election | undefined> {
-    const { chain, validator, staking, exclusions } = this.#sources;
-    if (staking === undefined) return undefined;
+    const { chain, validator, createStaking, exclusions } = this.#sources;
+    if (createStaking === undefined) return undefined;
     const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);
     if (ancestor.height < snapshotHeight) return undefined;
@@ -158,15 +162,31 @@ export class RosterSubmitter {
     const logger = this.#logger.child({ epoch });
     const onSkip: SkipHandler = (id, reason) =>
       logger.warn({ registration_id: id, reason }, "skipped a registration");
-    const [members, absentIndices] = await Promise.all([
+    const [members, state, { group_public_key: groupKey }] = await Promise.all([
       validator.getMembers(epoch - 1),
-      validator.getAbsentIndices(epoch),
+      validator.getElectionState(epoch),
+      validator.getSchedule(),
     ]);
-    const registrations = await staking.rankRegistrations(head, snapshotHeight);
-    const candidates = await selectCandidates(
-      validator,
-      { epoch, firstHeight: (await validator.getSchedule()).first_height, members, exclusions },
-      registrations,
+    // After a rollback or a new genesis, the registry knows registrations or verdicts that do not apply.
+    const last = this.#registry;
+    const registry =
+      last && last.groupKey === groupKey && last.epoch <= epoch
+        ? last.registry
+        : new Registry(createStaking(), validator);
+    this.#registry = { registry, groupKey, epoch };
+    const { current, ownerships } = await registry.readSnapshot(
+      head,
+      snapshotHeight,
+      epoch,
+      onSkip,
+    );
+    const { absent_indices: absentIndices, genesis_version: genesisVersion } = state;
+    const excludedIds = exclusions.flatMap((entry) =>
+      entry.firstEpoch <= epoch ? entry.registrationId : [],
+    );
+    const candidates = selectCandidates(
+      current,
+      { genesisVersion, members, excludedIds, ownerships },
       onSkip,
     );
     const election = computeRoster({ members, absentIndices }, candidates, onSkip);

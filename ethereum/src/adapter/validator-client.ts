@@ -23,33 +23,30 @@ export interface Block {
 
 /** The content of `public-identity.json`. */
 export interface PublicIdentity {
-  readonly validity?: { readonly sequence: number };
   readonly staker?: string | null;
   readonly [field: string]: unknown;
 }
 
 export type Verdict = {
-  /** Whether the identity's keys entered this chain with its `staker`. */
-  readonly has_first_staker?: boolean;
-  readonly genesis_sequence?: number;
-  /** Whether the only cause of the refusal is that the identity is older than the genesis. */
-  readonly precedes_genesis?: boolean;
-  /** The index of its keys in the genesis, or null. */
-  readonly genesisIndex?: number | null;
-  readonly genesisVersion?: number;
+  /** Present if the identity is valid and bound to this chain. */
+  readonly binding?: { readonly sequence: number };
 } & (
   | { readonly valid: true }
   | { readonly valid: false; readonly code: string; readonly message: string }
 );
 
-interface CandidateReport {
-  readonly results: readonly Verdict[];
+export interface ElectionState {
+  /** The sealed members of the preceding epoch that took no part in the last handoff. */
   readonly absent_indices: readonly number[];
-  readonly genesis_version?: number;
-  readonly genesis_indices?: readonly (number | null)[] | null;
+  readonly genesis_version: number;
+}
+
+interface CandidateReport extends ElectionState {
+  readonly results: readonly Verdict[];
 }
 
 export interface Schedule {
+  readonly group_public_key?: string;
   readonly first_height: number;
   readonly epoch_length: number;
   readonly round_interval_ms?: number;
@@ -149,22 +146,25 @@ export class ValidatorClient {
     await this.#callChainApi("POST", "/v1/blocks", block);
   }
 
-  /** Returns whether `identity` can be in the roster of `epoch`. All validators agree on it. */
-  async checkCandidate(epoch: number, identity: PublicIdentity): Promise<Verdict> {
-    // JSON that only one of the two parsers accepts fails a whole request, so each has one candidate.
-    const report = await this.#checkCandidates(epoch, [identity]).catch(ignoreStatuses(400));
-    if (report)
-      return {
-        ...(report.results[0] as Verdict),
-        genesisIndex: report.genesis_indices?.[0],
-        genesisVersion: report.genesis_version,
-      };
-    return { valid: false, code: "malformed", message: "the validator cannot parse the JSON" };
+  /** Returns whether each of `identities` can be in the roster of `epoch`. All validators agree on it. */
+  async checkCandidates(
+    epoch: number,
+    identities: readonly PublicIdentity[],
+  ): Promise<readonly Verdict[]> {
+    const report = await this.#checkCandidates(epoch, identities).catch(ignoreStatuses(400));
+    if (report) return report.results;
+    // JSON that only one of the two parsers accepts fails a whole request, so a bisection finds it.
+    if (identities.length <= 1)
+      return [{ valid: false, code: "malformed", message: "the validator cannot parse the JSON" }];
+    const middleIndex = identities.length >> 1;
+    return [
+      ...(await this.checkCandidates(epoch, identities.slice(0, middleIndex))),
+      ...(await this.checkCandidates(epoch, identities.slice(middleIndex))),
+    ];
   }
 
-  /** Returns the sealed members of `epoch - 1` that took no part in the last handoff. */
-  async getAbsentIndices(epoch: number): Promise<readonly number[]> {
-    return (await this.#checkCandidates(epoch, [])).absent_indices;
+  getElectionState(epoch: number): Promise<ElectionState> {
+    return this.#checkCandidates(epoch, []);
   }
 
   /** Returns why the validator cannot complete a handshake with `identity`, or undefined if it can. */
@@ -210,7 +210,6 @@ export class ValidatorClient {
     const headers = {
       authorization: `Bearer ${token}`,
       "content-type": "application/json",
-      "pelagic-allow-earlier-joiners": "true",
     };
     return sendRequest(chainUrl, path, { method, headers, body: JSON.stringify(body) }, timeoutMs);
   }
