@@ -7,15 +7,12 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, request as sendRequest } from "node:http";
 import type { AddressInfo } from "node:net";
-import { join } from "node:path";
 import { json, text } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 import { numberToHex, zeroHash } from "viem";
 import { WebSocketServer } from "ws";
-import { createTemporaryDirectory, type Scope } from "../../clients/test-support/helpers.ts";
-import { findFreePorts } from "../../clients/test-support/ports.ts";
-import { Operator, startGenesis } from "../test-support/operator.ts";
 import { MAIN_FILE, ServiceProcess } from "../test-support/service.ts";
+import { formatPercentiles, runBenchmark, startOperators } from "./support.ts";
 
 const [BUSY_DURATION_MS, IDLE_DURATION_MS] = [20_000, 60_000];
 const IDLE_START_MS = 15_000;
@@ -23,8 +20,6 @@ const TRANSACTIONS = Array(1000).fill(zeroHash);
 
 const [intervalText, delayText, transport, mainFile = MAIN_FILE] = process.argv.slice(2);
 const [intervalMs, delayMs] = [Number(intervalText), Number(delayText)];
-const cleanups: (() => unknown)[] = [];
-const scope: Scope = { after: (cleanUp) => cleanups.unshift(cleanUp) };
 /** By height. */
 const productionTimesMs = [0];
 const latenciesMs = new Map<number, number>();
@@ -89,64 +84,52 @@ function startRecorder(port: number): Promise<string> {
   );
 }
 
-const [directory, basePort] = [createTemporaryDirectory(scope), await findFreePorts()];
-const operators = [0, 1, 2, 3].map(
-  (index) => new Operator(scope, join(directory, String(index)), basePort + 3 * index),
-);
-const [own, ...others] = operators as [Operator, ...Operator[]];
-startGenesis(operators, { "round-interval-ms": intervalMs });
-for (const other of others) await other.restartAdapter({ "rpc-url": rpcUrl, confirmations: 0 });
-const adapter = new ServiceProcess(
-  scope,
-  "adapter",
-  {
-    "rpc-url": `${rpcUrl}/measured`,
-    confirmations: 0,
-    "client-url": await startRecorder(basePort + 1),
-    "chain-url": await startRecorder(basePort + 2),
-    "chain-token-file": own.getPath("chain-token"),
-  },
-  { executable: [process.execPath, mainFile] },
-);
-await adapter.waitUntilReady();
+await runBenchmark(async (scope) => {
+  const { own, others, basePort } = await startOperators(scope, intervalMs);
+  for (const other of others) await other.restartAdapter({ "rpc-url": rpcUrl, confirmations: 0 });
+  const adapter = new ServiceProcess(
+    scope,
+    "adapter",
+    {
+      "rpc-url": `${rpcUrl}/measured`,
+      confirmations: 0,
+      "client-url": await startRecorder(basePort + 1),
+      "chain-url": await startRecorder(basePort + 2),
+      "chain-token-file": own.getPath("chain-token"),
+    },
+    { executable: [process.execPath, mainFile] },
+  );
+  await adapter.waitUntilReady();
 
-function readProcessorTimeMs(): number {
-  const fields = readFileSync(`/proc/${adapter.pid}/stat`, "utf8").split(" ");
-  return 10 * (Number(fields[13]) + Number(fields[14]));
-}
+  function readProcessorTimeMs(): number {
+    const fields = readFileSync(`/proc/${adapter.pid}/stat`, "utf8").split(" ");
+    return 10 * (Number(fields[13]) + Number(fields[14]));
+  }
 
-async function measurePhase(name: string, durationMs: number): Promise<void> {
-  const [startCounts, startTimeMs] = [{ ...counts }, readProcessorTimeMs()];
-  await setTimeout(durationMs);
-  const rates = Object.entries(counts).map(([key, count]) => {
-    const rate = (1000 * (count - Reflect.get(startCounts, key))) / durationMs;
-    return `${rate.toFixed(1)} ${key}/s`;
-  });
-  const percent = (100 * (readProcessorTimeMs() - startTimeMs)) / durationMs;
-  console.log(`${name}: ${percent.toFixed(2)}% of a core, ${rates.join(", ")}`);
-}
+  async function measurePhase(name: string, durationMs: number): Promise<void> {
+    const [startCounts, startTimeMs] = [{ ...counts }, readProcessorTimeMs()];
+    await setTimeout(durationMs);
+    const rates = Object.entries(counts).map(([key, count]) => {
+      const rate = (1000 * (count - Reflect.get(startCounts, key))) / durationMs;
+      return `${rate.toFixed(1)} ${key}/s`;
+    });
+    const percent = (100 * (readProcessorTimeMs() - startTimeMs)) / durationMs;
+    console.log(`${name}: ${percent.toFixed(2)}% of a core, ${rates.join(", ")}`);
+  }
 
-const producer = setInterval(async () => {
-  const result = createHeader(productionTimesMs.push(performance.now()) - 1);
-  if (delayMs > 0) await setTimeout(delayMs / 2);
-  for (const socket of subscribers?.clients ?? [])
-    socket.send(JSON.stringify({ params: { result } }));
-}, intervalMs);
-await setTimeout(3000);
-const firstHeight = productionTimesMs.length;
-await measurePhase("busy", BUSY_DURATION_MS);
-clearInterval(producer);
-const lag = productionTimesMs.length - 1 - Number((await own.client.getStatus()).final_height);
-await setTimeout(IDLE_START_MS);
-const samples = [...latenciesMs]
-  .flatMap(([height, ms]) => (height >= firstHeight ? ms : []))
-  .sort((left, right) => left - right);
-const [p50, p99] = [0.5, 0.99].map((rank) =>
-  samples[Math.floor(rank * samples.length)]?.toFixed(1),
-);
-console.log(
-  `block to submission: p50 ${p50} ms, p99 ${p99} ms, of ${samples.length} blocks; final lag ${lag}`,
-);
-await measurePhase("idle", IDLE_DURATION_MS);
-for (const cleanUp of cleanups) await cleanUp();
-process.exit(0);
+  const producer = setInterval(async () => {
+    const result = createHeader(productionTimesMs.push(performance.now()) - 1);
+    if (delayMs > 0) await setTimeout(delayMs / 2);
+    for (const socket of subscribers?.clients ?? [])
+      socket.send(JSON.stringify({ params: { result } }));
+  }, intervalMs);
+  await setTimeout(3000);
+  const firstHeight = productionTimesMs.length;
+  await measurePhase("busy", BUSY_DURATION_MS);
+  clearInterval(producer);
+  const lag = productionTimesMs.length - 1 - Number((await own.client.getStatus()).final_height);
+  await setTimeout(IDLE_START_MS);
+  const samplesMs = [...latenciesMs].flatMap(([height, ms]) => (height >= firstHeight ? ms : []));
+  console.log(`block to submission: ${formatPercentiles(samplesMs)}; final lag ${lag}`);
+  await measurePhase("idle", IDLE_DURATION_MS);
+});

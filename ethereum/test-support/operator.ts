@@ -114,7 +114,11 @@ export class Operator {
       ...(options["staking-contract"] && { "roster-directory": this.getPath("rosters") }),
       ...options,
     };
-    const executable = createRestrictedExecutable(tokenFile, this.getPath("rosters"));
+    const executable = createRestrictedExecutable(
+      tokenFile,
+      this.getPath("rosters"),
+      ...[options["jwt-secret-file"] ?? []].flat().map(String),
+    );
     this.adapter = new ServiceProcess(this.#scope, "adapter", allOptions, { executable });
     return this.adapter;
   }
