@@ -132,6 +132,8 @@ pub struct FeedTiming {
     pub timeout: Duration,
     /// For how long after a height has become final a member's block still counts as timely.
     pub max_vote_delay: Duration,
+    /// From how many heights between its last block and the next height a chain node is distant.
+    pub max_distance: u64,
 }
 
 impl FeedTiming {
@@ -144,6 +146,8 @@ impl FeedTiming {
             max_block_interval,
             timeout: Self::MIN_TIMEOUT.max(round_interval * 10),
             max_vote_delay: max_block_interval.max(config.max_round_trip * 4).max(Duration::from_secs(1)),
+            // Other chain nodes may submit a whole batch before this one does.
+            max_distance: 16 + max_block_interval.div_duration_f64(round_interval) as u64,
         }
     }
 }

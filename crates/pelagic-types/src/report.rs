@@ -296,6 +296,8 @@ pub enum FeedFault {
     OtherVersion { height: u64 },
     /// It has submitted no new block for `duration`.
     Idle { duration: Duration },
+    /// Its last block is of `last_height`, far from the `next_height` that this validator lacks.
+    Distant { last_height: u64, next_height: u64 },
     /// It submits blocks, but none in time of those that became final during `duration`.
     Late { duration: Duration },
     /// It has submitted no final block in time since the validator's start.

@@ -8,7 +8,6 @@ use tokio::time::Instant;
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct FeedReport {
-    pub(super) last_height: Option<u64>,
     /// The number of consecutive last blocks that cannot become final, and the time from the first to the last.
     pub(super) orphan_count: u64,
     pub(super) orphan_duration: Duration,
@@ -19,8 +18,6 @@ pub(super) struct FeedReport {
 struct FeedState {
     report: FeedReport,
     first_orphan_at: Instant,
-    /// Every lower height was final at the last diagnosis.
-    next_height: u64,
     /// When each height that may not be final yet was first submitted.
     arrivals: BTreeMap<u64, Instant>,
 }
@@ -33,7 +30,6 @@ impl ChainFeed {
         Self(Mutex::new(FeedState {
             report: FeedReport::default(),
             first_orphan_at: now,
-            next_height: 0,
             arrivals: BTreeMap::new(),
         }))
     }
@@ -42,15 +38,9 @@ impl ChainFeed {
     /// It skips the block instead of making the protocol thread wait for a reader.
     pub(crate) fn observe_block(&self, height: u64, conflict_height: Option<u64>) {
         let (Some(mut state), now) = (self.0.try_lock(), Instant::now()) else { return };
-        let FeedState { report, first_orphan_at, next_height, arrivals } = &mut *state;
-        // Repeating a final block says nothing about the chain node's progress.
-        let is_repetition =
-            conflict_height.is_none() && height < *next_height && Some(height) <= report.last_height;
+        let FeedState { report, first_orphan_at, arrivals } = &mut *state;
         if conflict_height.is_none() {
             arrivals.entry(height).or_insert(now);
-        }
-        if !is_repetition {
-            report.last_height = Some(height);
         }
         report.orphan_count = conflict_height.map_or(0, |_| report.orphan_count + 1);
         if report.orphan_count <= 1 {
@@ -68,7 +58,6 @@ impl ChainFeed {
         observed_at: Instant,
     ) -> Duration {
         let mut state = self.0.lock();
-        state.next_height = next_height;
         let arrivals = &mut state.arrivals;
         *arrivals = arrivals.split_off(&next_height);
         if !has_next_block {
@@ -81,22 +70,5 @@ impl ChainFeed {
 
     pub(super) fn get_report(&self) -> FeedReport {
         self.0.lock().report
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_block_of_an_open_height_lowers_the_last_height() {
-        let feed = ChainFeed::new();
-        feed.observe_block(42, None);
-        feed.update_lag(41, true, Instant::now());
-        let last_heights = [5, 41].map(|height| {
-            feed.observe_block(height, None);
-            feed.get_report().last_height
-        });
-        assert_eq!(last_heights, [Some(42), Some(41)]);
     }
 }

@@ -95,21 +95,25 @@ impl ChainFeed {
         is_timely
     }
 
-    /// Returns why this validator's votes would not count. It `has_next_block` if it holds a child of the final block,
-    /// and `has_final_height` once the chain has one.
+    /// Returns why this validator's votes would not count. `missing_height` follows the final height, if no child of the
+    /// final block is held. The chain `has_final_height` from its first one.
     pub fn find_fault(
         &self,
         now: Duration,
-        has_next_block: bool,
+        missing_height: Option<u64>,
         has_final_height: bool,
     ) -> Option<FeedFault> {
-        let FeedTiming { max_block_interval, timeout, max_vote_delay } = self.timing;
+        let FeedTiming { max_block_interval, timeout, max_vote_delay, max_distance } = self.timing;
         let idle_duration = now.saturating_sub(self.changed_at);
         let missed_duration = self.missed_interval.map_or(Duration::ZERO, |(start, end)| end - start);
         if let Some((height, false)) = self.final_submission {
             Some(FeedFault::OtherVersion { height })
-        } else if !has_next_block && idle_duration >= max_block_interval + timeout {
+        } else if missing_height.is_some() && idle_duration >= max_block_interval + timeout {
             Some(FeedFault::Idle { duration: idle_duration })
+        } else if let Some((last_height, next_height)) = self.last_height.zip(missing_height)
+            && last_height.abs_diff(next_height) >= max_distance
+        {
+            Some(FeedFault::Distant { last_height, next_height })
         } else if self.last_height.is_some() && missed_duration >= max_vote_delay + timeout {
             Some(FeedFault::Late { duration: missed_duration })
         } else {
@@ -155,7 +159,7 @@ mod tests {
                 feed.record_submission(now, Block { height: body.height, ..block }, Some(&body));
             } else {
                 feed.record_final(now, &body, &[]);
-                faults.push(feed.find_fault(now, false, true));
+                faults.push(feed.find_fault(now, Some(body.height + 1), true));
             }
         }
         faults
@@ -178,19 +182,34 @@ mod tests {
         let (earlier_block, earlier_body) = create_block(6);
         assert!(!feed.record_submission(ROUND_INTERVAL, earlier_block, Some(&earlier_body)));
         let duration = Duration::from_millis(5500);
-        assert_eq!(feed.find_fault(duration - Duration::from_millis(1), false, true), None);
-        assert_eq!(feed.find_fault(duration, false, true), Some(FeedFault::Idle { duration }));
-        assert_eq!(feed.find_fault(duration, true, true), None, "a stall is not the chain node's fault");
+        assert_eq!(feed.find_fault(duration - Duration::from_millis(1), Some(8), true), None);
+        assert_eq!(feed.find_fault(duration, Some(8), true), Some(FeedFault::Idle { duration }));
+        assert_eq!(feed.find_fault(duration, None, true), None, "a stall is not the chain node's fault");
     }
 
     #[test]
     fn block_from_the_journal_or_in_another_version_is_no_proof() {
         let (mut feed, (block, body)) = (create_feed(Duration::ZERO), create_block(7));
-        assert_eq!(feed.find_fault(Duration::ZERO, false, false), None);
+        assert_eq!(feed.find_fault(Duration::ZERO, Some(8), false), None);
         feed.record_final(Duration::ZERO, &body, &[block]);
-        assert_eq!(feed.find_fault(Duration::ZERO, false, true), Some(FeedFault::Untested));
+        assert_eq!(feed.find_fault(Duration::ZERO, Some(8), true), Some(FeedFault::Untested));
         feed.record_submission(Duration::ZERO, Block { round: block.round + 1, ..block }, Some(&body));
-        assert_eq!(feed.find_fault(Duration::ZERO, false, true), Some(FeedFault::OtherVersion { height: 7 }));
+        assert_eq!(
+            feed.find_fault(Duration::ZERO, Some(8), true),
+            Some(FeedFault::OtherVersion { height: 7 })
+        );
+    }
+
+    #[test]
+    fn chain_node_is_distant_from_sixteen_heights_plus_one_batch() {
+        for (round_count, last_height, is_distant) in
+            [(1, 34, false), (1, 33, true), (1, 67, true), (32, 3, false), (32, 2, true)]
+        {
+            let mut feed = create_feed(ROUND_INTERVAL * round_count);
+            feed.record_submission(Duration::ZERO, create_block(last_height).0, None);
+            let expected = is_distant.then_some(FeedFault::Distant { last_height, next_height: 50 });
+            assert_eq!(feed.find_fault(Duration::ZERO, Some(50), false), expected);
+        }
     }
 
     #[test]
@@ -199,6 +218,6 @@ mod tests {
         let (mut feed, (block, body)) = (create_feed(interval), create_block(7));
         feed.record_final(Duration::ZERO, &body, &[]);
         assert!(feed.record_submission(interval, block, Some(&body)));
-        assert_eq!(feed.find_fault(interval * 2, false, true), None);
+        assert_eq!(feed.find_fault(interval * 2, Some(8), true), None);
     }
 }

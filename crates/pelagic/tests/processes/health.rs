@@ -63,8 +63,10 @@ fn member_with_a_late_or_stopped_chain_node_has_a_problem_and_counts_nowhere() {
             status["share_holder_margin"] == expected && status["final_height"].is_u64()
         })
     };
-    // Each handoff lowers the margin for a moment, so a lower one must last for several epochs.
+    // Each handoff lowers the margin for a moment, so a lower one must last for several epochs. The member's claim has two
+    // heights to arrive.
     let assert_member_is_excluded = || {
+        observer.wait_for_height(member.wait_for_height(1) + 2);
         let min_height = wait_for_margin(0)["final_height"].as_u64().unwrap() + 2 * EPOCH_LENGTH;
         observer.wait_for_status("has passed two epochs", TIMEOUT, |status| {
             assert_ne!(status["share_holder_margin"], 1);

@@ -2,7 +2,7 @@
 
 use pelagic_protocol::{FeedFault, RosterMismatch};
 
-use super::{DISK_STALLED, FeedReport, MAX_LAG_HEIGHT_COUNT, Observations, compute_next_height};
+use super::{DISK_STALLED, FeedReport, Observations};
 
 impl Observations {
     pub(super) fn check_branch(&self) -> Option<String> {
@@ -36,36 +36,28 @@ impl Observations {
     }
 
     pub(super) fn check_blocks(&self) -> Option<String> {
-        if !self.is_certifying() || self.status.diagnostics.has_next_block || self.check_branch().is_some() {
+        // The chain node awaits its replies while the disk stalls.
+        if !self.is_certifying() || self.check_branch().or(self.check_unready_reasons(DISK_STALLED)).is_some()
+        {
             return None;
         }
-        // A submission is counted only once it is durable.
-        if self.check_unready_reasons(DISK_STALLED).is_some() {
-            return None;
-        }
-        if let Some(FeedFault::Idle { duration }) = self.status.diagnostics.feed_fault {
-            return Some(format!(
+        match self.status.diagnostics.feed_fault? {
+            FeedFault::Idle { duration } => Some(format!(
                 "the chain node has submitted no new block for {} s, and max_block_interval_ms is {}",
                 duration.as_secs(),
                 self.timing.max_block_interval.as_millis()
-            ));
+            )),
+            FeedFault::Distant { last_height, next_height } => Some(format!(
+                "the chain node last submitted height {last_height}, but the committee needs height {next_height} \
+                 on the final block"
+            )),
+            _ => None,
         }
-        let next_height = compute_next_height(&self.status);
-        // Other chain nodes may submit a whole batch before this one does.
-        let batch_size = self.timing.max_block_interval.div_duration_f64(self.round_interval) as u64;
-        let last_height = self
-            .feed
-            .last_height
-            .filter(|height| height.abs_diff(next_height) >= MAX_LAG_HEIGHT_COUNT + batch_size)?;
-        Some(format!(
-            "the chain node last submitted height {last_height}, but the committee needs height {next_height} \
-             on the final block"
-        ))
     }
 
     pub(super) fn check_late_blocks(&self) -> Option<String> {
         let Some(FeedFault::Late { duration }) = self.status.diagnostics.feed_fault else { return None };
-        (self.is_certifying() && self.check_branch().or(self.check_blocks()).is_none()).then(|| {
+        (self.is_certifying() && self.check_branch().is_none()).then(|| {
             format!(
                 "for {} s, the chain node has submitted no block within {} ms of its finality, so this member's votes \
                  do not count; check the chain node's delay",

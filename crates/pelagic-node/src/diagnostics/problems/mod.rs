@@ -18,7 +18,7 @@ use crate::runtime::peer_checks::AnnouncementCounts;
 use crate::runtime::upgrade::UpgradeProblems;
 use crate::telemetry::warnings::Problem;
 
-/// By how many heights this node, or its chain node, may trail the committee.
+/// By how many heights this node may trail the committee.
 const MAX_LAG_HEIGHT_COUNT: u64 = 16;
 const BACKFILLING: &str = "backfilling";
 pub(super) const BEHIND: &str = "behind";
@@ -47,7 +47,6 @@ pub(super) struct Observations {
     pub(super) status: StatusReport,
     pub(super) quorum: usize,
     pub(super) timing: FeedTiming,
-    pub(super) round_interval: Duration,
     /// The time since the block that awaits finality was submitted.
     pub(super) finality_lag: Duration,
     pub(super) feed: FeedReport,

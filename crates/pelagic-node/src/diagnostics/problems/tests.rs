@@ -6,6 +6,7 @@ use super::*;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const IDLE: Option<FeedFault> = Some(FeedFault::Idle { duration: TIMEOUT });
+const DISTANT: Option<FeedFault> = Some(FeedFault::Distant { last_height: 9, next_height: 51 });
 const LATE: Option<FeedFault> = Some(FeedFault::Late { duration: TIMEOUT });
 
 fn list_codes(change: impl FnOnce(&mut Observations)) -> Vec<&'static str> {
@@ -23,9 +24,8 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
         status: serde_json::from_value(status).unwrap(),
         quorum: 5,
         timing: FeedTiming::new(&Config::default(), ROUND_INTERVAL),
-        round_interval: ROUND_INTERVAL,
         finality_lag: Duration::ZERO,
-        feed: FeedReport { last_height: Some(50), ..FeedReport::default() },
+        feed: FeedReport::default(),
         wait_duration: Duration::ZERO,
         final_age: Duration::ZERO,
         reachable_count: 7,
@@ -63,21 +63,18 @@ fn each_cause_has_one_code() {
     assert_eq!(list_codes(|node| node.wait_duration = TIMEOUT), ["stalled"]);
     assert_eq!(list_codes(|node| node.status.diagnostics.lag_height_count = 17), ["behind"]);
     assert_eq!(
-        list_codes(|node| (node.feed.orphan_duration, node.feed.last_height) = (TIMEOUT, Some(9))),
+        list_codes(
+            |node| (node.feed.orphan_duration, node.status.diagnostics.feed_fault) = (TIMEOUT, DISTANT)
+        ),
         ["chain_diverged"]
     );
     assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = IDLE), ["no_blocks"]);
     assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = LATE), ["late_blocks"]);
     assert_eq!(
-        list_codes(|node| (node.status.diagnostics.feed_fault, node.feed.last_height) = (LATE, Some(30))),
-        ["no_blocks"]
-    );
-    assert_eq!(
         list_codes(|node| (node.status.diagnostics.feed_fault, node.feed.orphan_duration) = (LATE, TIMEOUT)),
         ["chain_diverged"]
     );
-    assert_eq!(list_codes(|node| node.feed.last_height = Some(30)), ["no_blocks"]);
-    assert_eq!(list_codes(|node| node.feed.last_height = Some(70)), ["no_blocks"]);
+    assert_eq!(list_codes(|node| node.status.diagnostics.feed_fault = DISTANT), ["no_blocks"]);
     assert_eq!(list_codes(|node| node.finality_lag = TIMEOUT + ROUND_INTERVAL), ["slow_finality"]);
     assert_eq!(
         list_codes(|node| (node.finality_lag, node.wait_duration) = (TIMEOUT * 2, TIMEOUT)),
@@ -171,11 +168,10 @@ fn wrong_wire_version_precedes_the_missing_quorum() {
 }
 
 #[test]
-fn batch_may_be_missed_or_unfinished_for_one_interval() {
+fn batch_may_be_unfinished_for_one_interval() {
     let codes = list_codes(|node| {
         node.timing.max_block_interval = ROUND_INTERVAL * 32;
         node.finality_lag = node.timing.max_block_interval;
-        node.feed.last_height = Some(50 - 32);
     });
     assert!(codes.is_empty(), "{codes:?}");
 }
