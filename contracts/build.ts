@@ -1,8 +1,16 @@
 /** Compiles `src/` into `dist/`: a JSON artifact per contract, and a typed module of all. */
 import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { createRequire } from "node:module";
 import solc from "solc";
 
-const CONTRACT_NAMES = ["PelagicVerifier", "PelagicLightClient", "ExampleStaking"];
+const CONTRACT_NAMES = [
+  "PelagicVerifier",
+  "PelagicLightClient",
+  "PelagicGateway",
+  "CertificateBatch",
+  "ExampleStaking",
+  "ExampleToken",
+];
 const SOURCE_DIRECTORY = new URL("src/", import.meta.url);
 const OUTPUT_DIRECTORY = new URL("dist/", import.meta.url);
 
@@ -20,7 +28,14 @@ const input = {
     outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } },
   },
 };
-const output = JSON.parse(solc.compile(JSON.stringify(input)));
+/** Also adds the library's file to `input`, which then reproduces the bytecode alone. */
+function readImport(path: string): { contents: string } {
+  const content = readFileSync(createRequire(import.meta.url).resolve(path), "utf8");
+  input.sources[path] = { content };
+  return { contents: content };
+}
+
+const output = JSON.parse(solc.compile(JSON.stringify(input), { import: readImport }));
 const diagnostics: { formattedMessage: string }[] = output.errors ?? [];
 if (diagnostics.length > 0) {
   throw new Error(diagnostics.map(({ formattedMessage }) => formattedMessage).join("\n"));

@@ -115,6 +115,7 @@ The history of the project's decisions, with the options that failed. The [docum
 
 - [Ethereum adapter and relayer](design/ethereum-adapter.md)
 - [Linking a block to the chain's head](design/header-ancestry.md)
+- [The message gateway and its relayer](design/message-gateway.md)
 - [Solidity verifier](design/solidity-verifier.md)
 - [Verified reads](design/verified-reads.md)
 

@@ -15,6 +15,8 @@ export const PELAGIC_BINARY = resolve(process.env.PELAGIC_BINARY);
 export interface DevnetNode {
   readonly pid: number;
   readonly client_url: string;
+  readonly chain_url: string;
+  readonly chain_token: string;
 }
 
 export class Devnet {

@@ -80,9 +80,33 @@ contract PelagicVerifier {
         bytes calldata encoded,
         bytes calldata points
     ) public view returns (Certificate memory certificate) {
+        bytes calldata signatures = decodeCertificate(encoded, points, certificate);
+        verifySignatures(certificate.digest, signatures, points);
+    }
+
+    /// @notice Returns the fields of a final certificate, for the gas of one signature. Members
+    /// sign a receipt only for a valid certificate that they have stored, so it proves both.
+    /// @param proof The final certificate without its signature, then the receipt as 96 bytes.
+    function verifyFinality(
+        bytes calldata proof
+    ) public view returns (Certificate memory certificate) {
+        if (proof.length < UNCOMPRESSED_SIZE) revert InvalidLength(proof.length);
+        uint256 encodedSize = proof.length - UNCOMPRESSED_SIZE;
+        bytes calldata point = proof[encodedSize:];
+        bytes calldata receipt = decodeCertificate(proof[:encodedSize], point, certificate);
+        certificate.hasReceipt = true;
+        verifySignatures(computeReceiptDigest(certificate.digest), receipt, point);
+    }
+
+    /// @dev Fills `certificate`, and checks everything but the `signatures`.
+    function decodeCertificate(
+        bytes calldata encoded,
+        bytes calldata points,
+        Certificate memory certificate
+    ) private view returns (bytes calldata signatures) {
         uint256 bodySize = validateLayout(encoded);
-        bytes calldata signatures = encoded[bodySize:];
-        uint256 pointsSize = 2 * signatures.length;
+        signatures = encoded[bodySize:];
+        uint256 pointsSize = signatures.length << 1;
         if (points.length != pointsSize) revert InvalidPointsLength(points.length, pointsSize);
         certificate.epoch = uint64(bytes8(encoded[1:9]));
         certificate.height = uint64(bytes8(encoded[9:17]));
@@ -96,13 +120,18 @@ contract PelagicVerifier {
             abi.encodePacked("PELAGIC-CERTIFICATE-V1", CHAIN_ID_HASH, encoded[:bodySize])
         );
         validateEpoch(certificate.height, certificate.epoch);
-        verifySignatures(certificate.digest, signatures, points);
+    }
+
+    function computeReceiptDigest(bytes32 digest) private pure returns (bytes32) {
+        return sha256(abi.encodePacked("PELAGIC-RECEIPT-V1", digest));
     }
 
     function validateEpoch(uint64 height, uint64 epoch) private view {
         if (height < FIRST_HEIGHT) revert HeightBelowFirst(height, FIRST_HEIGHT);
-        uint64 expectedEpoch = (height - FIRST_HEIGHT) / EPOCH_LENGTH;
-        if (epoch != expectedEpoch) revert EpochMismatch(epoch, expectedEpoch);
+        unchecked {
+            uint64 expectedEpoch = (height - FIRST_HEIGHT) / EPOCH_LENGTH;
+            if (epoch != expectedEpoch) revert EpochMismatch(epoch, expectedEpoch);
+        }
     }
 
     function verifySignatures(
@@ -120,9 +149,7 @@ contract PelagicVerifier {
                 signatures[COMPRESSED_SIZE:],
                 points[UNCOMPRESSED_SIZE:]
             );
-            bytes memory receiptHash = Bls12381.hashToCurve(
-                sha256(abi.encodePacked("PELAGIC-RECEIPT-V1", digest))
-            );
+            bytes memory receiptHash = Bls12381.hashToCurve(computeReceiptDigest(digest));
             // One pairing check covers both. `weight` depends on the message and on both points,
             // so errors cannot be chosen to cancel. The multiplication checks the subgroup of
             // `receipt` and the pairing that of the sum, which implies that of `signature`.

@@ -54,6 +54,32 @@ function verifyUnchecked(encoded: string, points?: string) {
   return verifier.callFunction("verifyCertificate", values);
 }
 
+test("proves finality by the receipt of a final certificate, and by nothing else", async () => {
+  const { encoded } = getVector("with receipt");
+  const [body, signature, receipt] = [
+    encoded.slice(0, -192),
+    encoded.slice(-192, -96),
+    encoded.slice(-96),
+  ];
+  const verifyFinality = (start: string, point: string) =>
+    verifier.callFunction("verifyFinality", [`0x${start}${point}${decompressUnchecked(point)}`]);
+  const { result, gas } = await verifyFinality(body, receipt);
+  assert.deepEqual(result[0].toObject(), (await verifyUnchecked(encoded)).result[0].toObject());
+  assert.ok(gas <= MAX_VERIFICATION_GAS);
+  const otherBlock = body.slice(0, 58) + "0".repeat(64) + body.slice(122);
+  for (const [start, point, message] of [
+    [body, signature, "InvalidSignature"],
+    [otherBlock, receipt, "InvalidSignature"],
+    [body, "c0".padEnd(96, "0"), "InvalidPoint"],
+    [body + signature, receipt, "InvalidPointsLength"],
+    [body.slice(0, -2), receipt, "InvalidLength"],
+  ] as const)
+    await assert.rejects(verifyFinality(start, point), { message });
+  await assert.rejects(verifier.callFunction("verifyFinality", ["0x"]), {
+    message: "InvalidLength",
+  });
+});
+
 for (const vector of vectors.cases) {
   test(`${vector.valid ? "accepts" : "rejects"} vector on the EVM: ${vector.name}`, async () => {
     if (!vector.valid) {

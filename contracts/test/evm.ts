@@ -10,7 +10,10 @@ const GAS_LIMIT = 10_000_000n;
 
 export interface Contract {
   /** Runs one transaction. A revert throws an error whose message is the custom error's name. */
-  callFunction(name: string, values?: readonly unknown[]): Promise<{ result: Result; gas: number }>;
+  callFunction(
+    name: string,
+    values?: readonly unknown[],
+  ): Promise<{ result: Result; gas: number; transactionGas: number }>;
 }
 
 export async function deployContract(
@@ -48,7 +51,10 @@ export async function deployContract(
       const data = abi.encodeFunctionData(functionName, values);
       const { execResult } = await runTransaction(data, deployment.createdAddress);
       const result = abi.decodeFunctionResult(functionName, bytesToHex(execResult.returnValue));
-      return { result, gas: Number(execResult.executionGasUsed) };
+      const gas = Number(execResult.executionGasUsed);
+      const bytes = hexToBytes(data as PrefixedHex);
+      const intrinsicGas = bytes.reduce((sum, byte) => sum + (byte === 0 ? 4 : 16), 21_000);
+      return { result, gas, transactionGas: gas + intrinsicGas };
     },
   };
 }

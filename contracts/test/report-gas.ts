@@ -1,4 +1,4 @@
-/** Prints the execution gas of each contract call, without the transaction's intrinsic cost. */
+/** Prints the execution gas of each contract call, and that of its whole transaction. */
 import {
   encodeCertificateArguments,
   encodeConstructorArguments,
@@ -25,6 +25,7 @@ const contracts = {
 const rows = [];
 for (const [contract, call, vector] of CALLS) {
   const values = encodeCertificateArguments(getVector(vector).encoded, { includeReceipt: true });
-  rows.push({ call, vector, gas: (await contracts[contract].callFunction(call, values)).gas });
+  const { gas, transactionGas } = await contracts[contract].callFunction(call, values);
+  rows.push({ call, vector, gas, transactionGas });
 }
 console.table(rows);

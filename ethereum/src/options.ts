@@ -41,7 +41,7 @@ export function createListenOption(defaultAddress: string): Option {
 
 export function createAnchorOption(): Option {
   return new Option("--anchor <FILE>", "the trust anchor")
-    .argParser(createFileParser(parseAnchor))
+    .argParser(readAnchorFile)
     .makeOptionMandatory();
 }
 
@@ -130,6 +130,8 @@ function readTextFile(path: string): string {
   }
   return content.toString();
 }
+
+export const readAnchorFile = createFileParser(parseAnchor);
 
 export const readTokenFile = createFileParser((token): string => {
   if (!/^[!-~]{16,}$/.test(token)) {

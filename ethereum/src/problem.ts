@@ -24,6 +24,8 @@ export type ProblemCode =
   | "engine_bypassed"
   | "no_certificates"
   | "anchor_mismatch"
+  | "gateway_mismatch"
+  | "budget_exhausted"
   | "transaction_failed";
 
 /** A state that stops a service from making progress, and that an operator may have to fix. */

@@ -29,9 +29,13 @@ export async function startAnvil(scope: Scope, options: Options = {}) {
     ...formatOptions(allOptions),
   ]);
   const url = `http://${await child.waitForOutput(/Listening on (\S+)\n/)}`;
+  return { url, child, ...connectAnvil(url, Number(options["chain-id"] ?? foundry.id)) };
+}
+
+export function connectAnvil(url: string, chainId: number = foundry.id) {
   const client = createTestClient({
     mode: "anvil",
-    chain: foundry,
+    chain: { ...foundry, id: chainId },
     account: FUNDED_ADDRESS,
     transport: http(url),
     cacheTime: 0,
@@ -41,5 +45,5 @@ export async function startAnvil(scope: Scope, options: Options = {}) {
     .extend(walletActions);
   const waitForReceipt = async (hash: Promise<Hash>) =>
     client.waitForTransactionReceipt({ hash: await hash });
-  return { url, client, child, waitForReceipt };
+  return { client, waitForReceipt };
 }

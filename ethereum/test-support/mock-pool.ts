@@ -6,6 +6,7 @@ import {
   parseEther,
   parseGwei,
   parseTransaction,
+  RpcRequestError,
   zeroAddress,
   zeroHash,
 } from "viem";
@@ -38,6 +39,7 @@ export class MockPool {
         hash: zeroHash,
         number: this.#blockNumber,
         baseFeePerGas: this.baseFee,
+        gasLimit: 30_000_000n,
       }),
       getTransactionCount: async () => 0,
       getChainId: async () => 1,
@@ -56,9 +58,11 @@ export class MockPool {
     for (let index = 0; index < count && !this.included; index++) {
       // Each update has a newer certificate.
       const call = { to: zeroAddress, data: numberToHex(this.#callCount++, { size: 4 }) };
-      await sender.applyOperation({ call, isApplied: async () => false }).catch((error: Error) => {
-        if (!/not included|insufficient funds/.test(error.message)) throw error;
-      });
+      await sender
+        .applyOperation(async () => call)
+        .catch((error: Error) => {
+          if (!/not included|insufficient funds/.test(error.message)) throw error;
+        });
       if (!this.isPaused) this.produceBlock();
     }
   }
@@ -76,10 +80,14 @@ export class MockPool {
     };
     const [bid, pending] = [{ maxFeePerGas, maxPriorityFeePerGas }, this.pending];
     this.offered = bid;
-    if (gas * maxFeePerGas > this.balance) throw new Error("insufficient funds");
+    if (gas * maxFeePerGas > this.balance) refuseTransaction("insufficient funds");
     const names = ["maxFeePerGas", "maxPriorityFeePerGas"] as const;
     if (pending && names.some((name) => bid[name] * 10n < pending[name] * 11n))
-      throw new Error("replacement transaction underpriced");
+      refuseTransaction("an existing transaction had higher priority");
     this.pending = bid;
   }
+}
+
+function refuseTransaction(message: string): never {
+  throw new RpcRequestError({ body: {}, error: { code: -32000, message }, url: "" });
 }

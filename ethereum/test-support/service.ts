@@ -45,7 +45,7 @@ export interface Installation {
 export class ServiceProcess extends TestProcess {
   constructor(scope: Scope, command: string, options: Options, installation: Installation = {}) {
     const { executable = [process.execPath, MAIN_FILE], environment } = installation;
-    const defaults: Options = command === "deploy" ? {} : { listen: "127.0.0.1:0" };
+    const defaults: Options = command.startsWith("deploy") ? {} : { listen: "127.0.0.1:0" };
     super(
       scope,
       [...executable, command, ...formatOptions({ ...defaults, ...options })],

@@ -122,3 +122,26 @@ test("confirms no proof of a height at which the contract has another block", as
   const relayer = startRelayer({ "proof-token-file": writeTemporaryFile(context, TOKEN) });
   await assertProofMismatch(relayer, /has block 0x(ab){32} at height 5/);
 });
+
+test("proves all heights that wait for a pending transaction in the next one", async (context) => {
+  const { client, contract, provider, startRelayer } = await createRelayerFixture(context);
+  await client.setAutomine(false);
+  const relayer = startRelayer({ "proof-token-file": writeTemporaryFile(context, TOKEN) });
+  await waitUntil("a pending update", () => listTransactions(provider).length === 1);
+  const heights = [1n, 2n, 3n, 4n];
+  const proofs = heights.map(async (height) =>
+    (await relayer.sendRequest(`/v1/proofs/${height}`, PROOF_REQUEST)).json(),
+  );
+  await waitUntil("four waiting proofs", async () =>
+    /_waiting_proofs 4$/m.test(await relayer.getMetrics()),
+  );
+  await client.setIntervalMining({ interval: 1 });
+  const hashes = new Set((await Promise.all(proofs)).map((proof) => proof.transaction_hash));
+  assert.deepEqual([hashes.size, listTransactions(provider).length], [1, 2]);
+  for (const height of heights)
+    assert.ok(
+      await client.readContract({ ...contract, functionName: "isCertified", args: [height] }),
+    );
+  const { contractAddress } = await client.getTransactionReceipt({ hash: [...hashes][0] });
+  assert.equal(await client.getCode({ address: contractAddress ?? assert.fail() }), undefined);
+});

@@ -306,3 +306,40 @@ test("exits with 2 and names an invalid option, without printing a key", async (
     assert.ok(!child.output.includes(invalidKey));
   }
 });
+
+test("raises a fee that is refused in any words, and remembers it", async (context) => {
+  const { finalizeHeight, provider, startRelayer, waitForHeight } =
+    await createRelayerFixture(context);
+  provider.behavior = (exchange) => {
+    const { method, params } = exchange.request;
+    if (method === "eth_maxPriorityFeePerGas")
+      return sendJson(exchange.response, { result: numberToHex(parseGwei("1")) });
+    const bid =
+      method === "eth_sendRawTransaction" && (parseTransaction(params?.[0] as Hex) as Bid);
+    const isLow = bid && bid.maxPriorityFeePerGas < parseGwei("2");
+    return (isLow ? createErrorReply(-32009, "no") : forwardRequest)(exchange);
+  };
+  const relayer = startRelayer({ "inclusion-timeout-ms": 1000 });
+  for (const height of [5n, 6n, 7n]) {
+    await waitForHeight(height);
+    if (height < 7n) finalizeHeight();
+  }
+  const fees = listTransactions(provider).map((sent) => sent.maxPriorityFeePerGas);
+  assert.deepEqual(
+    fees,
+    ["1", "2", "1", "2", "2"].map((gwei) => parseGwei(gwei)),
+  );
+  assert.match(relayer.output, /the endpoint answered/);
+});
+
+test("repeats a rate-limited transaction at the same fee", async (context) => {
+  const { provider, startRelayer, waitForHeight } = await createRelayerFixture(context);
+  let refusalCount = 0;
+  provider.behavior = (exchange) =>
+    (/sendRaw/.test(exchange.request.method) && refusalCount++ < 6
+      ? FAULTS.rateLimit
+      : forwardRequest)(exchange);
+  startRelayer({ "inclusion-timeout-ms": 3_600_000 });
+  await waitForHeight(5n);
+  assert.equal(listTransactions(provider).length, 1);
+});

@@ -44,3 +44,6 @@ more than the operator allowed, whereas the stall ends with a restart at a limit
 
 No fix remains. "offers the whole explicit priority limit with a low balance ..." and the expected failure show the relayer the same replies until it has offered the limit, which the first
 requires. The pool then accepts only 110% of that, and no field of a transaction keeps such a bid from paying it.
+
+An empty transfer at 110% would pay about a tenth of the stuck bid's priority fees in all. It was not built: the option limits the fee per gas,
+and an operator's guard that is exceeded silently is worse than a stall that is reported.

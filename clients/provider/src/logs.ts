@@ -92,7 +92,7 @@ export async function collectLogs(
   }
 }
 
-async function listMatchingLogs(
+export async function listMatchingLogs(
   blocks: FinalBlocks,
   filter: LogFilter,
   header: Header,

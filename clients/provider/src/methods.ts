@@ -152,6 +152,9 @@ function createTransactionMethods(chain: FinalChain): Record<string, Method> {
       const lookup = await lookUpHash(hash);
       return lookup.status === "final" ? blocks.getReceiptJson(lookup.inclusion) : null;
     },
+    async debug_getRawHeader([block]) {
+      return toHex((await resolveHeader(headers, parseBlockSelector(block))).encoded);
+    },
     async eth_getBlockReceipts([block]) {
       return blocks.listReceiptsJson(await resolveHeader(headers, parseBlockSelector(block)));
     },

@@ -6,11 +6,12 @@
  */
 import { type ClientOptions, PelagicClient } from "pelagic-client";
 import type { ChainOptions } from "./chain-rules.ts";
-import { FormatError, HASH, parseArray, QUANTITY, toQuantity } from "./codec.ts";
+import { FormatError, HASH, parseArray, parseObject, QUANTITY, toQuantity } from "./codec.ts";
 import { type FinalReceipt, type WaitOptions, waitForFinalReceipt } from "./deposits.ts";
 import { ProviderError } from "./errors.ts";
 import { createFinalChain } from "./final-chain.ts";
-import { type LogProof, proveLog } from "./log-proof.ts";
+import { type LogProof, proveBlockLogs, proveLog } from "./log-proof.ts";
+import { LogFilter, listMatchingLogs } from "./logs.ts";
 import { createMethods } from "./methods.ts";
 import type { RpcOptions } from "./rpc.ts";
 
@@ -35,6 +36,14 @@ export interface VerifiedProvider {
   waitForFinalReceipt(hash: string, options?: WaitOptions): Promise<FinalReceipt>;
   /** `logIndex` is the log's field of that name, which counts through the block. */
   proveLog(hash: string, logIndex: bigint | number | string): Promise<LogProof>;
+  /** Proves every log of one final block that matches the filter, as in `eth_getLogs`. */
+  proveBlockLogs(
+    height: bigint | number | string,
+    filter?: {
+      readonly address?: string | readonly string[];
+      readonly topics?: readonly unknown[];
+    },
+  ): Promise<LogProof[]>;
 }
 
 export function createVerifiedProvider(options: ProviderOptions): VerifiedProvider {
@@ -55,21 +64,34 @@ export function createVerifiedProvider(options: ProviderOptions): VerifiedProvid
     removeListener: () => provider,
     waitForFinalReceipt: (hash, waitOptions = {}) =>
       runRequest(() => waitForFinalReceipt(chain, HASH.parse(hash, "hash"), waitOptions)),
-    async proveLog(hash, logIndex) {
-      const proof = await runRequest(() => {
-        const quantity = typeof logIndex === "string" ? logIndex : toQuantity(logIndex ?? -1);
-        const index = BigInt(QUANTITY.parse(quantity, "logIndex"));
-        return proveLog(chain, HASH.parse(hash, "hash"), index);
+    proveLog: (hash, logIndex) =>
+      runRequest(() =>
+        proveLog(chain, HASH.parse(hash, "hash"), parseInteger(logIndex, "logIndex")),
+      ).then(restoreIntegers),
+    async proveBlockLogs(height, criteria = {}) {
+      const proofs = await runRequest(async () => {
+        const filter = new LogFilter(parseObject(criteria, "filter"));
+        const header = await chain.headers.getHeader(parseInteger(height, "height"));
+        return proveBlockLogs(chain, header, await listMatchingLogs(chain.blocks, filter, header));
       });
-      return {
-        ...proof,
-        height: BigInt(proof.height),
-        transactionIndex: BigInt(proof.transactionIndex),
-        receiptLogIndex: BigInt(proof.receiptLogIndex),
-      };
+      return proofs.map(restoreIntegers);
     },
   };
   return provider;
+}
+
+function parseInteger(value: bigint | number | string, name: string): bigint {
+  return BigInt(QUANTITY.parse(typeof value === "string" ? value : toQuantity(value ?? -1), name));
+}
+
+/** `runRequest` has turned each `bigint` into a quantity. */
+function restoreIntegers(proof: LogProof): LogProof {
+  return {
+    ...proof,
+    height: BigInt(proof.height),
+    transactionIndex: BigInt(proof.transactionIndex),
+    receiptLogIndex: BigInt(proof.receiptLogIndex),
+  };
 }
 
 /** Returns the result as plain JSON, which shares no object with a cache. */

@@ -41,22 +41,22 @@ export async function verifyStateProof(
 
 /**
  * Returns the root of the trie that maps each RLP index to its item of `values`, and the nodes from
- * the root to `provedIndex`. It builds bottom-up and hashes each node once, whereas the library's
+ * the root to each of `provedIndices`. It builds bottom-up and hashes each node once, whereas the library's
  * `put` hashes a whole path per value (journal/design/verified-reads.md).
  */
 export function buildListTrie(
   values: readonly Uint8Array[],
-  provedIndex?: number,
-): { root: Hex; proof: Uint8Array[] } {
-  if (values.length === 0) return { root: EMPTY_ROOT, proof: [] };
-  const proof: Uint8Array[] = [];
+  provedIndices: readonly number[] = [],
+): { root: Hex; proofs: Map<number, Uint8Array[]> } {
+  const proofs = new Map<number, Uint8Array[]>(provedIndices.map((index) => [index, []]));
+  if (values.length === 0) return { root: EMPTY_ROOT, proofs };
 
   function buildReference(entries: Entry[], depth: number): Uint8Array {
     const node = buildNode(entries, depth);
     const encoded = node.serialize();
     // The library's types omit that a child may be an embedded node.
     if (encoded.length < MIN_HASHED_NODE_SIZE) return node.raw() as never;
-    if (entries.some(({ index }) => index === provedIndex)) proof.unshift(encoded);
+    for (const { index } of entries) proofs.get(index)?.unshift(encoded);
     return keccak_256(encoded);
   }
 
@@ -82,5 +82,6 @@ export function buildListTrie(
     value,
   }));
   const root = buildNode(entries, 0).serialize();
-  return { root: computeHash(root), proof: [root, ...proof] };
+  for (const proof of proofs.values()) proof.unshift(root);
+  return { root: computeHash(root), proofs };
 }

@@ -99,6 +99,12 @@ export async function startCertifiedChain(scope: Scope, anvilOptions: Options = 
     await askAnvil("anvil_mine", toHex(count));
   }
 
+  /** Signs the blocks that are not final yet, so that a benchmark does not time the signing. */
+  async function signCertificates(): Promise<void> {
+    const latest = Number(await askAnvil("eth_blockNumber"));
+    for (let height = finalHeight + 1; height <= latest; height++) await getCertificate(height);
+  }
+
   /** Mines `count` blocks, and makes the whole chain final. */
   async function finalizeBlocks(count = 1): Promise<Hex> {
     if (count > 0) await mineBlocks(count);
@@ -175,6 +181,7 @@ export async function startCertifiedChain(scope: Scope, anvilOptions: Options = 
     forwardCall,
     mineBlocks,
     replaceCertificate,
+    signCertificates,
     finalizeBlocks,
     signTransaction,
     sendTransaction,

@@ -4,8 +4,12 @@ import { createRequire } from "node:module";
 import solc from "solc";
 import type { Abi, Hex } from "viem";
 
-export function compileContract(name: string, evmVersion: string): { abi: Abi; bytecode: Hex } {
-  const content = readFileSync(new URL(`${name}.sol`, import.meta.url), "utf8");
+/** `content` is the source. Default: the file of that `name` in this directory. */
+export function compileContract(
+  name: string,
+  evmVersion: string,
+  content = readFileSync(new URL(`${name}.sol`, import.meta.url), "utf8"),
+): { abi: Abi; bytecode: Hex } {
   const input = {
     language: "Solidity",
     sources: { [name]: { content } },

@@ -1,14 +1,8 @@
-import { type Command, InvalidArgumentError } from "commander";
-import { encodeConstructorArguments, type TrustAnchor } from "pelagic-client";
-import { PelagicLightClient } from "pelagic-contracts";
-import {
-  type Address,
-  encodeDeployData,
-  type LocalAccount,
-  type PublicClient,
-  parseGwei,
-} from "viem";
+import { type Command, InvalidArgumentError, Option } from "commander";
+import type { TrustAnchor } from "pelagic-client";
+import { type Address, type LocalAccount, parseGwei } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
+import type { Endpoint } from "../endpoint.ts";
 import {
   createAnchorOption,
   createFileParser,
@@ -20,12 +14,16 @@ import {
   createStallTimeoutOption,
   MAX_DURATION_MS,
   parseContractAddress,
+  parseHttpUrl,
   type RpcOptions,
+  readAnchorFile,
   readTokenFile,
 } from "../options.ts";
 import { createRpcClient } from "../rpc.ts";
-import { deployContract } from "./deployment.ts";
+import { type Chain, deployLightClient } from "./deployment.ts";
+import { deployGateways } from "./gateway-deployment.ts";
 import { LightClient } from "./light-client.ts";
+import type { MessageOptions } from "./messages/message-relayer.ts";
 import { type RelayerOptions, runRelayer } from "./relayer.ts";
 import { TransactionSender } from "./transaction-sender.ts";
 
@@ -38,25 +36,47 @@ interface DestinationOptions extends RpcOptions {
   readonly inclusionTimeoutMs: number;
 }
 
+interface GatewayOptions extends DestinationOptions {
+  readonly sourceRpcUrl: Endpoint;
+  readonly destinationAnchor?: TrustAnchor;
+}
+
+type RelayerCommandOptions = DestinationOptions &
+  RelayerOptions &
+  Partial<MessageOptions> & { readonly lightClient?: Address };
+
 export function addDeployCommand(program: Command): void {
   addDestinationOptions(program.command("deploy"))
     .description("deploy a PelagicLightClient, and print its address")
     .action(async (options: DestinationOptions) => {
-      const args = encodeConstructorArguments(options.anchor);
-      const data = encodeDeployData({ ...PelagicLightClient, args });
-      const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
-      console.log((await deployContract(rpc, createSender(rpc, options), data)).toLowerCase());
+      const chain = connectChain(options.rpcUrl, options);
+      console.log((await deployLightClient(chain, options.anchor)).toLowerCase());
+    });
+  addDestinationOptions(program.command("deploy-gateways"))
+    .description("deploy a PelagicGateway on each of two chains, and print the addresses as JSON")
+    .addOption(createSourceUrlOption().makeOptionMandatory())
+    .option(
+      "--destination-anchor <FILE>",
+      "the trust anchor of the chain of --rpc-url; with it, messages go both ways",
+      readAnchorFile,
+    )
+    .action(async (options: GatewayOptions) => {
+      const addresses = await deployGateways(
+        { ...connectChain(options.sourceRpcUrl, options), anchor: options.anchor },
+        { ...connectChain(options.rpcUrl, options), anchor: options.destinationAnchor },
+      );
+      console.log(JSON.stringify(addresses).toLowerCase());
     });
 }
 
 export function addRelayerCommand(program: Command): void {
-  addDestinationOptions(program.command("relayer"))
-    .description("keep a PelagicLightClient current, and prove older heights on request")
-    .requiredOption("--light-client <ADDRESS>", "the contract's address", parseContractAddress)
+  addMessageOptions(addDestinationOptions(program.command("relayer")))
+    .description("keep a PelagicLightClient current, or deliver the messages of a PelagicGateway")
+    .option("--light-client <ADDRESS>", "the light client to keep current", parseContractAddress)
     .addOption(createRelayUrlOption())
     .option(
       "--min-interval-ms <MS>",
-      "the least time between two updates of the latest height",
+      "the least time between two updates of the latest height, or two batches of messages",
       createIntegerParser(0, MAX_DURATION_MS),
       0,
     )
@@ -67,11 +87,44 @@ export function addRelayerCommand(program: Command): void {
       readTokenFile,
     )
     .addOption(createListenOption("127.0.0.1:7404"))
-    .action((options: DestinationOptions & RelayerOptions & { lightClient: Address }) => {
-      const rpc = createRpcClient(options.rpcUrl, options.rpcTimeoutMs);
-      const sender = createSender(rpc, options);
-      return runRelayer(new LightClient(rpc, options.lightClient, sender), sender, options);
+    .action(async (options: RelayerCommandOptions, command: Command) => {
+      const { rpc, sender } = connectChain(options.rpcUrl, options);
+      if (options.lightClient)
+        return runRelayer(new LightClient(rpc, options.lightClient, sender), sender, options);
+      if (!options.gateway || !options.sourceRpcUrl)
+        command.error("error: expected --light-client, or --gateway and --source-rpc-url");
+      // The other commands do not need the provider's libraries in memory.
+      const { runMessageRelayer } = await import("./messages/message-relayer.ts");
+      return runMessageRelayer(rpc, sender, options as MessageOptions);
     });
+}
+
+function createSourceUrlOption(): Option {
+  return new Option("--source-rpc-url <URL>", "the JSON-RPC endpoint of the chain of --anchor")
+    .env("SOURCE_RPC_URL")
+    .argParser(parseHttpUrl);
+}
+
+function addMessageOptions(command: Command): Command {
+  const options = [
+    new Option("--gateway <ADDRESS>", "the gateway to deliver messages to")
+      .argParser(parseContractAddress)
+      .conflicts("proofTokenFile"),
+    new Option("--sender <ADDRESS>", "deliver only this contract's messages; repeatable").argParser(
+      (text, senders: Address[] = []) => [...senders, parseContractAddress(text)],
+    ),
+    new Option("--max-message-gas <GAS>", "skip a message that can take more, with its proof")
+      .argParser(createIntegerParser(1, 2 ** 24))
+      .default(2_000_000),
+    new Option(
+      "--daily-budget-percent <PERCENT>",
+      "how much of the balance a day's messages may cost",
+    )
+      .argParser(createIntegerParser(1, 100))
+      .default(20),
+  ];
+  for (const option of options) command.addOption(option.conflicts("lightClient"));
+  return command.addOption(createSourceUrlOption());
 }
 
 function addDestinationOptions(command: Command): Command {
@@ -98,9 +151,10 @@ function addDestinationOptions(command: Command): Command {
     );
 }
 
-function createSender(rpc: PublicClient, options: DestinationOptions): TransactionSender {
+function connectChain(url: Endpoint, options: DestinationOptions): Chain {
   const { maxFeeGwei, maxPriorityFeeGwei } = options;
-  return new TransactionSender(rpc, {
+  const rpc = createRpcClient(url, options.rpcTimeoutMs);
+  const sender = new TransactionSender(rpc, {
     account: options.privateKeyFile,
     feeLimits: {
       maxFee: parseGwei(maxFeeGwei),
@@ -108,6 +162,7 @@ function createSender(rpc: PublicClient, options: DestinationOptions): Transacti
     },
     inclusionTimeoutMs: options.inclusionTimeoutMs,
   });
+  return { rpc, sender };
 }
 
 function parsePrivateKey(text: string): LocalAccount {

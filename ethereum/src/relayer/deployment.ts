@@ -1,23 +1,38 @@
 /** Deploys a contract once, without relying on a receipt. */
-import { type Address, getContractAddress, type Hex, type PublicClient, withRetry } from "viem";
+import { encodeConstructorArguments, type TrustAnchor } from "pelagic-client";
+import { PelagicLightClient } from "pelagic-contracts";
+import {
+  type Address,
+  encodeDeployData,
+  getContractAddress,
+  type Hex,
+  type PublicClient,
+  withRetry,
+} from "viem";
 import { describeError, Problem } from "../problem.ts";
-import { type AccountState, RevertError, type TransactionSender } from "./transaction-sender.ts";
+import { type Operation, RevertError, type TransactionSender } from "./transaction-sender.ts";
 
 const RETRY_COUNT = 9;
 const RETRY_DELAY_MS = 500;
 
+export interface Chain {
+  readonly rpc: PublicClient;
+  readonly sender: TransactionSender;
+}
+
+export function deployLightClient(chain: Chain, anchor: TrustAnchor): Promise<Address> {
+  const args = encodeConstructorArguments(anchor);
+  return deployContract(chain, encodeDeployData({ ...PelagicLightClient, args }));
+}
+
 /** Returns the address of the contract that the creation code `data` has created. */
-export async function deployContract(
-  rpc: PublicClient,
-  sender: TransactionSender,
-  data: Hex,
-): Promise<Address> {
+export async function deployContract({ rpc, sender }: Chain, data: Hex): Promise<Address> {
   /** Each nonce that a transaction may have been sent with. */
   const nonces = new Set<number>();
   const computeAddress = (nonce: number): Address =>
     getContractAddress({ from: sender.address, nonce: BigInt(nonce) });
   let deploymentNonce = 0;
-  const isApplied = async ({ block, nonce }: AccountState): Promise<boolean> => {
+  const operation: Operation = async ({ block, nonce }) => {
     for (deploymentNonce of [...nonces].filter((candidate) => candidate < nonce)) {
       // A pending transaction of an earlier process may have deployed another trust anchor there.
       const [code, expected] = await Promise.all([
@@ -25,13 +40,13 @@ export async function deployContract(
         rpc.call({ data }),
       ]);
       if (!expected.data) throw new Problem("rpc_failed", "eth_call returned no runtime code");
-      if (code === expected.data) return true;
+      if (code === expected.data) return undefined;
     }
     deploymentNonce = nonce;
     nonces.add(nonce);
-    return false;
+    return { data };
   };
-  await withRetry(() => sender.applyOperation({ call: { data }, isApplied }), {
+  await withRetry(() => sender.applyOperation(operation), {
     retryCount: RETRY_COUNT,
     delay: RETRY_DELAY_MS,
     shouldRetry: ({ error }) => {

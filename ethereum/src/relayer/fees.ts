@@ -3,6 +3,8 @@ import { parseGwei } from "viem";
 
 /** Without an explicit limit, the priority fee can rise to this, or to twice the suggested one. */
 const DEFAULT_MAX_PRIORITY_FEE = parseGwei("5");
+/** A replacement adds at least this part of the priority limit, since the suggestion may be 0. */
+const MIN_RAISE_DIVISOR = 16n;
 
 export interface Bid {
   readonly maxFeePerGas: bigint;
@@ -27,6 +29,10 @@ export interface BidOptions {
   readonly expiredPriorityFee?: bigint;
   /** Whether the chain has had no block since `replaced` was sent. */
   readonly isPaused?: boolean;
+  /** Whether the endpoint has refused `replaced`. The priority fee then doubles. */
+  readonly isRefused?: boolean;
+  /** The priority fee that an earlier nonce needed. */
+  readonly requiredPriorityFee?: bigint;
 }
 
 /**
@@ -42,11 +48,19 @@ export function computeBid(
   market: FeeMarket,
   limits: FeeLimits,
   replaced?: Bid,
-  { affordableFee = limits.maxFee, expiredPriorityFee = -1n, isPaused }: BidOptions = {},
+  options: BidOptions = {},
 ): Bid {
+  const { affordableFee = limits.maxFee, expiredPriorityFee = -1n, isPaused } = options;
   const raiseFee = (name: keyof Bid): bigint => (replaced ? (replaced[name] * 5n) / 4n + 1n : 0n);
   const maxPriorityFee = computeMaxPriorityFee(market.priorityFee, limits);
-  const priorityFee = getMaximum(market.priorityFee, raiseFee("maxPriorityFeePerGas"));
+  const replacedPriorityFee = replaced?.maxPriorityFeePerGas ?? 0n;
+  const priorityFee = [
+    market.priorityFee,
+    options.requiredPriorityFee ?? 0n,
+    raiseFee("maxPriorityFeePerGas"),
+    replaced ? replacedPriorityFee + maxPriorityFee / MIN_RAISE_DIVISOR : 0n,
+    options.isRefused ? 2n * replacedPriorityFee : 0n,
+  ].reduce(getMaximum);
   // Twice the base fee covers five full blocks.
   const fee = getMaximum(2n * market.baseFee + priorityFee, raiseFee("maxFeePerGas"));
   const isExplicit = limits.maxPriorityFee !== undefined;
@@ -60,7 +74,8 @@ export function computeBid(
   // If producers ignore `replaceablePriorityFee`, trying it for each nonce would cost each a timeout.
   const isLast = replaced
     ? priorityFee > replaceablePriorityFee || fee > replaceableFee
-    : priorityFee > replaceablePriorityFee && expiredPriorityFee >= replaceablePriorityFee;
+    : priorityFee > replaceablePriorityFee &&
+      getMaximum(expiredPriorityFee, options.requiredPriorityFee ?? -1n) >= replaceablePriorityFee;
   const maxFeePerGas = isLast ? maxFee : getMinimum(fee, replaceableFee);
   const addMargin = (name: keyof Bid): bigint =>
     replaced ? (replaced[name] * 11n + 9n) / 10n : 0n;

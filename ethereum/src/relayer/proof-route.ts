@@ -1,7 +1,6 @@
 /** `PUT /v1/proofs/{height}`: records a final height. It spends gas, so it requires a token. */
 import { createHash, timingSafeEqual } from "node:crypto";
 import type { ErrorRequestHandler } from "express";
-import pLimit from "p-limit";
 import { type ErrorCode, type PelagicClient, PelagicError } from "pelagic-client";
 import { Problem } from "../problem.ts";
 import { redactSecrets } from "../redaction.ts";
@@ -24,8 +23,7 @@ export function addProofRoute(
   lightClient: LightClient,
   token: string | undefined,
 ): void {
-  // Only one proof waits for the account, so proofs delay the newest height by one transaction.
-  const runExclusively = pLimit(1);
+  const waitingGauge = service.createGauge("waiting_proofs", "Proofs that await a transaction.");
   let requestCount = 0;
   let failure: { readonly problem: Problem; readonly timeMs: number } | undefined;
   void service.repeatTask("proofs", PROBLEM_CHECK_INTERVAL_MS, async () => {
@@ -48,12 +46,13 @@ export function addProofRoute(
     requestCount++;
     try {
       const certificate = await client.getCertificate(BigInt(request.params.height));
+      waitingGauge.inc();
       const proof = {
         height: Number(certificate.height),
         block_hash: certificate.blockHash,
-        transaction_hash: await runExclusively(() =>
-          lightClient.recordCertificate(() => certificate),
-        ),
+        transaction_hash: await lightClient
+          .recordCertificate(() => certificate)
+          .finally(() => waitingGauge.dec()),
       };
       failure = undefined;
       logger.info(proof, "proved a height");

@@ -4,7 +4,8 @@
  * Invariants:
  * - A transaction takes the account's lowest unused nonce. One that is stuck, even from an earlier
  *   process, is therefore replaced by the next, and none ever waits behind it.
- * - Fees rise above the market's only after `inclusionTimeoutMs`, never after an RPC error.
+ * - Fees rise above the market's only for a transaction that was pending, or was refused again and
+ *   again, for `inclusionTimeoutMs`. A request that gets no JSON-RPC reply never raises them.
  * - The nonce and the need for a transaction are read at the same block hash. A backend that lags
  *   therefore yields a used nonce, and cannot cause a second payment.
  * - No call is sent below an earlier call's nonce, with which the same one may be pending. If a
@@ -13,26 +14,27 @@
 import { setTimeout } from "node:timers/promises";
 import {
   type Address,
+  BaseError,
   formatGwei,
   type Hash,
   type Hex,
   keccak256,
   type LocalAccount,
   type PublicClient,
+  RpcRequestError,
 } from "viem";
 import { describeError, Problem } from "../problem.ts";
 import type { BlockSelector } from "../rpc.ts";
-import { type Bid, computeBid, type FeeLimits, isAtPriorityLimit } from "./fees.ts";
+import { Bidder, type Offer } from "./bidder.ts";
+import type { FeeLimits } from "./fees.ts";
 
 const MIN_POLL_DELAY_MS = 10;
 const MAX_POLL_DELAY_MS = 500;
 /** How often one call lets another transaction use the nonce that it chose. */
 const MAX_ATTEMPT_COUNT = 5;
-/** How execution clients refuse a transaction whose nonce is pending or used, or whose fee is low. */
-const NONCE_CONFLICT_PATTERN =
-  /underpriced|replace|already ?(known|imported|exists)|known transaction|nonce too low|old ?nonce/i;
-/** How they refuse a transaction that does not outbid the pending one. */
-const OUTBID_PATTERN = /replace/i;
+const RESEND_INTERVAL_MS = 1000;
+/** EIP-7825. */
+const MAX_TRANSACTION_GAS = 1n << 24n;
 
 export interface SenderOptions {
   readonly account: LocalAccount;
@@ -44,29 +46,21 @@ export interface AccountState {
   readonly block: BlockSelector;
   readonly blockNumber: bigint;
   readonly baseFee: bigint;
+  /** The highest gas limit of a transaction. */
+  readonly maxGas: bigint;
   /** The lowest unused nonce at that block. */
   readonly nonce: number;
 }
 
-export interface Operation {
-  readonly call: { readonly to?: Address; readonly data: Hex };
-  /** Returns whether the chain has the effect of `call` at `state.block`. */
-  isApplied(state: AccountState): Promise<boolean>;
+export interface Call {
+  readonly to?: Address;
+  readonly data: Hex;
+  /** What the call can need beyond its estimate. Default: a third of the estimate. */
+  readonly gasMargin?: bigint;
 }
 
-/** A bid that was not included within `inclusionTimeoutMs`. */
-interface ExpiredBid {
-  readonly nonce: number;
-  readonly bid: Bid;
-  /** The latest block when `bid` was sent. */
-  readonly blockNumber: bigint;
-  /** The latest block when a refusal last doubled the default priority limit. */
-  readonly doublingBlockNumber: bigint | undefined;
-  /** The highest priority fee that the market is known to have had during this nonce. */
-  readonly priorityFee: bigint;
-  /** Whether the pending transaction has outbid every bid of this process for this nonce. */
-  readonly isOutbid: boolean;
-}
+/** Returns the call that has the missing effects at `state.block`, or undefined if none is missing. */
+export type Operation = (state: AccountState) => Promise<Call | undefined>;
 
 /** A transaction was included, paid its fee and reverted. */
 export class RevertError extends Problem {
@@ -78,20 +72,21 @@ export class RevertError extends Problem {
 export class TransactionSender {
   readonly #rpc: PublicClient;
   readonly #options: SenderOptions;
-  #expired: ExpiredBid | undefined;
+  readonly #bidder: Bidder;
   #highestSentNonce = 0;
   #pollProblem: Problem | undefined;
 
   constructor(rpc: PublicClient, options: SenderOptions) {
     this.#rpc = rpc;
     this.#options = options;
+    this.#bidder = new Bidder(options.feeLimits);
   }
 
   get address(): Address {
     return this.#options.account.address;
   }
 
-  /** Throws if the last poll for the pending transaction failed. The wait for it continues. */
+  /** Throws if the pending transaction is refused, or its last poll failed. The wait for it continues. */
   checkPolling(): void {
     if (this.#pollProblem) throw this.#pollProblem;
   }
@@ -100,10 +95,11 @@ export class TransactionSender {
    * Returns once `operation` is applied: with the hash of the transaction that this call sent, or
    * with null if another one applied it or its receipt is unavailable. Calls must not overlap.
    */
-  async applyOperation({ call, isApplied }: Operation): Promise<Hash | null> {
+  async applyOperation(operation: Operation): Promise<Hash | null> {
     for (let attemptCount = 0; ; attemptCount++) {
       const state = await this.#readAccountState();
-      if (await isApplied(state)) return null;
+      const call = await operation(state);
+      if (!call) return null;
       if (attemptCount === MAX_ATTEMPT_COUNT) {
         throw new Problem(
           "transaction_failed",
@@ -127,18 +123,20 @@ export class TransactionSender {
       hash: blockHash,
       number: blockNumber,
       baseFeePerGas: baseFee,
+      gasLimit,
     } = await this.#rpc.getBlock();
     if (baseFee === null)
       throw new Problem("rpc_failed", "the latest block has no EIP-1559 base fee");
     const block = { blockHash, requireCanonical: true } as const;
     const nonce = await this.#rpc.getTransactionCount({ address: this.address, ...block });
-    return { block, blockNumber, baseFee, nonce };
+    const maxGas = gasLimit < MAX_TRANSACTION_GAS ? gasLimit : MAX_TRANSACTION_GAS;
+    return { block, blockNumber, baseFee, maxGas, nonce };
   }
 
   /** Sends `call`, and returns its hash once `state.nonce` is no longer the lowest unused nonce. */
-  async #spendNonce(call: Operation["call"], state: AccountState): Promise<Hash> {
-    const { account, feeLimits, inclusionTimeoutMs } = this.#options;
-    const { block, blockNumber, baseFee, nonce } = state;
+  async #spendNonce({ gasMargin, ...call }: Call, state: AccountState): Promise<Hash> {
+    const { account, inclusionTimeoutMs } = this.#options;
+    const { block, blockNumber, baseFee, maxGas, nonce } = state;
     const [chainId, estimatedGas, suggestedFee, balance] = await Promise.all([
       this.#rpc.getChainId(),
       this.#rpc.estimateGas({ ...call, account: account.address, blockNumber, prepare: false }),
@@ -147,64 +145,57 @@ export class TransactionSender {
     ]);
     // EIP-1898 does not cover the estimate, so it can be from another fork. A contract's first
     // submission costs 27% more than a repeated one.
-    const gas = estimatedGas + estimatedGas / 3n;
-    const replaced = this.#expired?.nonce === nonce ? this.#expired : undefined;
-    // The default limit follows the suggestion, and must not fall below the pending bid.
-    const priorityFee =
-      replaced && replaced.priorityFee > suggestedFee ? replaced.priorityFee : suggestedFee;
+    const paddedGas = estimatedGas + (gasMargin ?? estimatedGas / 3n);
+    const gas = paddedGas > maxGas && estimatedGas <= maxGas ? maxGas : paddedGas;
     // Rollups also charge the balance for a transaction's data.
     const affordableFee = (balance * 9n) / (10n * gas + 1n);
-    const bid = computeBid({ baseFee, priorityFee }, feeLimits, replaced?.bid, {
-      affordableFee,
-      expiredPriorityFee: this.#expired?.bid.maxPriorityFeePerGas,
-      isPaused: replaced && blockNumber <= replaced.blockNumber,
-    });
-    const serializedTransaction = await account.signTransaction({
-      ...call,
-      ...bid,
-      chainId,
-      nonce,
-      gas,
-    });
-    const hash = keccak256(serializedTransaction);
-    let refusal = "";
-    await this.#rpc.sendRawTransaction({ serializedTransaction }).catch((error: unknown) => {
-      if (!NONCE_CONFLICT_PATTERN.test(describeError(error))) throw error;
-      refusal = `; the endpoint answered: ${describeError(error)}`;
-    });
-    if (await this.#waitForNonceChange(state)) return hash;
-    const isOutbid = OUTBID_PATTERN.test(refusal) && replaced?.isOutbid !== false;
-    // Otherwise a replacement would gain nothing, and the pending bid may be at `maxFee`.
-    const canBeIncluded = baseFee + suggestedFee <= bid.maxFeePerGas;
-    // An earlier process that outbids the limit saw a higher suggestion, which no standard method returns.
-    // Only a new block without the pending bid shows that it must be outbid again.
-    const isLimitOutbid =
-      isOutbid &&
-      canBeIncluded &&
-      isAtPriorityLimit(bid, priorityFee, feeLimits) &&
-      blockNumber > (replaced?.doublingBlockNumber ?? -1n);
-    this.#expired = {
-      nonce,
-      blockNumber,
-      doublingBlockNumber: isLimitOutbid ? blockNumber : replaced?.doublingBlockNumber,
-      // A refused bid at or above the balance is not the one to outbid once the account is funded.
-      bid: replaced && refusal && bid.maxFeePerGas >= affordableFee ? replaced.bid : bid,
-      priorityFee: isLimitOutbid ? bid.maxPriorityFeePerGas : priorityFee,
-      isOutbid,
-    };
-    const shortage = bid.maxFeePerGas === affordableFee ? "; the balance covers no higher fee" : "";
-    throw new Problem(
-      "transaction_failed",
-      `transaction ${hash} was not included within ${inclusionTimeoutMs} ms at up to ` +
-        `${formatGwei(bid.maxFeePerGas)} gwei per gas, with a priority fee of ` +
-        `${formatGwei(bid.maxPriorityFeePerGas)}${shortage}${refusal}`,
-    );
+    const request = { nonce, blockNumber, baseFee, suggestedFee, affordableFee };
+    for (;;) {
+      const offer = this.#bidder.createOffer({ ...request, timeMs: performance.now() });
+      const { bid } = offer;
+      const encoded = await account.signTransaction({ ...call, ...bid, chainId, nonce, gas });
+      const hash = keccak256(encoded);
+      const firstRefusal = await this.#sendTransaction(encoded);
+      // No higher fee would be accepted either.
+      if (firstRefusal && gas * bid.maxFeePerGas > balance) throw firstRefusal;
+      if (firstRefusal && offer.isProbe) {
+        this.#bidder.recordExpiry(offer, true);
+        continue;
+      }
+      const { hasChanged, refusal } = await this.#waitForNonceChange(state, encoded, firstRefusal);
+      if (hasChanged && !refusal) this.#bidder.recordInclusion(offer);
+      if (hasChanged) return hash;
+      this.#bidder.recordExpiry(offer, refusal !== undefined);
+      throw new Problem(
+        "transaction_failed",
+        `transaction ${hash} was not included within ${inclusionTimeoutMs} ms ${describeOffer(offer, refusal)}`,
+      );
+    }
   }
 
-  /** Returns false if the lowest unused nonce is not known to change within `inclusionTimeoutMs`. */
-  async #waitForNonceChange(state: AccountState): Promise<boolean> {
+  /** Returns the endpoint's JSON-RPC error, if it has one. Any other failure is thrown. */
+  async #sendTransaction(serializedTransaction: Hex): Promise<BaseError | undefined> {
+    try {
+      await this.#rpc.sendRawTransaction({ serializedTransaction });
+      return undefined;
+    } catch (error) {
+      if (error instanceof BaseError && error.walk((cause) => cause instanceof RpcRequestError))
+        return error;
+      throw error;
+    }
+  }
+
+  /**
+   * Waits up to `inclusionTimeoutMs` for the lowest unused nonce to change. A refusal may be a rate
+   * limit, so it sends the `encoded` transaction again until the endpoint accepts it.
+   */
+  async #waitForNonceChange(
+    state: AccountState,
+    encoded: Hex,
+    firstRefusal: BaseError | undefined,
+  ): Promise<{ hasChanged: boolean; refusal: BaseError | undefined }> {
     const deadlineMs = performance.now() + this.#options.inclusionTimeoutMs;
-    let hasChanged = false;
+    let [hasChanged, refusal, sendTimeMs] = [false, firstRefusal, performance.now()];
     for (
       let delayMs = MIN_POLL_DELAY_MS;
       !hasChanged && performance.now() < deadlineMs;
@@ -212,14 +203,18 @@ export class TransactionSender {
     ) {
       await setTimeout(Math.min(delayMs, MAX_POLL_DELAY_MS));
       try {
+        if (refusal && performance.now() > sendTimeMs + RESEND_INTERVAL_MS) {
+          refusal = await this.#sendTransaction(encoded);
+          sendTimeMs = performance.now();
+        }
         hasChanged = await this.#hasNonceChanged(state);
-        this.#pollProblem = undefined;
+        this.#pollProblem = refusal && Problem.fromError(refusal);
       } catch (error) {
         this.#pollProblem = Problem.fromError(error);
       }
     }
     this.#pollProblem = undefined;
-    return hasChanged;
+    return { hasChanged, refusal };
   }
 
   async #hasNonceChanged({ blockNumber, nonce }: AccountState): Promise<boolean> {
@@ -229,4 +224,13 @@ export class TransactionSender {
     const latest = await this.#readAccountState();
     return latest.blockNumber >= blockNumber && latest.nonce !== nonce;
   }
+}
+
+function describeOffer({ bid, request }: Offer, refusal: BaseError | undefined): string {
+  return (
+    `at up to ${formatGwei(bid.maxFeePerGas)} gwei per gas, with a priority fee of ` +
+    formatGwei(bid.maxPriorityFeePerGas) +
+    (bid.maxFeePerGas === request.affordableFee ? "; the balance covers no higher fee" : "") +
+    (refusal ? `; the endpoint answered: ${describeError(refusal)}` : "")
+  );
 }
