@@ -153,6 +153,41 @@ fn start_erases_only_a_restored_secret_that_the_record_lists() {
 }
 
 #[test]
+fn erasure_fails_and_keeps_the_secret_until_it_can_be_recorded() {
+    let host = Host::new(&MemoryVault::default());
+    let secrets = host.start_node(disable_wrapping).unwrap();
+    write_share(&secrets, 0).unwrap();
+    let archive = host.restore_archive();
+    // No file can replace a directory.
+    let record_path = host.directory.path().join("identity.erased-v1.bin");
+    fs::create_dir(&record_path).unwrap();
+    let error = secrets.erase_secret(&format_name(0)).unwrap_err().to_string();
+    assert!(error.contains("identity.erased-v1.bin"), "{error}");
+    assert_eq!(host.list_file_names(), [format_name(0)].into());
+
+    // The other file lists the share, so each start erases it.
+    fs::remove_dir(record_path).unwrap();
+    assert!(host.list_shares().is_empty());
+    fs::copy(archive.locate_file(&format_name(0)), host.locate_file(&format_name(0))).unwrap();
+    assert!(host.list_shares().is_empty());
+}
+
+#[test]
+fn key_is_destroyed_even_if_the_vault_has_once_failed_to_list_it() {
+    let host = Host::new(&MemoryVault::default());
+    let secrets = host.start_node(Wrapping::Enabled).unwrap();
+    write_share(&secrets, 0).unwrap();
+    let archive = host.restore_archive();
+    // The vault lists nothing, as on an unmounted volume, and then fails to create a key.
+    let keys = std::mem::take(&mut host.vault.0.lock().keys);
+    host.vault.0.lock().remaining_steps = Some(2);
+    secrets.repair_secrets().unwrap();
+    *host.vault.0.lock() = VaultState { keys, ..VaultState::default() };
+    secrets.erase_secret(&format_name(0)).unwrap();
+    assert_eq!((host.vault.count_keys(), archive.list_shares()), (0, vec![]));
+}
+
+#[test]
 fn file_is_imported_once_even_if_it_returns_after_a_disk_loss() {
     let (host, mut import_count) = (Host::new(&MemoryVault::default()), 0);
     let path = host.directory.path().join("key.json");

@@ -93,9 +93,9 @@ impl WrappingKeys {
         decrypt_in_place(key, nonce, name.as_bytes(), &mut content, tag).ok().map(|()| content)
     }
 
-    /// Destroys the key of `name`, if it has one.
+    /// Destroys the key of `name`, if the vault has one. That may be a key that [`Self::forget_lost_keys`] has forgotten.
     pub(super) fn destroy_key(&mut self, name: &str) -> Result<(), FileError> {
-        if self.has_key(name) { self.destroy_ids(&[self.compute_id(name)].into()) } else { Ok(()) }
+        self.destroy_ids(&[self.compute_id(name)].into())
     }
 
     /// Destroys each key of this validator but those of `kept_names`.
