@@ -15,21 +15,37 @@ use crate::{ApiError, ServerConfig};
 
 /// How far an address's requests may run ahead of its sustained rate.
 const BURST_DURATION: Duration = Duration::from_secs(1);
+/// The cost of the handshake of a connection beyond a limit, which runs on the accepting thread.
+const EXCESS_HANDSHAKE_COST: usize = 10;
 
 pub(crate) struct Limiter {
     config: ServerConfig,
     /// Each open connection holds a reference to its address's entry, which counts them.
-    addresses: Mutex<HashMap<IpAddr, Arc<RequestBudget>>>,
+    addresses: Mutex<HashMap<IpAddr, Arc<AddressBudget>>>,
     metrics: Arc<Metrics>,
 }
 
-type RequestBudget = Mutex<RateLimiter<Instant>>;
+/// Handshakes are counted apart, so that a client over its request rate can still read its 429.
+struct AddressBudget {
+    requests: Mutex<RateLimiter<Instant>>,
+    handshakes: Mutex<RateLimiter<Instant>>,
+}
+
+impl AddressBudget {
+    fn new(now: Instant) -> Self {
+        Self { requests: Mutex::new(RateLimiter::new(now)), handshakes: Mutex::new(RateLimiter::new(now)) }
+    }
+
+    fn is_idle(&self, now: Instant) -> bool {
+        self.requests.lock().is_idle(now) && self.handshakes.lock().is_idle(now)
+    }
+}
 
 /// Counts one connection against the limits until it is dropped.
 pub(crate) struct ConnectionPermit {
     limiter: Arc<Limiter>,
     /// `None` for an exempt address.
-    budget: Option<Arc<RequestBudget>>,
+    budget: Option<Arc<AddressBudget>>,
     is_operator: bool,
 }
 
@@ -46,8 +62,7 @@ impl Limiter {
             return Err(self.count_refusal(StatusCode::SERVICE_UNAVAILABLE, "too_many_connections", message));
         }
         let address = address.to_canonical();
-        let is_exempt = self.config.exempt_networks.iter().any(|network| network.contains(&address));
-        let budget = (!is_exempt).then(|| self.get_budget(address));
+        let budget = self.find_budget(address);
         // The table and `budget` hold one reference each.
         if budget.as_ref().is_some_and(|budget| Arc::strong_count(budget) - 2 >= max_connections_per_address)
         {
@@ -60,17 +75,34 @@ impl Limiter {
         Ok(ConnectionPermit { limiter: Arc::clone(self), budget, is_operator })
     }
 
-    fn get_budget(&self, address: IpAddr) -> Arc<RequestBudget> {
+    /// Charges a TLS handshake to `address`, and returns false if that is over its rate. Only the accepting thread calls this.
+    pub(crate) fn admit_handshake(&self, address: IpAddr, is_excess: bool) -> bool {
+        let Some(budget) = self.find_budget(address.to_canonical()) else { return true };
+        let (mut handshakes, now, rate) = (budget.handshakes.lock(), Instant::now(), self.get_rate());
+        let is_admitted = handshakes.compute_delay(now, rate).is_zero();
+        if is_admitted {
+            handshakes.charge_cost(now, rate, if is_excess { EXCESS_HANDSHAKE_COST } else { 1 });
+        } else if !is_excess {
+            self.metrics.refusals.inc();
+        }
+        is_admitted
+    }
+
+    /// Returns `None` for an exempt `address`.
+    fn find_budget(&self, address: IpAddr) -> Option<Arc<AddressBudget>> {
+        if self.config.exempt_networks.iter().any(|network| network.contains(&address)) {
+            return None;
+        }
         let key = compute_address_key(address);
         let now = Instant::now();
         let mut addresses = self.addresses.lock();
         if addresses.len() == addresses.capacity() {
-            addresses.retain(|_, budget| Arc::strong_count(budget) > 1 || !budget.lock().is_idle(now));
+            addresses.retain(|_, budget| Arc::strong_count(budget) > 1 || !budget.is_idle(now));
             // Spare capacity spreads the cost of this scan over as many insertions.
             let entry_count = addresses.len();
             addresses.reserve(entry_count);
         }
-        Arc::clone(addresses.entry(key).or_insert_with(|| Arc::new(Mutex::new(RateLimiter::new(now)))))
+        Some(Arc::clone(addresses.entry(key).or_insert_with(|| Arc::new(AddressBudget::new(now)))))
     }
 
     fn get_rate(&self) -> Rate {
@@ -100,7 +132,7 @@ impl ConnectionPermit {
     /// Charges one request to the connection's address, unless it is over its rate.
     pub(crate) fn admit_request(&self) -> Result<(), ApiError> {
         if let Some(budget) = &self.budget
-            && !budget.lock().compute_delay(Instant::now(), self.limiter.get_rate()).is_zero()
+            && !budget.requests.lock().compute_delay(Instant::now(), self.limiter.get_rate()).is_zero()
         {
             let rate = self.limiter.config.requests_per_second_per_address;
             let message = format!("this address has exceeded its limit of {rate} requests per second");
@@ -113,7 +145,7 @@ impl ConnectionPermit {
     /// Charges the equivalent of `request_count` requests to the connection's address.
     pub(crate) fn add_request_cost(&self, request_count: usize) {
         if let Some(budget) = &self.budget {
-            budget.lock().charge_cost(Instant::now(), self.limiter.get_rate(), request_count);
+            budget.requests.lock().charge_cost(Instant::now(), self.limiter.get_rate(), request_count);
         }
     }
 }

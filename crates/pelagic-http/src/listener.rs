@@ -59,6 +59,10 @@ pub(crate) async fn accept_connections(
         let (Ok(socket), address) = (socket.into_std(), address.ip()) else { continue };
         let admission = (threads.select_runtime().await.ok_or_else(ApiError::disk_stalled))
             .and_then(|runtime| Ok((runtime, state.limiter.admit_connection(address)?)));
+        // A refusal could be sent only after the handshake, so the socket is closed without one.
+        if state.config.tls.is_some() && !state.limiter.admit_handshake(address, admission.is_err()) {
+            continue;
+        }
         match admission {
             Ok((runtime, permit)) => {
                 drop(runtime.spawn(serve_connection(Arc::clone(&state), socket, permit)))

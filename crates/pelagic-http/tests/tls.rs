@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pelagic_http::{ServerConfig, TlsAcceptor};
 use pelagic_test_support::*;
@@ -201,4 +201,31 @@ fn full_server_refuses_over_tls_and_still_answers_monitors() {
     let _subscriber = fixture.open_websocket();
     assert!(fetch_path(&mut fixture.connect_tls(), "/v1/info").unwrap().contains("too_many_connections"));
     assert!(fetch_path(&mut fixture.connect_tls(), "/healthz").unwrap().ends_with("ok\n"));
+}
+
+/// Returns how many of `attempt_count` connections complete a handshake. None sends a request.
+fn count_handshakes(fixture: &Fixture, attempt_count: usize) -> usize {
+    let run_handshake = |_: &usize| {
+        let mut stream = fixture.connect_tls();
+        stream.conn.complete_io(&mut stream.sock).is_ok()
+    };
+    (0..attempt_count).filter(run_handshake).count()
+}
+
+#[test]
+fn handshakes_of_an_address_are_limited_unless_it_is_exempt() {
+    // The burst is 10 handshakes, and an address beyond its connection limit gets a tenth of the rate.
+    for (is_exempt, max_connection_count, min_count, rate) in
+        [(true, 256, 100, 0.0), (false, 256, 10, 10.0), (false, 0, 1, 1.0)]
+    {
+        let fixture = Fixture::start(|config| {
+            config.exempt_networks.retain(|_| is_exempt);
+            config.requests_per_second_per_address = 10.try_into().unwrap();
+            config.max_connections_per_address = max_connection_count;
+        });
+        let start = Instant::now();
+        let count = count_handshakes(&fixture, 100);
+        let max_count = min_count + 1 + (rate * start.elapsed().as_secs_f64()) as usize;
+        assert!((min_count..=max_count).contains(&count), "{count} is not in {min_count}..={max_count}");
+    }
 }
