@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use pelagic_certificate::decode_hex;
 use pelagic_client::Endpoint;
+use pelagic_progress::PROGRESS_PATH;
 use pelagic_protocol::{Committee, Input, PublicIdentity, State};
 use serde::Deserialize;
 
@@ -47,13 +48,27 @@ pub(crate) async fn poll_relay(relay: Endpoint, driver: DriverHandle) -> Result<
     }
 }
 
+/// A relay that has started without a quorum withholds `latest`. That quorum may need this node, which any height helps.
+async fn fetch_highest_certificate(
+    relay: &Endpoint,
+) -> Result<CertificateResponse, Box<dyn Error + Send + Sync>> {
+    let response = match relay.fetch_json("/v1/certificates/latest", REQUEST_TIMEOUT).await {
+        Err(error) if error.get_code() == Some("catching_up") => {
+            let progress = relay.fetch_json(PROGRESS_PATH, REQUEST_TIMEOUT).await?;
+            let height = progress["final_height"].as_u64().ok_or(error)?;
+            relay.fetch_json(&format!("/v1/certificates/{height}"), REQUEST_TIMEOUT).await?
+        }
+        result => result?,
+    };
+    Ok(serde_json::from_value(response)?)
+}
+
 async fn fetch_latest(
     relay: &Endpoint,
     driver: &DriverHandle,
     last_committee: &mut Option<Arc<Committee>>,
 ) -> Result<(), Box<dyn Error + Send + Sync>> {
-    let response = relay.fetch_json("/v1/certificates/latest", REQUEST_TIMEOUT).await?;
-    let CertificateResponse { epoch, encoded } = serde_json::from_value(response)?;
+    let CertificateResponse { epoch, encoded } = fetch_highest_certificate(relay).await?;
     driver.deliver_input(Input::FinalCertificate(decode_hex(&encoded)?));
     let response = relay.fetch_json(&format!("/v1/epochs/{epoch}"), REQUEST_TIMEOUT).await?;
     let EpochResponse { members } = serde_json::from_value(response)?;

@@ -61,6 +61,23 @@ fn wiped_tree_of_relays_serves_latest_in_a_stall_but_only_with_a_quorum() {
     assert_eq!(lower.wait_for_height("latest"), 2);
 }
 
+/// The quorum that the relay needs for `latest` may depend on this validator.
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn validator_catches_up_from_a_relay_without_a_freshness_proof() {
+    let (mut network, ports) = (Network::start(4), PortBlock::reserve());
+    network.kill_nodes([0]);
+    network.finalize_height(1);
+    Relay::start(&network, ports.base_port, &network.nodes[1].client_url).wait_for_height("1");
+    network.kill_nodes(1..4);
+    fs::remove_file(network.workspace.join(format!("relay-{}.log", ports.base_port))).unwrap();
+    let relay = Relay::start(&network, ports.base_port, &network.nodes[1].client_url);
+    fetch_url(format!("{}/v1/certificates/latest", relay.url)).assert_error(503, "catching_up");
+    network.nodes[0].edit_config(|config| config.relays = vec![relay.url.clone()]);
+    let _process = network.nodes[0].restart();
+    network.nodes[0].wait_for_status("has the relay's height", TIMEOUT, |status| status["final_height"] == 1);
+}
+
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn discovering_relay_outlasts_its_upstream_also_across_a_restart() {
