@@ -50,3 +50,5 @@ pub use listener::create_connection_builder;
 pub use metrics::encode_metrics;
 pub use server::{Server, bind_listener, lower_thread_priority};
 pub use tls::TlsAcceptor;
+#[cfg(feature = "fuzzing")]
+pub use {stream::fuzzing::check_websocket, tls::fuzzing::check_tls};

@@ -10,14 +10,17 @@ mod network;
 mod points;
 mod properties;
 mod protocol;
+mod serving;
 
 pub use ceremony::{check_bundle, check_complaint, check_completion, check_dealing, check_encryption};
 pub use documents::{check_anchor, check_certificate, check_genesis, check_roster};
 pub use evidence::check_evidence;
 pub use files::{check_history, check_journal};
+pub use pelagic_http::check_websocket;
 pub use pelagic_transport::check_datagram;
 pub use points::check_point;
 pub use protocol::{check_entry, check_message, check_record, check_sharing, check_validator};
+pub use serving::check_tls;
 
 /// A target's name with one valid input.
 pub type Seed = (&'static str, Vec<u8>);
@@ -33,6 +36,7 @@ pub fn generate_seeds() -> Vec<Seed> {
         files::generate_seeds(),
         points::generate_seeds(),
         protocol::generate_seeds(),
+        serving::generate_seeds(),
     ]
     .concat()
 }

@@ -7,6 +7,8 @@
 mod broadcast;
 mod catch_up;
 mod framing;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod recent_heights;
 mod subscriber;
 mod subscription;

@@ -5,6 +5,9 @@
 
 mod certificate;
 mod ciphers;
+#[cfg(any(test, feature = "fuzzing"))]
+#[cfg_attr(not(feature = "fuzzing"), expect(dead_code, reason = "the tests use only its client"))]
+pub(crate) mod fuzzing;
 mod handshake;
 mod session;
 

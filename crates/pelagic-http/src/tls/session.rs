@@ -225,3 +225,79 @@ impl Session {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pelagic_test_support::{TestCertificate, create_client_config};
+    use rustls::crypto::aws_lc_rs::cipher_suite::{
+        TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, TLS13_AES_128_GCM_SHA256,
+    };
+
+    use super::super::TlsAcceptor;
+    use super::super::fuzzing::RawClient;
+    use super::*;
+
+    fn connect_client(suite: SupportedCipherSuite) -> (RawClient, Session) {
+        let TestCertificate { certificate_path, key_path, .. } = &TestCertificate::generate();
+        let acceptor = TlsAcceptor::load(certificate_path, key_path).unwrap();
+        RawClient::connect(&acceptor, &create_client_config(certificate_path, &[suite]), 1)
+    }
+
+    /// Returns the count of records that one byte of data takes.
+    fn count_next_records(session: &mut Session) -> io::Result<usize> {
+        let mut output = Vec::new();
+        session.encrypt_data(b"x", &mut output)?;
+        let offsets =
+            std::iter::successors(Some(0), |&offset| Some(offset + parse_record_size(&output[offset..])?));
+        Ok(offsets.count() - 1)
+    }
+
+    #[test]
+    fn updates_key_or_fails_at_confidentiality_limit() {
+        for suite in [TLS13_AES_128_GCM_SHA256, TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256] {
+            let (_, mut session) = connect_client(suite);
+            session.write_sequence_number = (1 << 24) - 2;
+            assert_eq!(count_next_records(&mut session).unwrap(), 1);
+            assert_eq!(count_next_records(&mut session).ok(), suite.tls13().map(|_| 2), "T1");
+            assert_eq!(session.write_sequence_number == 1, suite.tls13().is_some());
+        }
+    }
+
+    #[test]
+    fn answers_only_a_requested_key_update_however_it_is_fragmented() {
+        let (mut client, mut session) = connect_client(TLS13_AES_128_GCM_SHA256);
+        for (message, fragment_size, expected_count) in
+            [(KEY_UPDATE, 5, 1), (KEY_UPDATE_REQUEST, 5, 2), (KEY_UPDATE_REQUEST, 2, 2)]
+        {
+            let fragments = message.chunks(fragment_size);
+            let mut records = Vec::from_iter(
+                fragments.flat_map(|fragment| client.encrypt_record(ContentType::Handshake, fragment)),
+            );
+            client.update_key();
+            records.extend(client.encrypt_record(ContentType::ApplicationData, b"data"));
+            let mut plaintext = Vec::new();
+            session.decrypt_data(&records, &mut plaintext, &mut Vec::new()).unwrap();
+            assert_eq!(plaintext, b"data");
+            assert_eq!(
+                [(); 2].map(|()| count_next_records(&mut session).unwrap()),
+                [expected_count, 1],
+                "T2"
+            );
+        }
+    }
+
+    #[test]
+    fn refuses_renegotiation_and_other_handshake_messages() {
+        for (suite, message) in [
+            (TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256, &KEY_UPDATE[..]),
+            (TLS13_AES_128_GCM_SHA256, &[1, 0, 0, 1, 0]),
+            (TLS13_AES_128_GCM_SHA256, &[24, 0, 0, 1, 2]),
+            (TLS13_AES_128_GCM_SHA256, &KEY_UPDATE.repeat(2)),
+        ] {
+            let (mut client, mut session) = connect_client(suite);
+            let record = client.encrypt_record(ContentType::Handshake, message);
+            let error = session.decrypt_data(&record, &mut Vec::new(), &mut Vec::new()).unwrap_err();
+            assert_eq!(error.to_string(), "invalid TLS record: UnexpectedMessage");
+        }
+    }
+}
