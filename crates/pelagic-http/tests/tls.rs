@@ -80,6 +80,7 @@ fn serves_responses_and_streams_and_resumes_with_every_cipher_suite() {
         let response = fetch_path(&mut stream, path).unwrap_or_else(|error| panic!("{suite:?}: {error}"));
         assert!(response.ends_with(&expected_body), "{suite:?}");
         assert_eq!(stream.conn.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(stream.conn.negotiated_key_exchange_group().unwrap().name(), rustls::NamedGroup::X25519);
         let mut socket = fixture.open_websocket();
         assert_eq!(socket.get_ref().conn.handshake_kind(), Some(HandshakeKind::Resumed), "{suite:?}");
         fixture.assert_delivery(&mut socket);

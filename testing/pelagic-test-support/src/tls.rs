@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use pelagic_http::TlsAcceptor;
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
@@ -33,9 +34,10 @@ impl TestCertificate {
         let directory = TempDir::new().unwrap();
         let [certificate_path, key_path] =
             ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
-        let generated = rcgen::generate_simple_self_signed(["localhost".into(), "127.0.0.1".into()]).unwrap();
-        fs::write(&certificate_path, generated.cert.pem()).unwrap();
-        fs::write(&key_path, generated.signing_key.serialize_pem()).unwrap();
+        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).unwrap();
+        let parameters = CertificateParams::new(["localhost".into(), "127.0.0.1".into()]).unwrap();
+        fs::write(&certificate_path, parameters.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(&key_path, key.serialize_pem()).unwrap();
         Self { certificate_path, key_path, _directory: directory }
     }
 

@@ -61,6 +61,7 @@ fn create_provider() -> CryptoProvider {
         cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
         cipher_suite::TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
     ];
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // rustls would prefer P-384 wherever it is offered, which doubles the cost of a connection.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { cipher_suites, kx_groups, ..default_provider() }
 }

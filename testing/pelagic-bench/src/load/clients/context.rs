@@ -9,7 +9,8 @@ use anyhow::{Context as _, Result};
 use pelagic_certificate::Certificate;
 use pelagic_client::Endpoint;
 use rustls::client::Resumption;
-use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_native_certs::{load_certs_from_paths, load_native_certs};
@@ -69,8 +70,10 @@ impl Context {
         roots.add_parsable_certificates(
             path.map_or_else(load_native_certs, |_| load_certs_from_paths(path, None)).certs,
         );
-        let builder = ClientConfig::builder_with_provider(default_provider().into())
-            .with_safe_default_protocol_versions()?;
+        // Every server then does the same key exchange.
+        let provider = CryptoProvider { kx_groups: vec![kx_group::X25519], ..default_provider() };
+        let builder =
+            ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
         Ok(Self {
             tls_config: builder.with_root_certificates(roots).with_no_client_auth(),
             servers: plan.urls.iter().map(|url| resolve_server(url)).collect::<Result<_>>()?,
