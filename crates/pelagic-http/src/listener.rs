@@ -78,7 +78,7 @@ async fn serve_connection(state: Arc<State>, socket: TcpStream, permit: Connecti
         if request.readiness_deadline.is_some() {
             state.readiness_polling.call_once(|| drop(tokio::spawn(poll_readiness(Arc::clone(&state)))));
         }
-        start_stream(&state.broadcaster, socket.into_connection()?, permit, request).await?;
+        start_stream(&state.broadcaster, socket.into_connection()?, permit, request)?;
     }
     Ok(())
 }

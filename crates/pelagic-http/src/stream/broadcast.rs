@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 
@@ -41,8 +41,6 @@ pub(crate) struct Broadcaster {
 pub(super) struct Mailbox {
     sender: Sender<Message>,
     waker: Waker,
-    /// Whether a new subscriber awaits a wake-up of the thread.
-    needs_wake: AtomicBool,
     pub(super) subscriber_count: AtomicU64,
 }
 
@@ -81,12 +79,7 @@ impl Broadcaster {
         for _ in 0..context.config.thread_count.get() {
             let (poll, (sender, receiver)) = (Poll::new()?, mpsc::channel());
             let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
-            let mailbox = Arc::new(Mailbox {
-                sender,
-                waker,
-                needs_wake: false.into(),
-                subscriber_count: AtomicU64::new(0),
-            });
+            let mailbox = Arc::new(Mailbox { sender, waker, subscriber_count: AtomicU64::new(0) });
             let worker = Worker::new(Arc::clone(&context), Arc::clone(&mailbox), poll);
             let niceness_increment = context.config.niceness_increment;
             broadcaster.threads.get_mut().push(thread::Builder::new().name("http-broadcast".into()).spawn(
@@ -115,7 +108,7 @@ impl Broadcaster {
     }
 
     /// Gives a subscriber to the least loaded thread.
-    pub(super) async fn add_subscriber(
+    pub(super) fn add_subscriber(
         &self,
         connection: Connection,
         permit: ConnectionPermit,
@@ -125,13 +118,7 @@ impl Broadcaster {
             |mailbox: &&Arc<Mailbox>| mailbox.get_subscriber_count() / MIN_SUBSCRIBERS_PER_THREAD;
         let mailbox = self.mailboxes.iter().min_by_key(compute_load).expect("`thread_count` is not zero");
         mailbox.subscriber_count.fetch_add(1, Ordering::SeqCst);
-        let _ = mailbox.sender.send(Message::Subscribe(connection, permit, request, Handle::current()));
-        mailbox.needs_wake.store(true, Ordering::SeqCst);
-        // The subscribers of the runtime's other ready tasks then share the wake-up, which can preempt this thread.
-        tokio::task::yield_now().await;
-        if mailbox.needs_wake.swap(false, Ordering::SeqCst) {
-            mailbox.wake_thread();
-        }
+        mailbox.send_message(Message::Subscribe(connection, permit, request, Handle::current()));
     }
 }
 

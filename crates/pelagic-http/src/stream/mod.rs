@@ -98,13 +98,13 @@ pub(crate) fn build_stream_response(body: String) -> ApiResponse {
 }
 
 /// Turns `connection` into the stream of `request`.
-pub(crate) async fn start_stream(
+pub(crate) fn start_stream(
     broadcaster: &Broadcaster,
     connection: Connection,
     permit: ConnectionPermit,
     request: StreamRequest,
 ) -> io::Result<()> {
     SockRef::from(connection.get_socket()).set_send_buffer_size(SEND_BUFFER_SIZE)?;
-    broadcaster.add_subscriber(connection, permit, request).await;
+    broadcaster.add_subscriber(connection, permit, request);
     Ok(())
 }

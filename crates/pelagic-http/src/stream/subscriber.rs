@@ -47,7 +47,7 @@ pub(super) enum ClientMessage {
 pub(super) enum Input {
     /// The subscriber is new, and gets this response head.
     Start(Vec<u8>),
-    /// The head or the time has advanced. The subscriber encrypts what is due, and writes it at the next [`Input::Socket`].
+    /// The head or the time has advanced.
     Progress,
     Socket {
         is_readable: bool,
@@ -67,8 +67,6 @@ pub(super) enum Request {
 enum Phase {
     /// It has every height that is due.
     Live,
-    /// Its next write is encrypted, and awaits [`Input::Socket`].
-    Prepared,
     /// Its socket is full. The kernel fails it once the client has accepted no byte for `write_timeout`.
     Blocked,
     Reading,
@@ -135,11 +133,7 @@ impl Subscriber {
         self.framing
     }
 
-    pub(super) fn is_up_to_date(&self) -> bool {
-        matches!(self.phase, Phase::Live | Phase::Prepared)
-    }
-
-    fn is_live(&self) -> bool {
+    pub(super) fn is_live(&self) -> bool {
         self.phase == Phase::Live
     }
 
@@ -157,7 +151,7 @@ impl Subscriber {
                 Some(heartbeat_ms.min(self.subscription.selection.get_due_time().unwrap_or(u64::MAX)))
             }
             Phase::Lingering => Some(self.last_send_ms + LINGER_MS),
-            Phase::Prepared | Phase::Blocked | Phase::Reading => None,
+            Phase::Blocked | Phase::Reading => None,
         }
     }
 
@@ -165,8 +159,7 @@ impl Subscriber {
         if self.phase == Phase::Lingering {
             return (feed.now_ms >= self.last_send_ms + LINGER_MS).then_some(Request::Remove);
         }
-        let defers_write = matches!(input, Input::Progress);
-        let result = self.apply_input(feed, input).and_then(|()| self.send_due_frames(feed, defers_write));
+        let result = self.apply_input(feed, input).and_then(|()| self.send_due_frames(feed));
         let request = result.unwrap_or_else(|end| self.end_stream(feed, end));
         feed.output.clear();
         request
@@ -180,9 +173,8 @@ impl Subscriber {
             }
             Input::Progress => {}
             Input::Socket { is_readable } => {
-                let is_flushed = self.connection.flush_unsent()?;
-                if self.phase != Phase::Reading {
-                    self.phase = if is_flushed { Phase::Live } else { Phase::Blocked };
+                if self.connection.flush_unsent()? && self.phase == Phase::Blocked {
+                    self.phase = Phase::Live;
                 }
                 if is_readable {
                     self.read_messages(feed)?;
@@ -259,7 +251,7 @@ impl Subscriber {
     }
 
     /// Writes the due heights that the thread has in memory, or else a heartbeat if one is due.
-    fn send_due_frames(&mut self, feed: &mut Feed<'_>, defers_write: bool) -> Result<Option<Request>, End> {
+    fn send_due_frames(&mut self, feed: &mut Feed<'_>) -> Result<Option<Request>, End> {
         let mut request = None;
         while self.is_live()
             && let Some(heights) = self.subscription.selection.select_heights(feed.head, feed.now_ms)
@@ -268,11 +260,6 @@ impl Subscriber {
             match feed.recent_heights.write_frames(history, self.framing, heights.clone(), &mut feed.output) {
                 0 => (self.phase, request) = (Phase::Reading, Some(Request::Read(heights))),
                 count => self.record_delivery(feed, *heights.start(), count),
-            }
-            if defers_write && self.is_live() {
-                self.connection.queue_bytes(&feed.output)?;
-                (self.phase, self.last_send_ms) = (Phase::Prepared, feed.now_ms);
-                return Ok(None);
             }
             self.send_output(feed)?;
         }

@@ -130,33 +130,24 @@ impl Worker {
     }
 
     fn broadcast_head(&mut self, feed: &mut Feed<'_>) {
-        let (mut indices, end) = (Vec::with_capacity(TURN_SIZE), self.entries.capacity());
-        for start in (0..end).step_by(TURN_SIZE) {
-            let follows_head =
-                |&index: &usize| self.entries.get(index).is_some_and(|entry| entry.subscriber.follows_head());
-            indices.extend((start..start + TURN_SIZE).filter(follows_head));
-            self.advance_subscribers(feed, &indices);
-            indices.clear();
+        for index in 0..self.entries.capacity() {
+            if self.entries.get(index).is_some_and(|entry| entry.subscriber.follows_head()) {
+                self.serve_subscriber(feed, index, Input::Progress);
+            }
         }
     }
 
     /// Returns the count of timers fired.
     fn fire_timers(&mut self, feed: &mut Feed<'_>) -> usize {
-        let due_timers = self.timers.extract_if(..=(feed.now_ms, usize::MAX), |_| true);
-        let indices = Vec::from_iter(due_timers.take(TURN_SIZE).map(|(_, index)| index));
-        indices.iter().for_each(|&index| self.entries[index].timer_ms = None);
-        self.advance_subscribers(feed, &indices);
-        indices.len()
-    }
-
-    /// Encrypts for all of `indices` before it writes to any, since a system call evicts the cipher's code from the caches.
-    fn advance_subscribers(&mut self, feed: &mut Feed<'_>, indices: &[usize]) {
-        for &index in indices {
+        for count in 0..TURN_SIZE {
+            if self.timers.first().is_none_or(|&(time_ms, _)| time_ms > feed.now_ms) {
+                return count;
+            }
+            let (_, index) = self.timers.pop_first().expect("a timer is due");
+            self.entries[index].timer_ms = None;
             self.serve_subscriber(feed, index, Input::Progress);
         }
-        for &index in indices {
-            self.serve_subscriber(feed, index, Input::Socket { is_readable: false });
-        }
+        TURN_SIZE
     }
 
     fn add_subscriber(
@@ -185,9 +176,9 @@ impl Worker {
 
     fn serve_subscriber(&mut self, feed: &mut Feed<'_>, index: usize, input: Input) {
         let Some(Entry { subscriber, timer_ms, .. }) = self.entries.get_mut(index) else { return };
-        let was_up_to_date = subscriber.is_up_to_date();
+        let was_live = subscriber.is_live();
         let request = subscriber.handle_input(feed, input);
-        match (was_up_to_date, subscriber.is_up_to_date()) {
+        match (was_live, subscriber.is_live()) {
             (false, true) => drop(self.context.metrics.subscribers.inc()),
             (true, false) => drop(self.context.metrics.subscribers.dec()),
             _ => {}
@@ -225,7 +216,7 @@ impl Worker {
         if let Some(time_ms) = entry.timer_ms {
             self.timers.remove(&(time_ms, index));
         }
-        if entry.subscriber.is_up_to_date() {
+        if entry.subscriber.is_live() {
             self.context.metrics.subscribers.dec();
         }
         self.mailbox.subscriber_count.fetch_sub(1, Ordering::SeqCst);
