@@ -1,5 +1,7 @@
 //! Checks that streams are gapless (A3) whatever the subscriber and the host do.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use pelagic_test_support::*;
@@ -161,4 +163,19 @@ fn reconnecting_event_source_gets_an_empty_stream_for_a_transient_error() {
     }
     let url = format!("{}/v1/certificates/stream?heartbeat_ms=0", origin.url);
     fetch_response("GET", &url, &headers[..2]).assert_error(400, "invalid_parameter");
+}
+
+#[test]
+fn keeps_sending_heights_to_a_client_that_has_ended_its_input() {
+    let chain = TestChain::new(1, 4);
+    let origin = Origin::start_with(&chain.anchor, |config| config.heartbeat_interval = TIMEOUT);
+    let mut socket = TcpStream::connect(origin.server.get_local_address()).unwrap();
+    socket.write_all(b"GET /v1/certificates/stream HTTP/1.0\r\n\r\n").unwrap();
+    wait_for_metric(&origin, "subscribers", 1);
+    socket.shutdown(Shutdown::Write).unwrap();
+    let mut lines = BufReader::new(socket).lines().map(Result::unwrap);
+    for height in 1..=3 {
+        origin.publish_certificates(&chain.build_unsigned_range(height..=height));
+        assert!(lines.any(|line| line == format!("id: {height}")));
+    }
 }

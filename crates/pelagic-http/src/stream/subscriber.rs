@@ -137,6 +137,10 @@ impl Subscriber {
         self.phase == Phase::Live
     }
 
+    fn is_gapless(&self) -> bool {
+        matches!(self.subscription.selection, Selection::Gapless { .. })
+    }
+
     /// Returns whether a new head can make a height due at once.
     pub(super) fn follows_head(&self) -> bool {
         let selection = self.subscription.selection;
@@ -213,7 +217,8 @@ impl Subscriber {
                 self.charge_input(feed.now_ms)?;
                 self.handle_message(feed, message)?;
             }
-            if self.connection.is_input_closed() {
+            // A client such as `nc -N` ends its input after the request, and keeps reading events.
+            if self.connection.is_input_closed() && !(self.framing == Framing::Events && self.is_gapless()) {
                 return Err(End::Closed);
             }
             match (read_size, message_count) {
@@ -267,6 +272,9 @@ impl Subscriber {
             && feed.output.is_empty()
             && feed.now_ms >= self.last_send_ms + self.subscription.heartbeat_ms
         {
+            if self.connection.is_input_closed() {
+                return Err(End::Closed);
+            }
             if feed.context.chain.is_host_unready.load(Ordering::Relaxed)
                 && self.readiness_deadline.is_some_and(|deadline| deadline <= Instant::now())
             {
