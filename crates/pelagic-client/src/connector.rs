@@ -41,7 +41,10 @@ pub(crate) fn create_connector(base_url: &str) -> Connector {
     } else {
         RootCertStore::empty().into()
     };
-    let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // The first key shares then include X25519, as a browser's do, and a relay needs no further round trip.
+    provider.kx_groups.sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
+    let config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()
         .expect("the provider supports the default TLS versions")
         .with_root_certificates(roots)

@@ -51,7 +51,9 @@ impl TestCertificate {
 pub fn create_client_config(root_path: &Path, cipher_suites: &[SupportedCipherSuite]) -> Arc<ClientConfig> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(root_path).unwrap()).unwrap();
-    let provider = CryptoProvider { cipher_suites: cipher_suites.to_vec(), ..default_provider() };
+    let mut provider = CryptoProvider { cipher_suites: cipher_suites.to_vec(), ..default_provider() };
+    // The order of a browser.
+    provider.kx_groups.sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
     let versions = Vec::from_iter(cipher_suites.iter().map(SupportedCipherSuite::version));
     let builder = ClientConfig::builder_with_provider(provider.into()).with_protocol_versions(&versions);
     builder.unwrap().with_root_certificates(roots).with_no_client_auth().into()
