@@ -116,6 +116,9 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Ethereum adapter and relayer](design/ethereum-adapter.md)
 - [Linking a block to the chain's head](design/header-ancestry.md)
 - [The message gateway and its relayer](design/message-gateway.md)
+- [Following the chain's head](design/following-heads.md)
+- [Setting the `finalized` tag](design/engine-api.md)
+- [The adapter's rosters with bound identities](design/adapter-rosters.md)
 - [Solidity verifier](design/solidity-verifier.md)
 - [Verified reads](design/verified-reads.md)
 
