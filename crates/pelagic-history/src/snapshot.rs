@@ -6,6 +6,7 @@
 //! Such a snapshot cannot list the heights of its own sync as durable. The last file does, once both are complete. It is
 //! never synced, so after a power loss those heights count as unsynced, and opening finds them by its scan.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use borsh::BorshDeserialize;
@@ -38,10 +39,10 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Returns the newest valid snapshot in `directory`, with the copies of all valid ones.
     ///
-    /// They may be the only copies of deferred records, and opening replaces them. A bad sector or a torn write affects one
-    /// file, so it fails if several that can hold copies are unreadable.
+    /// They may be the only copies of deferred records, and opening replaces them. A bad sector affects one file, and a
+    /// power loss one of each [`Caller`], so it fails if both files of a caller are unreadable.
     pub(crate) fn read_from(directory: &Directory) -> Result<Self, HistoryError> {
-        let (mut snapshots, mut has_unreadable_file) = (Vec::new(), false);
+        let (mut snapshots, mut unreadable_pairs) = (Vec::new(), BTreeSet::new());
         for index in 0..FILE_COUNT {
             let Some(file) = allow_missing(directory.open_file(&get_name(index), Access::ReadOnly))? else {
                 continue;
@@ -49,11 +50,7 @@ impl Snapshot {
             // An unreadable block after the snapshot, which a longer one has left, does not invalidate it.
             let (contents, is_readable) = file.read_readable_content(u64::MAX)?;
             let snapshot = Self::decode(&contents, &directory.anchor);
-            if snapshot.is_none()
-                && !is_readable
-                && index != COMPLETION_INDEX
-                && std::mem::replace(&mut has_unreadable_file, true)
-            {
+            if snapshot.is_none() && !is_readable && !unreadable_pairs.insert(index / 2) {
                 return Err(HistoryError::UnreadableSnapshots { path: file.get_path().to_owned() });
             }
             snapshots.extend(snapshot);
@@ -74,8 +71,11 @@ impl Snapshot {
 
     /// Empties each file that is unreadable, so that it does not add to a later one. [`Self::write_atomically`] precedes it.
     pub(crate) fn clear_unreadable_files(directory: &Directory) -> Result<(), HistoryError> {
-        for index in 1..FILE_COUNT {
+        for index in 1..COMPLETION_INDEX {
             let file = directory.open_file(&get_name(index), Access::ReadWrite)?;
+            // The cache may hide a write that a killed process left incomplete.
+            file.sync_data()?;
+            file.evict_cached_blocks(0..0);
             if !file.read_readable_content(u64::MAX)?.1 {
                 file.set_size(0)?;
                 file.sync_data()?;

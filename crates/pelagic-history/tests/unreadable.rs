@@ -189,3 +189,29 @@ fn torn_write_of_a_deferred_record_loses_no_other_height() {
     fixture.disk.damage_block(RECORDS_PATH, 1, Damage::Garbage);
     fixture.assert_stored(&fixture.open_history(), 1..=60);
 }
+
+#[test]
+fn reread_takes_no_copy_in_memory_for_a_corrupt_record() {
+    let fixture = Fixture::new();
+    let history = fixture.open_history();
+    [1..=1, 23..=26].into_iter().for_each(|heights| fixture.store_heights(&history, heights));
+    fixture.disk.damage_block(RECORDS_PATH, 0, Damage::Garbage);
+    assert_eq!(history.read_certificate(1).unwrap(), None);
+    // The last record of block 0 ends in this one, so a read of that block's records meets an error.
+    fixture.disk.damage_block(RECORDS_PATH, 1, Damage::Unreadable);
+    history.reread_missing_records().unwrap();
+    assert_eq!(history.find_range(1), None);
+}
+
+#[test]
+fn power_loss_during_the_syncs_of_both_callers_does_not_prevent_the_start() {
+    let fixture = Fixture::new();
+    fixture.store_heights(&fixture.open_history(), 1..=2);
+    // These receive the next snapshots of the reader and the writer, and each completion.
+    fixture.disk.get_disk().replace_file(Path::new("/history/synced-3.bin"), b"torn").unwrap();
+    fixture.disk.sync_everything();
+    for index in [1, 3, 4] {
+        fixture.disk.damage_block(format!("/history/synced-{index}.bin"), 0, Damage::Unreadable);
+    }
+    fixture.assert_stored(&fixture.open_history(), 1..=2);
+}

@@ -50,12 +50,11 @@ use crate::files::{BLOCK_SIZE, Disk, DiskFile, FileError};
 /// The write-ahead journal of the signing state, open for writing.
 pub struct Journal {
     files: [DiskFile; 2],
-    /// The end of the last commit.
-    end: Position,
+    last_commit: CommitCopy,
     end_files: EndFiles,
     /// The records of this generation, from which [`Self::repair_files`] restores it.
     records: Vec<Vec<u8>>,
-    /// Covers the file of this generation up to `end`.
+    /// Covers the file of this generation up to the end of `last_commit`.
     content_hasher: Hasher,
 }
 
@@ -64,7 +63,8 @@ impl Journal {
     pub(crate) fn create_files(disk: &Disk, directory: &Path, random_number: u64) -> Result<(), FileError> {
         let paths = [0, 1].map(|index| get_path(directory, index));
         if disk.path_exists(&paths[0])? && disk.path_exists(&paths[1])? {
-            return Ok(());
+            // Their creator may have been killed before its sync, and `format.json` follows.
+            return disk.sync_directory(directory);
         }
         let end_paths = END_FILES.into_iter().chain([POSITION_FILE]).map(|name| directory.join(name));
         paths.into_iter().chain(end_paths).try_for_each(|path| disk.delete_file(&path))?;
@@ -105,11 +105,12 @@ impl Journal {
         }
         // A killed process may have left its last commit, or a terminator, in a cache only.
         files.iter().try_for_each(DiskFile::sync_data)?;
-        let end_files = EndFiles::open(disk, directory, scan.end)?;
+        let last_commit = scan.copy_last_commit();
+        let end_files = EndFiles::open(disk, directory, &last_commit)?;
         let mut content_hasher = Hasher::new();
         content_hasher.update(scan.get_frames());
         Ok((
-            Self { files, end: scan.end, end_files, records: scan.records.clone(), content_hasher },
+            Self { files, last_commit, end_files, records: scan.records.clone(), content_hasher },
             scan.records,
         ))
     }
@@ -127,14 +128,14 @@ impl Journal {
         records: &[Vec<u8>],
         replace: bool,
     ) -> Result<Option<PositionSync>, FileError> {
+        let Position { generation, offset } = self.last_commit.get_end();
         if replace {
-            self.end = Position { generation: self.end.generation + 1, offset: 0 };
             self.records.clear();
             self.content_hasher.reset();
-        }
-        // Only the size of records triggers a replacement, so empty appends must not fill blocks.
-        if replace || !records.is_empty() {
-            self.append_frame(records)?;
+            self.write_commit(generation + 1, 0, records)?;
+        } else if !records.is_empty() {
+            // Only the size of records triggers a replacement, so empty appends must not fill blocks.
+            self.write_commit(generation, offset, records)?;
         }
         self.check_links()?;
         Ok(self.end_files.pending_sync.clone())
@@ -144,8 +145,7 @@ impl Journal {
         self.files.iter().try_for_each(DiskFile::check_link)
     }
 
-    fn append_frame(&mut self, records: &[Vec<u8>]) -> Result<(), FileError> {
-        let Position { generation, offset } = self.end;
+    fn write_commit(&mut self, generation: u64, offset: usize, records: &[Vec<u8>]) -> Result<(), FileError> {
         let copy = CommitCopy { generation, offset, frame: encode_commit(generation, offset, records) };
         let file = &self.files[get_file_index(generation)];
         let end_offset = offset + copy.frame.len();
@@ -162,20 +162,20 @@ impl Journal {
         self.end_files.record_commit(&copy, || write_durably(file, &content, offset))?;
         self.content_hasher.update(&copy.frame);
         self.records.extend_from_slice(records);
-        self.end.offset = end_offset;
+        self.last_commit = copy;
         Ok(())
     }
 
     /// Starts a generation with the same records, and invalidates the preceding one, so that no damage can revive it.
     fn rewrite_records(&mut self) -> Result<(), FileError> {
-        let preceding_index = get_file_index(self.end.generation);
+        let preceding_index = get_file_index(self.last_commit.generation);
         let records = std::mem::take(&mut self.records);
         self.commit_records(&records, true)?.map_or(Ok(()), |sync| sync.sync_position())?;
         write_durably(&self.files[preceding_index], &encode_terminator(0), 0)
     }
 
     fn get_file(&self) -> &DiskFile {
-        &self.files[get_file_index(self.end.generation)]
+        &self.files[get_file_index(self.last_commit.generation)]
     }
 
     fn recover_commits(disk: &Disk, directory: &Path) -> Result<(Scan, Vec<Location>), FileError> {

@@ -203,9 +203,10 @@ impl File {
                     sizes[rng.usize(..sizes.len())]
                 };
                 self.persist_blocks(crash, rng);
-                self.freed_blocks.extend(self.durable.set_size(size));
+                self.durable.size = size;
             }
         }
+        self.freed_blocks.extend(self.durable.set_size(self.durable.size));
         let (durable, freed_blocks) =
             (std::mem::take(&mut self.durable), std::mem::take(&mut self.freed_blocks));
         *self = Self { cached: durable.clone(), durable, freed_blocks, ..Self::default() };

@@ -19,7 +19,12 @@ impl Writer {
         let Some(records) = self.contents.records.get() else { return Ok(()) };
         let mut valid = RangeInclusiveSet::new();
         for heights in self.select_missing_heights(&records.segment)? {
-            for (height, certificate) in records.read_certificates([heights])? {
+            // A copy in memory would not show that the file holds the record.
+            let mut certificates = Certificates::new();
+            records.segment.read_records(heights, |height, record| {
+                certificates.extend(record.ok().map(|bytes| (height, bytes.to_vec())))
+            })?;
+            for (height, certificate) in certificates {
                 if self.digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
                     valid.insert(height..=height);
                 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::file_access::{END_FILES, POSITION_FILE, open_for_writing, write_blocks, write_durably};
-use super::frames::{CommitCopy, Position, encode_end_position};
+use super::frames::{CommitCopy, encode_end_position};
 use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions, Worker};
 
 /// After a commit whose first syncs take this long, the next one does not wait for the sync of its end position.
@@ -58,16 +58,16 @@ pub(super) struct EndFiles {
 }
 
 impl EndFiles {
-    /// Stores the end position of the durable journal in each file. Only the copy that the next commit replaces stays,
-    /// so none of a dropped commit can pass for a later one.
-    pub(super) fn open(disk: &Disk, directory: &Path, end: Position) -> Result<Self, FileError> {
-        let position = encode_end_position(end);
-        let open_file = |name, size| {
-            let (file, mut content) = (open_for_writing(disk, &directory.join(name))?, position.clone());
-            content.resize(size, 0);
-            write_durably(&file, &content, 0).map(|()| file)
+    /// Stores `last_commit`, which is durable, as if it had just been recorded. No other copy stays, so none of a dropped
+    /// commit can pass for a later one.
+    pub(super) fn open(disk: &Disk, directory: &Path, last_commit: &CommitCopy) -> Result<Self, FileError> {
+        let position = encode_end_position(last_commit.get_end());
+        let open_file = |name, copy: &[u8]| {
+            let file = open_for_writing(disk, &directory.join(name))?;
+            write_durably(&file, &[&position, copy].concat(), 0).map(|()| file)
         };
-        let files = [open_file(END_FILES[0], BLOCK_SIZE)?, open_file(END_FILES[1], 2 * BLOCK_SIZE)?];
+        let files =
+            [open_file(END_FILES[0], &[0; BLOCK_SIZE])?, open_file(END_FILES[1], &last_commit.encode())?];
         let open_handle = |name| {
             open_for_writing(disk, &directory.join(name))
                 .map(|file| PositionSync(Arc::new(PositionHandle { file, has_failed: false.into() })))
@@ -92,10 +92,7 @@ impl EndFiles {
         self.worker.run_concurrently(move || write_durably(&file, &content, BLOCK_SIZE), sync_original)?;
         let is_slow = disk.read_clock() - start_time >= SLOW_SYNC_THRESHOLD;
         self.copy_index ^= 1;
-        let position = encode_end_position(Position {
-            generation: copy.generation,
-            offset: copy.offset + copy.frame.len(),
-        });
+        let position = encode_end_position(copy.get_end());
         [&self.files[self.copy_index], &self.position_file]
             .into_iter()
             .try_for_each(|file| write_blocks(file, &position, 0))?;

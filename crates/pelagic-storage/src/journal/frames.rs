@@ -33,6 +33,10 @@ pub(super) struct CommitCopy {
 }
 
 impl CommitCopy {
+    pub(super) fn get_end(&self) -> Position {
+        Position { generation: self.generation, offset: self.offset + self.frame.len() }
+    }
+
     /// Returns a frame whose payload is the offset, and the commit without the zeros of its padding.
     pub(super) fn encode(&self) -> Vec<u8> {
         let size = self.frame.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);

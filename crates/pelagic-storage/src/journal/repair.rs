@@ -12,14 +12,15 @@ impl Journal {
     pub fn repair_files(journal: &Mutex<Self>) -> Result<(), FileError> {
         let guard = journal.lock();
         guard.check_links()?;
-        let (file, end) = (guard.get_file().clone(), guard.end);
+        let (file, end) = (guard.get_file().clone(), guard.last_commit.get_end());
         let expected_checksum = guard.content_hasher.clone().finalize();
         drop(guard);
         let directory = get_parent_directory(file.get_path());
         let checksum = compute_file_checksum(&file, end.offset)?;
 
         let mut journal = journal.lock();
-        let mut is_damaged = journal.end.generation == end.generation && checksum != expected_checksum;
+        let mut is_damaged =
+            journal.last_commit.generation == end.generation && checksum != expected_checksum;
         for file in &journal.files {
             if file.read_size()? < INITIAL_FILE_SIZE as u64 {
                 file.set_size(INITIAL_FILE_SIZE as u64)?;
@@ -27,7 +28,7 @@ impl Journal {
             }
         }
         if !journal.end_files.are_linked() {
-            journal.end_files = EndFiles::open(file.get_disk(), directory, journal.end)?;
+            journal.end_files = EndFiles::open(file.get_disk(), directory, &journal.last_commit)?;
         }
         if is_damaged {
             tracing::warn!(path = %file.get_path().display(), "the journal is corrupt; restoring it from memory");

@@ -29,6 +29,8 @@ pub(crate) struct Scan {
     pub(crate) records: Vec<Vec<u8>>,
     /// The end of the last commit.
     pub(crate) end: Position,
+    /// The start of that commit.
+    last_offset: usize,
     /// Whether the last commit fills whole blocks, as it does from data directory version 4.
     pub(crate) is_padded: bool,
     /// The highest valid end position of this journal.
@@ -55,7 +57,7 @@ impl Scan {
 
         let generation = select_generation(&journals)?;
         let file_index = get_file_index(generation);
-        let (mut records, mut offset, mut is_padded) = (Vec::new(), 0, false);
+        let (mut records, mut last_offset, mut offset, mut is_padded) = (Vec::new(), 0, 0, false);
         while let Some((_, payload)) =
             decode_frame(&journals[file_index], offset).filter(|frame| frame.0 == generation)
         {
@@ -63,10 +65,19 @@ impl Scan {
             is_padded = decode_records(payload, &mut records)
                 .filter(|&is_padded| !is_padded || end_offset.is_multiple_of(BLOCK_SIZE))
                 .ok_or(Location { file_index, offset })?;
-            offset = end_offset;
+            (last_offset, offset) = (offset, end_offset);
         }
         let end = Position { generation, offset };
-        Ok(Self { records, end, is_padded, durable_end, has_invalid_position, restored_commits, journals })
+        Ok(Self {
+            records,
+            end,
+            last_offset,
+            is_padded,
+            durable_end,
+            has_invalid_position,
+            restored_commits,
+            journals,
+        })
     }
 
     /// Returns where the next append starts.
@@ -112,6 +123,11 @@ impl Scan {
             .into_iter()
             .flatten()
             .collect()
+    }
+
+    pub(super) fn copy_last_commit(&self) -> CommitCopy {
+        let frame = self.get_frames()[self.last_offset..].to_vec();
+        CommitCopy { generation: self.end.generation, offset: self.last_offset, frame }
     }
 
     /// Returns the frames of all commits.

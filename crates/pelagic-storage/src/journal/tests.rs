@@ -75,7 +75,8 @@ fn drops_a_torn_commit_and_accepts_the_next() {
     for replace in [false, true] {
         let (directory, mut journal) = create_journal(&COMMITS);
         let path = journal.files[usize::from(!replace)].get_path().to_owned();
-        let (before, start) = (fs::read(&path).unwrap(), if replace { 0 } else { journal.end.offset });
+        let (before, start) =
+            (fs::read(&path).unwrap(), if replace { 0 } else { journal.last_commit.get_end().offset });
         let end_files = read_end_files(&directory);
         journal.commit_records(&[vec![9; 30], vec![8; 5]], replace).unwrap();
         let after = fs::read(&path).unwrap();
@@ -90,7 +91,7 @@ fn drops_a_torn_commit_and_accepts_the_next() {
                 assert_eq!(records, [&b"snapshot"[..], b"vote", b"lock"], "split {split}");
                 reopened.commit_records(&[b"next".to_vec()], false).unwrap();
                 assert_eq!(Journal::read_records(&Disk::REAL, directory.path()).unwrap()[3..], [b"next"]);
-                let offset = reopened.end.offset - BLOCK_SIZE;
+                let offset = reopened.last_commit.get_end().offset - BLOCK_SIZE;
                 patch_file(reopened.get_file().get_path(), &[0; BLOCK_SIZE], offset as u64);
             }
         }
@@ -133,7 +134,9 @@ fn reports_corruption_of_any_byte() {
         let content = fs::read(path).unwrap();
         // Of the padding, a sample suffices.
         let is_tested = |offset: u64| offset % (BLOCK_SIZE as u64) < 40 || offset % 512 == 511;
-        for (offset, byte) in (0..).zip(&content[..journal.end.offset]).filter(|pair| is_tested(pair.0)) {
+        for (offset, byte) in
+            (0..).zip(&content[..journal.last_commit.get_end().offset]).filter(|pair| is_tested(pair.0))
+        {
             patch_file(path, &[byte ^ 0x10], offset);
             let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
             assert!(message.contains("journal-1 is invalid: it is corrupt at offset"), "{offset}: {message}");
@@ -290,7 +293,7 @@ fn syncs_both_copies_and_the_end_position_with_each_commit() {
 fn reports_a_damaged_last_commit_without_the_end_position() {
     for replace in [false, true] {
         let (directory, mut journal) = create_journal(&COMMITS);
-        let start = if replace { 0 } else { journal.end.offset };
+        let start = if replace { 0 } else { journal.last_commit.get_end().offset };
         let (path, _) = commit_and_list_blocks(&mut journal, 30, replace);
         let (content, expected) =
             (fs::read(&path).unwrap(), Journal::read_records(&Disk::REAL, directory.path()).unwrap());
@@ -317,7 +320,8 @@ fn commit_and_locate_parts(
     record: &[u8],
     replace: bool,
 ) -> [(PathBuf, u64); 3] {
-    let (before, offset) = (read_end_files(directory), if replace { 0 } else { journal.end.offset });
+    let (before, offset) =
+        (read_end_files(directory), if replace { 0 } else { journal.last_commit.get_end().offset });
     journal.commit_records(&[record.to_vec()], replace).unwrap();
     let [mut first, mut second] = read_end_files(directory);
     if first.1[..BLOCK_SIZE] != before[0].1[..BLOCK_SIZE] {
@@ -392,7 +396,7 @@ fn is_double_damage_reported(
     let disk = disk.restart_disk(Crash::DropUnsynced);
     disk.damage_block(
         journal.get_file().get_path(),
-        (journal.end.offset / BLOCK_SIZE - 1) as u64,
+        (journal.last_commit.get_end().offset / BLOCK_SIZE - 1) as u64,
         Damage::FlipBit,
     );
     disk.damage_block(Path::new("/").join(END_FILES[commit_count % 2]), 1, Damage::FlipBit);
@@ -428,7 +432,7 @@ fn iterate_cases(mask_count: u32) -> impl Iterator<Item = (bool, u32, usize)> {
 fn reports_a_lost_commit_from_the_position_file_alone() {
     let (directory, journal) = create_journal(&COMMITS);
     END_FILES.iter().for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
-    let offset = journal.end.offset - BLOCK_SIZE;
+    let offset = journal.last_commit.get_end().offset - BLOCK_SIZE;
     patch_file(journal.get_file().get_path(), &encode_terminator(offset), offset as u64);
     let message = Journal::read_records(&Disk::REAL, directory.path()).unwrap_err().to_string();
     assert!(message.contains(&format!("corrupt at offset {offset};")), "{message}");
@@ -492,12 +496,14 @@ fn repair_rewrites_only_a_damaged_journal() {
     let (directory, _) = create_journal(&COMMITS);
     let journal = parking_lot::Mutex::new(Journal::open(&Disk::REAL, directory.path()).unwrap().0);
     journal.lock().commit_records(&[vec![7; INITIAL_FILE_SIZE]], false).unwrap();
-    let (generation, expected) =
-        (journal.lock().end.generation, Journal::read_records(&Disk::REAL, directory.path()).unwrap());
+    let (generation, expected) = (
+        journal.lock().last_commit.generation,
+        Journal::read_records(&Disk::REAL, directory.path()).unwrap(),
+    );
     delete_end_files(&directory);
     Journal::repair_files(&journal).unwrap();
     assert!(END_FILES.iter().all(|name| directory.path().join(name).exists()));
-    assert_eq!(journal.lock().end.generation, generation);
+    assert_eq!(journal.lock().last_commit.generation, generation);
     for damage_file in
         [|path: &Path| patch_file(path, b"corrupt", 5000), |path: &Path| fs::write(path, "").unwrap()]
     {

@@ -235,6 +235,27 @@ fn failure_of_any_write_loses_no_height() {
     }
 }
 
+#[test]
+fn snapshot_of_a_killed_process_does_not_tear_with_the_next() {
+    let (disk, mut workload) = (SimulatedDisk::new(0), HistoryWorkload::new(DENSE_HEIGHT_COUNT, false));
+    workload.inserted.insert(1..=3);
+    // Each process starts with the same one of the writer's two files.
+    let run_syncs = |disk: &SimulatedDisk, heights: RangeInclusive<u64>| {
+        let history = workload.clone().open_store(disk).unwrap();
+        let sync_height = |height| {
+            insert_heights(&history, &(height..=height)).unwrap();
+            disk.record_crash_points(|| history.sync_as_writer().unwrap()).1
+        };
+        Vec::from_iter(heights.map(sync_height)).pop().unwrap()
+    };
+    for first_point in run_syncs(&disk, 1..=2) {
+        let points = run_syncs(&first_point.restart_disk(Crash::Kill, 0), 3..=3);
+        for (point, seed) in points.iter().cycle().zip(0..200) {
+            workload.clone().open_store(&point.restart_disk(Crash::DestroyUnsynced, seed)).unwrap();
+        }
+    }
+}
+
 /// Only a window of the gaps has second copies.
 #[test]
 fn crash_among_many_gaps_loses_no_height() {

@@ -121,6 +121,36 @@ fn crash_at_any_write_loses_no_commit() {
     }
 }
 
+/// The copy's file can keep an older end position, by which the copy looks like that of a dropped replacement.
+#[test]
+fn commit_that_a_start_has_dropped_never_returns() {
+    for commit_count in 1..=2 {
+        let (disk, mut workload) = (SimulatedDisk::new(0), JournalWorkload::default());
+        let mut journal = workload.open_store(&disk).unwrap();
+        disk.set_sync_duration(SLOW_SYNC_DURATION);
+        let mut commit_record = |seed, replace| {
+            drop(journal.get_mut().commit_records(&encode_records(&vec![(seed, 9)]), replace).unwrap())
+        };
+        (0..commit_count).for_each(|_| commit_record(1, false));
+        commit_record(2, true);
+        let ((), points) = disk.record_crash_points(|| commit_record(3, false));
+        let workload =
+            JournalWorkload { acknowledged: vec![(2, 9)], unacknowledged: vec![vec![(2, 9), (3, 9)]] };
+        for (point, seed) in points.iter().cycle().zip(0..400) {
+            let (disk, mut workload) = (point.restart_disk(Crash::Random, seed), workload.clone());
+            (0..2).for_each(|_| drop(workload.open_store(&disk).unwrap()));
+        }
+    }
+}
+
+#[test]
+fn second_crash_at_any_write_of_the_first_start_leaves_a_journal() {
+    for seed in select_seeds(1) {
+        let search = Search { step_count: 0, second_crash_interval: 1 };
+        explore_crashes(&JournalWorkload::default(), &SimulatedDisk::new(0), search, seed);
+    }
+}
+
 #[test]
 fn failure_of_any_write_loses_no_commit() {
     for seed in select_seeds(3) {
@@ -207,7 +237,7 @@ fn damage_after_a_crash_is_repaired_or_reported() {
 
 #[test]
 fn crash_during_the_repair_of_a_damaged_commit_loses_none() {
-    for (seed, damage) in select_seeds(4).zip(Damage::ALL.into_iter().cycle()) {
+    for (seed, damage) in select_seeds(8).zip(Damage::ALL.into_iter().cycle()) {
         let (disk, mut rng) = (SimulatedDisk::new(seed), Rng::with_seed(seed));
         let mut workload = JournalWorkload::default();
         let mut journal = workload.open_store(&disk).unwrap();
@@ -228,7 +258,12 @@ fn crash_during_the_repair_of_a_damaged_commit_loses_none() {
             last_write = writes.try_recv().ok().or(last_write);
         }
         let (path, block_index) = last_write.expect("the loop ends after a write");
-        let disk = disk.restart_disk(Crash::Random);
+        let mut disk = disk.restart_disk(Crash::Random);
+        // A start must leave a copy of the last commit too.
+        if seed / 4 % 2 == 1 {
+            workload.open_store(&disk).unwrap();
+            disk = disk.restart_disk(Crash::Random);
+        }
         disk.damage_block(Path::new(&path), block_index, damage);
         explore_crashes(&workload, &disk, Search { step_count: 1, second_crash_interval: 10 }, seed);
     }
