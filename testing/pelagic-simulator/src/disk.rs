@@ -1,5 +1,7 @@
 //! One validator's data directory, with the distinction between synced and unsynced writes.
 
+mod real_stores;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
@@ -13,6 +15,18 @@ use pelagic_protocol::types::identifiers::ControlLogId;
 use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{Job, JournalWrite, SecretStore, Store, read_journal_certificates};
 use zeroize::Zeroizing;
+
+use self::real_stores::RealStoresSlot;
+
+/// An atomic change of a data directory.
+#[derive(Clone, Copy)]
+pub(crate) enum Write<'a> {
+    Journal(&'a JournalWrite),
+    Blob(&'a str, &'a [u8]),
+    BlobDeletion(&'a str),
+    Secret(&'a str, &'a [u8]),
+    SecretErasure(&'a str),
+}
 
 /// A completed write that the checker inspects.
 #[derive(Debug, Clone)]
@@ -52,6 +66,7 @@ pub(crate) struct Contents {
     journaled_heights: BTreeSet<u64>,
     /// The heights whose synced record has become corrupt.
     corrupt_heights: BTreeSet<u64>,
+    real_stores: RealStoresSlot,
 }
 
 /// A handle of a data directory. Its clones share the contents.
@@ -79,6 +94,7 @@ impl Contents {
     }
 
     pub fn insert_history(&mut self, certificates: &[FinalCertificate]) {
+        self.mirror_insertion(certificates);
         for certificate in certificates {
             self.history.entry(certificate.body.height).or_insert_with(|| {
                 self.unsynced_heights.insert(certificate.body.height);
@@ -150,6 +166,38 @@ impl Contents {
     }
 
     pub fn apply_journal_write(&mut self, write: &JournalWrite) {
+        self.mirror_write(Write::Journal(write));
+        self.change_journal(write);
+    }
+
+    /// Applies `write`, but not to the real stores.
+    fn change_contents(&mut self, write: Write) {
+        match write {
+            Write::Journal(write) => self.change_journal(write),
+            Write::Blob(name, blob) => {
+                self.blobs.insert(name.into(), blob.into());
+                self.blob_order.retain(|other| &**other != name);
+                self.blob_order.push(name.into());
+                self.corrupt_blobs.remove(name);
+                self.missing_blobs.remove(name);
+                self.discarded_blobs.remove(name);
+                self.changes.push(Change::BlobWritten(name.to_owned()));
+            }
+            Write::BlobDeletion(name) => {
+                if self.blobs.remove(name).is_some() {
+                    self.blob_order.retain(|other| &**other != name);
+                    self.changes.push(Change::BlobDeleted(name.to_owned()));
+                }
+            }
+            Write::Secret(name, secret) => drop(self.secrets.insert(name.to_owned(), secret.to_vec())),
+            Write::SecretErasure(name) => {
+                self.secrets.remove(name);
+                self.changes.push(Change::SecretErased(name.to_owned()));
+            }
+        }
+    }
+
+    fn change_journal(&mut self, write: &JournalWrite) {
         if write.sync_history {
             self.unsynced_heights.clear();
         }
@@ -161,8 +209,11 @@ impl Contents {
         self.journal.extend_from_slice(&write.records);
     }
 
-    /// Drops none, all, a suffix or an arbitrary subset of the unsynced heights.
+    /// Drops none, all, a suffix or an arbitrary subset of the unsynced heights. Real stores decide that themselves.
     pub fn drop_unsynced_history(&mut self, rng: &mut Rng) {
+        if self.has_real_stores() {
+            return self.crash_real_stores();
+        }
         let heights = std::mem::take(&mut self.unsynced_heights);
         let (mode, prefix_length) = (rng.u8(..4), rng.usize(..=heights.len()));
         for (index, height) in heights.into_iter().enumerate() {
@@ -249,12 +300,16 @@ impl Disk {
         is_interrupted
     }
 
-    fn begin_write(&self) -> io::Result<MutexGuard<'_, Contents>> {
+    fn run_write(&self, write: Write) -> io::Result<()> {
         let mut contents = self.lock_contents();
-        if let Some(count) = &mut contents.remaining_write_count {
-            *count = count.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        if contents.remaining_write_count == Some(0) {
+            contents.interrupt_write(write);
+            return Err(io::ErrorKind::Interrupted.into());
         }
-        Ok(contents)
+        contents.remaining_write_count = contents.remaining_write_count.map(|count| count - 1);
+        contents.mirror_write(write);
+        contents.change_contents(write);
+        Ok(())
     }
 }
 
@@ -267,29 +322,21 @@ impl Store for Disk {
             Some(_) if shows_damage && contents.corrupt_blobs.contains(name) => {
                 Err(io::ErrorKind::InvalidData.into())
             }
-            blob => Ok(blob.map(|blob| blob.to_vec())),
+            blob => {
+                if !self.ignores_corruption {
+                    contents.compare_blob(name, blob.map(|blob| &**blob));
+                }
+                Ok(blob.map(|blob| blob.to_vec()))
+            }
         }
     }
 
     fn write_blob(&self, name: &str, blob: &[u8]) -> io::Result<()> {
-        let mut contents = self.begin_write()?;
-        contents.blobs.insert(name.into(), blob.into());
-        contents.blob_order.retain(|other| &**other != name);
-        contents.blob_order.push(name.into());
-        contents.corrupt_blobs.remove(name);
-        contents.missing_blobs.remove(name);
-        contents.discarded_blobs.remove(name);
-        contents.changes.push(Change::BlobWritten(name.to_owned()));
-        Ok(())
+        self.run_write(Write::Blob(name, blob))
     }
 
     fn delete_blob(&self, name: &str) -> io::Result<()> {
-        let mut contents = self.begin_write()?;
-        if contents.blobs.remove(name).is_some() {
-            contents.blob_order.retain(|other| &**other != name);
-            contents.changes.push(Change::BlobDeleted(name.to_owned()));
-        }
-        Ok(())
+        self.run_write(Write::BlobDeletion(name))
     }
 
     fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -306,7 +353,11 @@ impl Store for Disk {
     fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {
         let contents = self.lock_contents();
         let heights = (from_height..=u64::MAX).take(limit);
-        Ok(heights.map_while(|height| contents.history.get(&height).map(|record| record.to_vec())).collect())
+        let records = Vec::from_iter(
+            heights.map_while(|height| contents.history.get(&height).map(|record| record.to_vec())),
+        );
+        contents.compare_history(from_height, &records);
+        Ok(records)
     }
 }
 
@@ -317,14 +368,10 @@ impl SecretStore for Disk {
     }
 
     fn write_secret(&self, name: &str, secret: &[u8]) -> io::Result<()> {
-        self.begin_write()?.secrets.insert(name.to_owned(), secret.to_vec());
-        Ok(())
+        self.run_write(Write::Secret(name, secret))
     }
 
     fn erase_secret(&self, name: &str) -> io::Result<()> {
-        let mut contents = self.begin_write()?;
-        contents.secrets.remove(name);
-        contents.changes.push(Change::SecretErased(name.to_owned()));
-        Ok(())
+        self.run_write(Write::SecretErasure(name))
     }
 }

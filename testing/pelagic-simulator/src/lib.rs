@@ -9,6 +9,7 @@ mod checker;
 mod cluster;
 mod disk;
 mod disk_faults;
+mod driver_inputs;
 mod effect_hash;
 pub mod explorer;
 mod faults;

@@ -68,6 +68,10 @@ pub struct Parameters {
     /// The losses that any honest node can have, each of which makes it faulty until it is restored. If this is empty,
     /// a node that has lost its disk stays faulty.
     pub disk_losses: Vec<DiskLoss>,
+    /// Whether the product's stores run on a simulated disk, and decide what a crash leaves.
+    pub has_real_stores: bool,
+    /// Whether the nodes also get inputs from relays, stored rosters, the disk monitor and operators.
+    pub has_driver_inputs: bool,
     /// Whether a second shadow starts with a corrupt public file.
     pub corrupts_shadows: bool,
     /// The probability that a round has competing blocks. It applies in every phase.
@@ -180,6 +184,8 @@ impl Parameters {
             corruption_probability: 0.0,
             damage_probability: 0.0,
             disk_losses: Vec::new(),
+            has_real_stores: false,
+            has_driver_inputs: false,
             corrupts_shadows: true,
             fork_probability: 0.0,
             mistake_probability: 0.0,
@@ -226,6 +232,8 @@ impl Parameters {
             faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),
             mistake_probability: choose_item(rng, &[0.0, 0.0, 0.0, 0.2, 0.8]),
             overlap_probability: choose_item(rng, &[0.0, 0.0, 0.3, 1.0]),
+            has_real_stores: seed % 4 == 3,
+            has_driver_inputs: seed % 3 == 2,
             ..Self::new_fault_free(seed)
         }
     }

@@ -13,8 +13,9 @@ use crate::adversary::Adversary;
 use crate::chain::Chain;
 use crate::checker::Checker;
 use crate::cluster::{Statistics, trace};
-use crate::disk::{Contents, PublicFile};
+use crate::disk::{Contents, PublicFile, Write};
 use crate::disk_faults::DiskFaults;
+use crate::driver_inputs::schedule_driver_inputs;
 use crate::effect_hash::EffectHash;
 use crate::faults::{Fault, FaultInjector, draw_outage};
 use crate::network::{Network, describe_payload};
@@ -225,6 +226,9 @@ impl Simulation {
             "node {index} starts with history {:?}",
             node.disk.lock_contents().list_history_ranges()
         );
+        if self.parameters.has_real_stores {
+            node.disk.lock_contents().attach_real_stores(node.anchor.as_ref(), self.scheduler.rng.u64(..));
+        }
         node.start_process(&self.genesis, &self.parameters.config, coalition, &mut self.scheduler);
         self.scheduler.schedule_process_event(node.id, Duration::ZERO, ProcessEvent::Tick);
         self.network.set_upgraded(index, node.disk.lock_contents().upgrade_certificate.is_some());
@@ -435,6 +439,8 @@ impl Simulation {
                 });
                 let status = process.get_status();
                 self.run_tick(index, &status);
+                let log = self.checker.get_log();
+                schedule_driver_inputs(borrow_cluster!(self), &mut self.scheduler, log, index, &status);
                 self.poll_upgrade(index);
                 self.checker.check_state(borrow_cluster!(self), index, status.state);
                 self.poll_retirement(index, status.state);
@@ -501,7 +507,7 @@ impl Simulation {
                 node.get_process().addresses = peers.into_iter().map(|(peer, _)| peer).collect();
             }
             Effect::SetOwnAddress(_) => {}
-            Effect::SaveAnchor(anchor) => node.anchor = Some(anchor),
+            Effect::SaveAnchor(anchor) => node.disk.lock_contents().bind_anchor(node.anchor.insert(anchor)),
             Effect::Report(event) => {
                 trace!(self, "node {index} reports {event:?}");
                 node.record_event(&event);
@@ -660,8 +666,17 @@ impl Simulation {
         self.network.close_connections(index);
         let (mut writes, jobs) = process.into_interrupted_work();
         let reached_count = writes.iter().take_while(|_| self.scheduler.rng.bool()).count();
-        writes.truncate(reached_count);
+        let has_real_stores = self.nodes[index].disk.lock_contents().has_real_stores();
+        // Real stores decide themselves whether the next write takes effect.
+        writes.truncate(reached_count + usize::from(has_real_stores));
         while let Some(mut write) = writes.pop_front() {
+            if writes.is_empty() && has_real_stores {
+                borrow_cluster!(self).increment_counter("interrupted_real_commits");
+                if self.nodes[index].disk.lock_contents().interrupt_write(Write::Journal(&write)) {
+                    self.checker.check_journal_write(borrow_cluster!(self), index, &write);
+                }
+                break;
+            }
             if writes.is_empty() && !write.replace {
                 write.records.truncate(self.scheduler.rng.usize(..=write.records.len()));
             }

@@ -10,6 +10,9 @@ pub(super) fn check_event(cluster: Cluster<'_>, log: &ControlLog, index: usize, 
         |peer| cluster.nodes.find_index(peer).is_some_and(|sender| cluster.nodes[sender].is_dishonest());
     match event {
         _ if cluster.nodes[index].is_dishonest() => {}
+        Event::InvalidMessage { peer: None, .. } if cluster.parameters.has_driver_inputs => {
+            cluster.increment_counter("invalid_relay_answers")
+        }
         Event::InvalidMessage { peer, reason } => {
             assert!(
                 peer.as_ref().is_some_and(is_dishonest),

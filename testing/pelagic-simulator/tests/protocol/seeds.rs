@@ -41,6 +41,12 @@ fn fixed_seeds_pass_and_exercise_faults() {
         "renewals",
         "refused_rosters",
         "upgrades",
+        "interrupted_real_commits",
+        "relayed_certificates",
+        "pending_rosters",
+        "stalled_accesses",
+        "probes",
+        "challenges",
     ] {
         assert!(totals.iter().any(|statistics| statistics.contains_key(name)), "no seed has {name}");
     }

@@ -1,0 +1,257 @@
+//! Runs the product's journal, history, blobs and secrets on a simulated disk, behind the [`Contents`] that the checker reads.
+//!
+//! Every write goes to both, and every read must agree. At a crash, the real stores decide what survives: they must keep
+//! what the contents count as durable, and the contents take over the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::error::Error;
+use std::path::Path;
+
+use fastrand::Rng;
+use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
+use pelagic_protocol::{Bytes, PeerId, SecretStore, Store};
+use pelagic_simulated_disk::{Crash, CrashPoint, SimulatedDisk};
+use pelagic_storage::files::OpenOptions;
+use pelagic_storage::{DataDirectory, Journal, Owner, RecordLocation, Wrapping};
+
+use super::{Contents, Write};
+
+const DATA_PATH: &str = "/data";
+const CRASHES: [Crash; 5] =
+    [Crash::Kill, Crash::DropUnsynced, Crash::DestroyUnsynced, Crash::Random, Crash::Random];
+
+type StoreResult<T> = Result<T, Box<dyn Error>>;
+
+/// The real stores of a disk, if it has any. A copy of the disk has none.
+#[derive(Default)]
+pub(super) struct RealStoresSlot(pub(super) Option<Box<RealStores>>);
+
+impl Clone for RealStoresSlot {
+    fn clone(&self) -> Self {
+        Self(None)
+    }
+}
+
+pub(super) struct RealStores {
+    disk: SimulatedDisk,
+    directory: DataDirectory,
+    journal: Journal,
+    /// What `journal` held when it was opened.
+    recovered_records: Vec<Vec<u8>>,
+    rng: Rng,
+}
+
+#[track_caller]
+fn expect_success<T>(result: Result<T, impl Into<Box<dyn Error>>>) -> T {
+    result.unwrap_or_else(|error| panic!("storage: a real store failed: {}", error.into()))
+}
+
+impl Contents {
+    /// Creates real stores with these contents, unless they exist.
+    pub fn attach_real_stores(&mut self, anchor: Option<&TrustAnchor>, seed: u64) {
+        if self.real_stores.0.is_none() {
+            let mut stores = expect_success(RealStores::open(SimulatedDisk::new(seed), Rng::with_seed(seed)));
+            expect_success(stores.import_contents(self, anchor));
+            self.real_stores.0 = Some(Box::new(stores));
+        }
+        anchor.inspect(|anchor| self.bind_anchor(anchor));
+    }
+
+    pub fn has_real_stores(&self) -> bool {
+        self.real_stores.0.is_some()
+    }
+
+    /// Lets the real history open.
+    pub fn bind_anchor(&self, anchor: &TrustAnchor) {
+        if let Some(stores) =
+            self.real_stores.0.as_ref().filter(|stores| stores.directory.get_history().is_none())
+        {
+            expect_success(stores.directory.bind_anchor(anchor));
+        }
+    }
+
+    /// Crashes the real stores between two writes.
+    pub fn crash_real_stores(&mut self) {
+        let stores = self.real_stores.0.as_mut().expect("the disk has real stores");
+        stores.restart_at(&stores.disk.capture_crash_point());
+        self.adopt_recovery();
+    }
+
+    /// Crashes the real stores, if there are any, during `write`. Returns whether it has taken effect.
+    pub fn interrupt_write(&mut self, write: Write) -> bool {
+        let Some(disk) = self.real_stores.0.as_ref().map(|stores| stores.disk.clone()) else { return false };
+        let ((), mut points) = disk.record_crash_points(|| self.mirror_write(write));
+        points.push(disk.capture_crash_point());
+        let stores = self.real_stores.0.as_mut().expect("the disk has real stores");
+        let index = stores.rng.usize(..points.len());
+        stores.restart_at(&points[index]);
+        let has_taken_effect = match write {
+            Write::Journal(write) => {
+                let preceding = if write.replace { &[][..] } else { &self.journal };
+                !write.records.is_empty() && stores.recovered_records == [preceding, &write.records].concat()
+            }
+            Write::Blob(name, content) => stores.read_blob(name).as_deref() == Some(content),
+            Write::BlobDeletion(name) => stores.read_blob(name).is_none(),
+            Write::Secret(name, content) => {
+                stores.read_secrets().get(name).is_some_and(|stored| stored == content)
+            }
+            Write::SecretErasure(name) => !stores.read_secrets().contains_key(name),
+        };
+        if has_taken_effect {
+            self.change_contents(write);
+        }
+        self.adopt_recovery();
+        has_taken_effect
+    }
+
+    pub(super) fn mirror_write(&mut self, write: Write) {
+        let is_damaged = matches!(write, Write::Blob(name, _) if self.is_blob_damaged(name));
+        if let Some(stores) = &mut self.real_stores.0 {
+            expect_success(stores.apply_write(write, is_damaged));
+        }
+    }
+
+    /// It precedes the insertion into the contents.
+    pub(super) fn mirror_insertion(&self, certificates: &[FinalCertificate]) {
+        let Some(stores) = &self.real_stores.0 else { return };
+        let history = stores.directory.get_history().expect("an anchor precedes every certificate");
+        for certificate in certificates {
+            let height = certificate.body.height;
+            if !self.history.contains_key(&height) && history.find_range(height).is_some() {
+                expect_success(stores.corrupt_record(certificate));
+            }
+        }
+        expect_success(history.insert(certificates));
+    }
+
+    /// Checks `expected`, which the contents have returned for the intact blob `name`.
+    pub(super) fn compare_blob(&self, name: &str, expected: Option<&[u8]>) {
+        if let Some(stores) = &self.real_stores.0 {
+            assert!(stores.read_blob(name).as_deref() == expected, "storage: the real blob {name} differs");
+        }
+    }
+
+    /// Checks `expected`, which the contents have returned from `from_height`.
+    pub(super) fn compare_history(&self, from_height: u64, expected: &[Vec<u8>]) {
+        if let Some(stores) = &self.real_stores.0 {
+            let actual = expect_success(stores.directory.read_history(from_height, expected.len()));
+            assert!(actual == expected, "storage: the real history differs from height {from_height}");
+        }
+    }
+
+    /// The real stores keep the intact version of such a blob.
+    fn is_blob_damaged(&self, name: &str) -> bool {
+        self.corrupt_blobs.contains(name) || self.missing_blobs.contains(name)
+    }
+
+    /// Checks what the real stores have recovered, and takes over what was not durable.
+    fn adopt_recovery(&mut self) {
+        let stores = self.real_stores.0.take().expect("the disk has real stores");
+        assert!(stores.recovered_records == self.journal, "storage: the real journal differs after a crash");
+        assert!(stores.read_secrets() == self.secrets, "storage: the real secrets differ after a crash");
+        let mut names = BTreeSet::from_iter(expect_success(stores.directory.list_blobs("")));
+        for (name, expected) in &self.blobs {
+            names.remove(&**name);
+            let is_kept = self.is_blob_damaged(name) || stores.read_blob(name).as_deref() == Some(expected);
+            assert!(is_kept, "storage: the real blob {name} differs after a crash");
+        }
+        // A deletion is not durable.
+        for name in names {
+            self.blobs.insert(name.as_str().into(), stores.read_blob(&name).expect("it is listed").into());
+            self.blob_order.insert(0, name.into());
+        }
+        let unsynced_heights = std::mem::take(&mut self.unsynced_heights);
+        self.history.retain(|&height, _| {
+            let is_kept =
+                stores.directory.get_history().is_some_and(|history| history.find_range(height).is_some());
+            assert!(
+                is_kept || unsynced_heights.contains(&height),
+                "storage: height {height} is lost after a crash"
+            );
+            is_kept
+        });
+        self.real_stores.0 = Some(stores);
+    }
+}
+
+impl RealStores {
+    /// Makes the calls of a starting node.
+    fn open(disk: SimulatedDisk, rng: Rng) -> StoreResult<Self> {
+        let (handle, path) = (disk.get_disk(), Path::new(DATA_PATH));
+        handle.create_directory(path)?;
+        let owner = Owner { genesis_hash: Bytes([0; 32]), transport_key: PeerId([0; 32]) };
+        let directory = DataDirectory::open_on(&handle, path, owner)?;
+        if let Some(anchor) = directory.read_anchor()? {
+            directory.bind_anchor(&anchor)?;
+        }
+        let location = RecordLocation { prefix: "/identity".into(), is_writable: true };
+        directory.open_secrets(vec![location], Wrapping::Disabled)?;
+        let (journal, recovered_records) = directory.open_journal()?;
+        Ok(Self { disk, directory, journal, recovered_records, rng })
+    }
+
+    fn import_contents(&mut self, contents: &Contents, anchor: Option<&TrustAnchor>) -> StoreResult<()> {
+        contents.blobs.iter().try_for_each(|(name, blob)| self.directory.write_blob(name, blob))?;
+        contents.secrets.iter().try_for_each(|(name, secret)| self.directory.write_secret(name, secret))?;
+        self.journal.commit_records(&contents.journal, true)?;
+        let Some(anchor) = anchor else { return Ok(()) };
+        let history = self.directory.bind_anchor(anchor)?;
+        for encoded in contents.history.values() {
+            history.insert(&[FinalCertificate::from_verified_unchecked(Certificate::decode(encoded)?)])?;
+        }
+        Ok(history.sync()?)
+    }
+
+    fn restart_at(&mut self, point: &CrashPoint) {
+        let disk = point.restart_disk(CRASHES[self.rng.usize(..CRASHES.len())], self.rng.u64(..));
+        *self = expect_success(Self::open(disk, self.rng.fork()));
+    }
+
+    fn apply_write(&mut self, write: Write, is_damaged: bool) -> StoreResult<()> {
+        match write {
+            Write::Journal(write) => {
+                if let Some(history) = self.directory.get_history().filter(|_| write.sync_history) {
+                    history.sync_as_writer()?;
+                }
+                self.journal.commit_records(&write.records, write.replace)?;
+            }
+            Write::Blob(name, content) => {
+                // A shorter log replaces only a damaged one.
+                if is_damaged {
+                    self.directory.delete_blob(name)?;
+                }
+                self.directory.write_blob(name, content)?;
+            }
+            Write::BlobDeletion(name) => self.directory.delete_blob(name)?,
+            Write::Secret(name, content) => self.directory.write_secret(name, content)?,
+            Write::SecretErasure(name) => self.directory.erase_secret(name)?,
+        }
+        Ok(())
+    }
+
+    /// Gives the stored record at the height of `certificate` the damage that the contents have had, and lets a read find it.
+    fn corrupt_record(&self, certificate: &FinalCertificate) -> StoreResult<()> {
+        let (history, size) = (self.directory.get_history().ok_or("no history")?, certificate.encode().len());
+        let path = Path::new(DATA_PATH).join(format!("history/certificates-v1-{size}.bin"));
+        let index = certificate.body.height - history.get_anchor().get_first_height();
+        // A deferred record is only in memory.
+        history.reread_missing_records()?;
+        let file = self.disk.get_disk().open_file(&path, OpenOptions::WRITE)?;
+        file.write_all_at(&[0], index * (size + size_of::<u32>()) as u64)?;
+        file.sync_data()?;
+        assert!(
+            history.read_certificate(certificate.body.height)?.is_none(),
+            "storage: a corrupt record is served"
+        );
+        Ok(())
+    }
+
+    fn read_blob(&self, name: &str) -> Option<Vec<u8>> {
+        expect_success(self.directory.read_blob(name))
+    }
+
+    fn read_secrets(&self) -> BTreeMap<String, Vec<u8>> {
+        let secrets = expect_success(self.directory.read_secrets());
+        secrets.into_iter().map(|(name, secret)| (name, secret.to_vec())).collect()
+    }
+}
