@@ -10,7 +10,8 @@ use crate::files::BLOCK_SIZE;
 struct Evidence {
     /// A valid frame follows an invalid one.
     has_gap: bool,
-    /// How the highest valid end position compares with the end of the last valid commit.
+    /// How the highest valid end position compares with the end of the last valid commit. `journal-end` counts only if it
+    /// is higher: a power loss can keep it while it destroys the same position in an end file.
     position: Option<Ordering>,
     /// An end file exists without a valid position.
     has_invalid_position: bool,
@@ -54,16 +55,17 @@ pub(super) fn plan_recovery(scan: &Scan) -> Result<Vec<Location>, Location> {
         return Err(Location { offset: 0, ..scan.locate_append() });
     }
     let (gap, unterminated_locations) = (scan.find_gap(BLOCK_SIZE), scan.list_unterminated_locations());
+    let lost_commit = scan.find_lost_commit();
     let evidence = Evidence {
         has_gap: gap.is_some(),
-        position: scan.durable_end.map(|position| position.cmp(&scan.end)),
+        position: lost_commit.map(|_| Greater).or(scan.durable_end.map(|position| position.cmp(&scan.end))),
         has_invalid_position: scan.has_invalid_position,
         is_unterminated: !unterminated_locations.is_empty(),
     };
     let corruption = match decide_verdict(evidence) {
         Verdict::Complete | Verdict::Torn => return Ok(unterminated_locations),
         Verdict::Gap => gap,
-        Verdict::Lost => scan.find_lost_commit(),
+        Verdict::Lost => lost_commit,
         Verdict::Ambiguous => unterminated_locations.first().copied(),
     };
     Err(corruption.expect("the evidence for each verdict has a location"))

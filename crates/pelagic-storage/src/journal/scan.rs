@@ -33,8 +33,10 @@ pub(crate) struct Scan {
     last_offset: usize,
     /// Whether the last commit fills whole blocks, as it does from data directory version 4.
     pub(crate) is_padded: bool,
-    /// The highest valid end position of this journal.
+    /// The highest valid position of this journal in an end file. Without end files, it is `repeated_end`.
     pub(super) durable_end: Option<Position>,
+    /// The position in `journal-end`. It is never synced, so only a high one proves something.
+    repeated_end: Option<Position>,
     /// Whether an end file exists without a valid position.
     pub(super) has_invalid_position: bool,
     /// The commits that are valid only in their copies.
@@ -49,7 +51,9 @@ impl Scan {
         {
             return Err(Location { file_index, offset: files.journals[file_index].len() });
         }
-        let (durable_end, mut restored_commits) = decode_end_files(&files);
+        let (highest_position, mut restored_commits) = decode_end_files(&files);
+        let repeated_end = decode_end_position(&files.position_file);
+        let durable_end = if files.end_files.is_empty() { repeated_end } else { highest_position };
         let has_invalid_position =
             files.end_files.iter().any(|content| decode_end_position(content).is_none());
         let mut journals = files.journals;
@@ -74,6 +78,7 @@ impl Scan {
             last_offset,
             is_padded,
             durable_end,
+            repeated_end,
             has_invalid_position,
             restored_commits,
             journals,
@@ -108,7 +113,8 @@ impl Scan {
 
     /// Returns the first missing commit, if an end position lies after the last valid one (J3).
     pub(crate) fn find_lost_commit(&self) -> Option<Location> {
-        let Position { generation, .. } = self.durable_end.filter(|durable_end| *durable_end > self.end)?;
+        let Position { generation, .. } =
+            self.durable_end.max(self.repeated_end).filter(|durable_end| *durable_end > self.end)?;
         let offset = if generation == self.end.generation { self.end.offset } else { 0 };
         Some(Location { file_index: get_file_index(generation), offset })
     }
@@ -156,7 +162,7 @@ fn decode_end_files(files: &StoredFiles) -> (Option<Position>, Vec<CommitCopy>) 
     let is_same_journal = |generation: u64| {
         newest.is_none_or(|newest| newest == TERMINATOR_GENERATION || newest.abs_diff(generation) < 1 << 32)
     };
-    let (mut durable_end, mut copies) = (decode_end_position(&files.position_file), Vec::new());
+    let (mut durable_end, mut copies) = (None, Vec::new());
     for content in &files.end_files {
         let position = decode_end_position(content);
         durable_end = durable_end.max(position.filter(|position| is_same_journal(position.generation)));

@@ -38,7 +38,7 @@ struct HistoryWorkload {
     /// The heights that a server may have served, and that no damage has hit since.
     acknowledged: Heights,
     highest_acknowledged: Option<u64>,
-    /// The heights of a damaged block that no read has reached yet.
+    /// The heights of a damaged block whose damage no read has found yet.
     damaged: Heights,
 }
 
@@ -75,21 +75,36 @@ impl HistoryWorkload {
         Self { max_height, has_disk_faults, inserted, acknowledged, highest_acknowledged: None, damaged }
     }
 
-    fn read_damaged_heights(&mut self, history: &History) -> StoreResult<()> {
+    fn read_damaged_heights(&mut self, disk: &SimulatedDisk, history: &History) -> StoreResult<()> {
         for heights in self.damaged.iter() {
             let mut height = *heights.start();
             while height <= *heights.end() {
                 height += read_heights(history, &(height..=*heights.end()))? as u64 + 1;
             }
         }
-        self.damaged.clear();
+        // A read that meets an unreadable block may return a copy, and so overlook a corrupt record.
+        let is_overlooked = |height: &u64| {
+            let (mut record, expected) = ([0; RECORD_SIZE as usize], &ENCODINGS[*height as usize - 1]);
+            let file = disk.get_disk().open_for_reading(Path::new(RECORDS_PATH)).unwrap();
+            history.find_range(*height).is_some()
+                && file.read_exact_at(&mut record, (height - 1) * RECORD_SIZE).is_ok()
+                && !record.starts_with(expected)
+        };
+        self.damaged = self
+            .damaged
+            .iter()
+            .cloned()
+            .flatten()
+            .filter(is_overlooked)
+            .map(|height| height..=height)
+            .collect();
         Ok(())
     }
 
     /// A server serves each stored height that needs no sync.
     fn acknowledge_synced_heights(&mut self, history: &History) {
         for height in history.get_ranges().into_iter().flatten() {
-            if !history.needs_sync(&(height..=height)) {
+            if !history.needs_sync(&(height..=height)) && !self.damaged.contains(&height) {
                 self.acknowledged.insert(height..=height);
                 self.highest_acknowledged = self.highest_acknowledged.max(Some(height));
             }
@@ -103,7 +118,7 @@ impl Workload for HistoryWorkload {
 
     fn open_store(&mut self, disk: &SimulatedDisk) -> StoreResult<History> {
         let history = History::open_on(&disk.get_disk(), Path::new(HISTORY_PATH), &CHAIN.anchor)?;
-        self.read_damaged_heights(&history)?;
+        self.read_damaged_heights(disk, &history)?;
         let stored = Heights::from_iter(history.get_ranges());
         assert!(
             &stored & &self.acknowledged == self.acknowledged,
@@ -111,7 +126,7 @@ impl Workload for HistoryWorkload {
             self.acknowledged
         );
         assert!(&stored & &self.inserted == stored, "stored {stored:?}, inserted {:?}", self.inserted);
-        if self.damaged.is_empty() && !self.has_disk_faults {
+        if !self.has_disk_faults {
             assert!(
                 history.get_highest_synced_height() >= self.highest_acknowledged,
                 "the highest height fell"
@@ -131,6 +146,7 @@ impl Workload for HistoryWorkload {
         }
         // A restarted node reports every stored height to its peers.
         self.acknowledged = stored;
+        self.damaged.iter().for_each(|heights| self.acknowledged.remove(heights.clone()));
         Ok(history)
     }
 
@@ -176,7 +192,7 @@ impl Workload for HistoryWorkload {
                 // The page cache would hide the damage of an unsynced block.
                 disk.sync_everything();
                 disk.damage_block(RECORDS_PATH, (height - 1) * RECORD_SIZE / BLOCK_SIZE as u64, *damage);
-                self.read_damaged_heights(history)?;
+                self.read_damaged_heights(disk, history)?;
             }
             Step::InsertDuringReadErrors(heights) => {
                 disk.set_interceptor(|operation| {

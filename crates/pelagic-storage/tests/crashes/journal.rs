@@ -121,24 +121,25 @@ fn crash_at_any_write_loses_no_commit() {
     }
 }
 
-/// The copy's file can keep an older end position, by which the copy looks like that of a dropped replacement.
+/// The end position of the preceding commit is unsynced too, in an end file and in `journal-end`.
 #[test]
-fn commit_that_a_start_has_dropped_never_returns() {
+fn power_loss_on_a_slow_disk_permits_a_start_whose_result_is_final() {
     for commit_count in 1..=2 {
-        let (disk, mut workload) = (SimulatedDisk::new(0), JournalWorkload::default());
-        let mut journal = workload.open_store(&disk).unwrap();
+        let disk = SimulatedDisk::new(0);
+        let mut journal = JournalWorkload::default().open_store(&disk).unwrap().into_inner();
         disk.set_sync_duration(SLOW_SYNC_DURATION);
-        let mut commit_record = |seed, replace| {
-            drop(journal.get_mut().commit_records(&encode_records(&vec![(seed, 9)]), replace).unwrap())
-        };
+        let mut commit_record =
+            |seed, replace| drop(journal.commit_records(&encode_records(&vec![(seed, 9)]), replace).unwrap());
         (0..commit_count).for_each(|_| commit_record(1, false));
         commit_record(2, true);
         let ((), points) = disk.record_crash_points(|| commit_record(3, false));
         let workload =
             JournalWorkload { acknowledged: vec![(2, 9)], unacknowledged: vec![vec![(2, 9), (3, 9)]] };
-        for (point, seed) in points.iter().cycle().zip(0..400) {
-            let (disk, mut workload) = (point.restart_disk(Crash::Random, seed), workload.clone());
-            (0..2).for_each(|_| drop(workload.open_store(&disk).unwrap()));
+        // Both copies of the commit are written, and neither is synced.
+        for seed in 0..600 {
+            let (disk, mut workload) = (points[1].restart_disk(Crash::Random, seed), workload.clone());
+            (0..2)
+                .for_each(|_| drop(workload.open_store(&disk).expect("the store opens after a power loss")));
         }
     }
 }
