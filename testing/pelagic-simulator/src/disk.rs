@@ -160,6 +160,12 @@ impl Contents {
         rng.choice(&files[first_index..]).cloned()
     }
 
+    /// The next start creates new real stores.
+    pub fn clear_secrets(&mut self) {
+        self.secrets.clear();
+        self.real_stores = RealStoresSlot::default();
+    }
+
     pub fn clear_journal(&mut self) {
         self.journal.clear();
         self.journaled_heights.clear();

@@ -628,7 +628,7 @@ impl Simulation {
             self.crash_node(index);
             self.nodes[index].is_decommissioned = true;
             if self.scheduler.rng.bool() {
-                self.nodes[index].disk.lock_contents().secrets.clear();
+                self.nodes[index].disk.lock_contents().clear_secrets();
             }
         }
     }

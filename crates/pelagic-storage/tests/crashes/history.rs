@@ -252,7 +252,7 @@ fn failure_of_any_write_loses_no_height() {
 }
 
 #[test]
-fn snapshot_of_a_killed_process_does_not_tear_with_the_next() {
+fn snapshot_of_an_earlier_crash_does_not_add_to_a_torn_one() {
     let (disk, mut workload) = (SimulatedDisk::new(0), HistoryWorkload::new(DENSE_HEIGHT_COUNT, false));
     workload.inserted.insert(1..=3);
     // Each process starts with the same one of the writer's two files.
@@ -264,9 +264,10 @@ fn snapshot_of_a_killed_process_does_not_tear_with_the_next() {
         };
         Vec::from_iter(heights.map(sync_height)).pop().unwrap()
     };
-    for first_point in run_syncs(&disk, 1..=2) {
-        let points = run_syncs(&first_point.restart_disk(Crash::Kill, 0), 3..=3);
-        for (point, seed) in points.iter().cycle().zip(0..200) {
+    let first_point = run_syncs(&disk, 1..=2).swap_remove(0);
+    for (crash, seed) in [Crash::Kill].into_iter().chain([Crash::DestroyUnsynced; 12]).zip(0..) {
+        let points = run_syncs(&first_point.restart_disk(crash, seed), 3..=3);
+        for (point, seed) in points.iter().cycle().zip(0..100) {
             workload.clone().open_store(&point.restart_disk(Crash::DestroyUnsynced, seed)).unwrap();
         }
     }
