@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pelagic_protocol::{EpochReport, read_epoch_report};
+use pelagic_protocol::{EpochReport, SecretName, read_epoch_report};
 
 use crate::cluster::{Statistics, trace};
 use crate::node::Node;
@@ -183,7 +183,12 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
         return Some(format!("S10: node {index} never erased {name}"));
     }
     let status = node.get_status()?;
-    (!status.can_delete_data && has_left(simulation, node, final_height))
+    // A key that it has registered for a replaced roster stays until a height is final under the new sharing.
+    let final_ceremony = simulation.checker.get_log().get_live_activations().first()?.open.header.ceremony;
+    let has_fresh_key = node.disk.lock_contents().secrets.keys().any(|name| {
+        matches!(SecretName::parse_name(name), Some(SecretName::FreshKey(ceremony)) if ceremony > final_ceremony)
+    });
+    (!status.can_delete_data && !has_fresh_key && has_left(simulation, node, final_height))
         .then(|| format!("liveness: the leaver {index} is {:?}, and may not delete its data", status.state))
 }
 

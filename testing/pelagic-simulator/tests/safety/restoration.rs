@@ -11,8 +11,8 @@ use pelagic_simulator::{Envelope, Parameters, Simulation};
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, has_commit,
     is_activate_candidate, list_secrets, list_unready_reasons, mark_dishonest, replace_member,
-    request_refreshes, send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress,
-    wait_until_repaired, wait_until_restored,
+    send_dishonest_message, start_joiner, stop_chain_at, wait_for_progress, wait_until_repaired,
+    wait_until_restored,
 };
 
 const EPOCH_LENGTH: u64 = 48;
@@ -256,7 +256,9 @@ fn false_bounds_of_one_member_do_not_prevent_a_restoration() {
 
 #[test]
 fn member_whose_log_lacks_the_final_sharing_is_not_restored() {
-    let mut simulation = create_simulation();
+    // A quorum remains beside member 1 and the wiped one.
+    let mut simulation = Simulation::new(Parameters { committee_size: 7, ..create_parameters(EPOCH_LENGTH) });
+    stop_chain_at(&mut simulation, 2);
     simulation.set_message_filter(|envelope| {
         envelope.recipient != 1
             || match Message::decode(&envelope.payload).unwrap() {
@@ -265,7 +267,8 @@ fn member_whose_log_lacks_the_final_sharing_is_not_restored() {
                 _ => true,
             }
     });
-    request_refreshes(&mut simulation, 2);
+    simulation.wipe_disk(2);
+    simulation.start_node(2);
     simulation.advance_time(Duration::from_secs(120));
     stop_chain_at(&mut simulation, 4);
     assert_eq!(list_unready_reasons(&simulation, 1), [UnreadyReason::OutdatedLog]);
