@@ -20,6 +20,7 @@ mod health;
 mod host_requirements;
 mod identities;
 mod interrupted_ceremonies;
+mod live_upgrade;
 mod operation;
 mod paths;
 mod protection;

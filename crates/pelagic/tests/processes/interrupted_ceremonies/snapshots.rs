@@ -53,6 +53,8 @@ const SNAPSHOTS_0_2: [(&str, Scenario, Step, Agreement); 2] = [
     ("genesis-acknowledged", MissedGenesis, Acknowledgements, Decided(3)),
     ("handoff-acknowledged", MissedHandoff, Acknowledgements, Decided(3)),
 ];
+const SNAPSHOTS_0_3: [(&str, Scenario, Step, Agreement); 3] =
+    [SNAPSHOTS_0_2[0], SNAPSHOTS_0_2[1], ("handoff-open-locked", Handoff, Open, Locked(3))];
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scenario {
@@ -111,7 +113,7 @@ impl DiskState {
     /// Reads the data directory of a stopped validator, which may never have run.
     pub fn read_from(data_directory: &Path) -> Self {
         let mut state = Self::default();
-        if !data_directory.join("format.json").exists() {
+        if !["format.json", "blobs"].iter().all(|name| data_directory.join(name).exists()) {
             return state;
         }
         let node = StoppedNode::open(data_directory).unwrap();
@@ -148,14 +150,16 @@ impl Snapshot {
         let snapshots = snapshots.chain(
             [PRERELEASE_VERSION, SECOND_PRERELEASE_VERSION].map(|version| (version, SNAPSHOTS_0_2[1])),
         );
-        snapshots.zip(ports).map(|((version, (name, scenario, step, agreement)), peer_port)| Self {
-            version,
-            name,
-            scenario,
-            peer_port,
-            step,
-            agreement,
-        })
+        snapshots.chain(repeat("0.3.0").zip(SNAPSHOTS_0_3)).zip(ports).map(
+            |((version, (name, scenario, step, agreement)), peer_port)| Self {
+                version,
+                name,
+                scenario,
+                peer_port,
+                step,
+                agreement,
+            },
+        )
     }
 
     pub fn reserve_ports() -> PortBlock {
@@ -175,7 +179,7 @@ impl Snapshot {
                 matches!(
                     (self.step, &**entry),
                     (Open, Entry::Legacy(LegacyEntry::Open { .. }))
-                        | (Acknowledgements, Entry::Open(_))
+                        | (Open | Acknowledgements, Entry::Open(_))
                         | (Close, Entry::Legacy(LegacyEntry::Close(_)))
                         | (Qualify, Entry::Legacy(LegacyEntry::Qualify(_)))
                         | (Activate, Entry::Legacy(LegacyEntry::Activate(_)))
