@@ -81,7 +81,7 @@ groups:
           summary: "{{ $labels.instance }} has a backlog of blocks, because finality is slower than its chain"
 
       - alert: PelagicUpgradeIncomplete
-        expr: pelagic_problem{code=~"upgrade_overdue|upgrade_unconfirmed"} == 1
+        expr: pelagic_problem{code="upgrade_overdue"} == 1
         for: 15s
         labels: {severity: warning}
         annotations:

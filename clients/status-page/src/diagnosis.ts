@@ -19,7 +19,6 @@ const SERVER_FAULTS: readonly Heading[] = [
   ["disk_stalled", "Disk stalled", "This validator's disk has stalled"],
   ["wrong_anchor", "Wrong anchor", "This validator has the wrong trust anchor"],
   ["wrong_wire_version", "Wrong version", "This validator has the wrong wire version"],
-  ["upgrade_unconfirmed", "Upgrading", "This validator's upgrade is unconfirmed"],
   ["upstreams_lost", "Cut off", "This relay is cut off from the chain"],
   ["peers_lost", "Cut off", "This validator reaches no other member"],
   ["partitioned", "Cut off", "This validator is cut off from most members"],

@@ -81,7 +81,7 @@ pub enum NodeError {
     #[error("upgrade_height {height} is final, so upgrade_binary {} must run instead", binary.display())]
     UpgradeRequired { height: u64, binary: PathBuf, config: crate::AcceptedConfig },
     #[error(
-        "neither this node nor a peer has a final certificate at or above upgrade_height {height}, so data_directory is not converted; restart the preceding release, which switches again once that height is final"
+        "this node has no final certificate at or above upgrade_height {height}, so data_directory is not converted; restart the preceding release, which switches once that height is final. If the others have already switched, remove upgrade_height and upgrade_binary instead"
     )]
     UpgradeUnconfirmed { height: u64 },
     #[error("cannot {operation}: {cause}")]

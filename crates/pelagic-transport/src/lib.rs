@@ -6,7 +6,6 @@
 //! The Background lane does everything on a low-priority thread.
 
 mod backoff;
-mod certificate_probe;
 mod datagram;
 mod duplicates;
 mod error;
@@ -36,7 +35,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
-pub use self::certificate_probe::{fetch_announced_certificate, receive_announced_certificate};
 use self::datagram::Datagrams;
 pub use self::datagram::bind_datagram_socket;
 #[cfg(feature = "fuzzing")]

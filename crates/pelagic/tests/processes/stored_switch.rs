@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 
 use pelagic_certificate::compute_final_size;
 use pelagic_node::files::replace_file_with_mode;
-use rustix::process::Signal;
 
 use crate::stored_data::unpack_archive;
 use crate::support::network::{CURRENT_BINARY, Network, derive_main_block};
@@ -57,14 +56,8 @@ fn read_versioned_files(network: &Network, index: usize) -> BTreeMap<PathBuf, Ve
     blobs.chain(files).map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn wait_for_problem(node: &Node) {
-    node.wait_for_status("reports the problem", TIMEOUT, |status| {
-        status["problems"][0]["code"] == "upgrade_unconfirmed"
-    });
-}
-
 #[test]
-fn converts_no_data_until_a_peer_announces_the_certificate() {
+fn converts_no_data_without_the_certificate_until_the_schedule_is_removed() {
     let _ports = reserve_peer_ports();
     let mut network = open_network();
     drop_last_certificate(&network.nodes[0]);
@@ -73,40 +66,16 @@ fn converts_no_data_until_a_peer_announces_the_certificate() {
         let record_path = node.data_directory.join("upgrade-v1.json");
         assert!(record_path.exists());
         // The second start finds no record.
-        for start_index in 0..2 {
+        for _ in 0..2 {
             let mut process = node.restart();
-            wait_for_problem(node);
-            if (index, start_index) == (0, 0) {
-                process.wait_for_output("once that height is final code=upgrade_unconfirmed");
-            }
-            assert!(process.stop(Signal::TERM).success());
+            process.wait_for_output("so data_directory is not converted");
+            assert_eq!(process.wait_for_exit().code(), Some(1));
             assert!(!record_path.exists(), "version 0.2 would hand over again");
             assert!(read_versioned_files(&network, index) == expected, "{} changed its data", node.name);
         }
+        node.edit_config(|config| (config.upgrade_height, config.upgrade_binary) = (None, None));
     }
     network.start_nodes(0..3);
-    network.finalize_height(UPGRADE_HEIGHT + 2);
-    network.fetch_chain(0, UPGRADE_HEIGHT + 2);
-}
-
-#[test]
-#[ignore = "needs PELAGIC_RELEASE_BINARY; scripts/write-stored-data runs it"]
-fn returns_to_the_release_binary_and_switches_again() {
-    let _ports = reserve_peer_ports();
-    let mut network = open_network();
-    for node in &mut network.nodes[..3] {
-        drop_last_certificate(node);
-        node.command[0] = get_release_binary();
-    }
-    network.start_nodes(0..3);
-    SWITCHED_INDICES.iter().for_each(|index| wait_for_problem(&network.nodes[*index]));
-    for index in SWITCHED_INDICES {
-        assert_eq!(network.processes[index].take().unwrap().wait_for_exit().code(), Some(1));
-    }
-    network.start_nodes(SWITCHED_INDICES);
-    for process in network.processes.iter_mut().flatten() {
-        process.wait_for_output("stored the certificate that confirms the upgrade");
-    }
     network.finalize_height(UPGRADE_HEIGHT + 2);
     network.fetch_chain(0, UPGRADE_HEIGHT + 2);
 }

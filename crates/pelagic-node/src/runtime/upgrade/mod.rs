@@ -19,7 +19,7 @@ use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-pub(crate) use self::confirmation::Confirmation;
+pub(crate) use self::confirmation::confirm_switch;
 pub(crate) use self::membership::MembershipProver;
 pub(crate) use self::signals::SignalThread;
 pub use self::signals::{block_node_signals, is_stop_pending, is_stop_requested};

@@ -139,7 +139,7 @@ fn converts_data_directory_version_3_only_once_the_upgrade_height_is_final() {
     };
     let (old_files, old_audit) = (read_files(), audit_member(&network, 0));
     for (upgrade_height, message, is_converted) in
-        [(EPOCH_LENGTH, "upgrade_unconfirmed", false), (1, "the validator started", true)]
+        [(EPOCH_LENGTH, "is not converted", false), (1, "the validator started", true)]
     {
         node.edit_config(|config| {
             (config.upgrade_height, config.upgrade_binary) =
@@ -147,7 +147,8 @@ fn converts_data_directory_version_3_only_once_the_upgrade_height_is_final() {
         });
         let mut process = node.restart();
         process.wait_for_output(message);
-        assert!(process.stop(Signal::TERM).success());
+        let status = if is_converted { process.stop(Signal::TERM) } else { process.wait_for_exit() };
+        assert_eq!(status.success(), is_converted);
         assert!(read_files().iter().zip(&old_files).all(|(new, old)| (new != old) == is_converted));
         assert_eq!(audit_member(&network, 0), old_audit);
     }
