@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use pelagic_crypto::bls::sign_message;
-use pelagic_protocol::types::entry::{Draft, Entry, OpenHeader, ReceiverKey};
+use pelagic_protocol::types::entry::{Draft, ReceiverKey};
 use pelagic_protocol::types::identifiers::{LogPosition, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Outcome, Request};
-use pelagic_protocol::types::sharing::Sharing;
 use pelagic_protocol::types::statement::{Claim, Statement, Ticket};
-use pelagic_protocol::{Bytes, CeremonyKind, Committee, Hash, IdentityKeys, PeerId};
+use pelagic_protocol::{Bytes, Committee, Hash, IdentityKeys, PeerId};
 
 use crate::coalition::Signatures;
 use crate::context::{Context, trim_map};
@@ -50,41 +49,18 @@ pub fn create_ticket(
     Ticket(Bytes(sign_message(&keys.vote_key, &claim.hash_to_curve(genesis_hash)).to_bytes()))
 }
 
-/// Returns the key that each receiver of the source sharing inherits.
-fn read_inherited_keys(
-    context: &Context,
-    header: &OpenHeader,
-) -> Option<BTreeMap<PeerId, Option<Bytes<48>>>> {
-    if header.kind == CeremonyKind::Genesis {
-        let members = context.genesis.committee.get_members().iter();
-        let keys = members
-            .map(|member| (member.transport_key, member.initial_key.map(|key| key.get_encryption_key())));
-        return Some(keys.collect());
-    }
-    let open_hash = context.read_object::<Sharing>(header.source)?.get_transcript()?.open_hash;
-    let Entry::Open(open) = &*context.read_object(open_hash)? else { return None };
-    let receivers = context.read_object::<Committee>(open.header.receivers)?;
-    Some(
-        (0..)
-            .zip(&open.keys)
-            .map(|(index, key)| (receivers.get_peer(index), key.get_encryption_key()))
-            .collect(),
-    )
-}
-
 fn censor_draft(context: &Context, mut draft: Draft) -> Option<Draft> {
     match &mut draft {
         Draft::Activate { complaints, .. } => complaints.clear(),
         Draft::Open(open) => {
             let receivers = context.read_object::<Committee>(open.header.receivers)?;
-            let inherited_keys = read_inherited_keys(context, &open.header)?;
             let keys = receivers.get_members().iter().zip(&open.keys);
             let fresh = keys.filter(|(_, key)| matches!(key, ReceiverKey::Fresh(_)));
             let owners = fresh.map(|(member, _)| member.transport_key).collect();
             for peer in context.coalition.split_peers(owners, receivers.get_quorum()).1 {
-                if let Some(key) = inherited_keys.get(&peer) {
-                    open.keys[usize::from(receivers.find_index(&peer)?)] = ReceiverKey::Unregistered(*key);
-                }
+                let index = usize::from(receivers.find_index(&peer)?);
+                open.keys[index] =
+                    ReceiverKey::Unregistered(Some(receivers.get_members()[index].authentication_key));
             }
         }
     }

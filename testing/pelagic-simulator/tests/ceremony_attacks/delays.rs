@@ -204,11 +204,10 @@ fn open_that_omits_an_early_registration_loses_to_a_correct_one() {
             .open
             .keys
     };
-    let inherited_key = read_keys(&script, LogPosition::default())[3].get_encryption_key();
+    let fallback_key = Some(genesis.committee.get_members()[3].authentication_key);
     script.submit_roster();
     script.simulation.submit_roster(0, 1, genesis.committee.clone()).unwrap();
-    let (mut keys, mut draft, mut served_count) =
-        (vec![ReceiverKey::Unregistered(inherited_key); 4], None, 0);
+    let (mut keys, mut draft, mut served_count) = (vec![ReceiverKey::Unregistered(fallback_key); 4], None, 0);
     script.assert_handoff(|script, traffic| {
         for (Envelope { sender, recipient, .. }, message) in traffic {
             match (*sender, message) {
