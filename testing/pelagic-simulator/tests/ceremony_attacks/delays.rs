@@ -6,7 +6,7 @@ use std::time::Duration;
 use pelagic_crypto::g1::{G1Affine, G1Projective};
 use pelagic_dishonest::{Behavior, create_ticket};
 use pelagic_protocol::types::entry::{Draft, Open, OpenHeader, OpenVersion, ReceiverKey};
-use pelagic_protocol::types::identifiers::{LogPosition, Position};
+use pelagic_protocol::types::identifiers::Position;
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Outcome, Request};
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, build_bitmap};
 use pelagic_protocol::{Bytes, CeremonyKind, load_ceremony, rank_members};
@@ -238,5 +238,5 @@ fn open_that_omits_an_early_registration_loses_to_a_correct_one() {
         }
     });
     assert_eq!(served_count, 3);
-    assert!(matches!(read_keys(&script, CEREMONY)[3], ReceiverKey::Fresh(_)), "member 3 has its old key");
+    assert!(matches!(read_keys(&script, CEREMONY)[3], ReceiverKey::Fresh(_)), "member 3 has no fresh key");
 }

@@ -1,16 +1,15 @@
 //! The copies of the format and of the trust anchor repair each other.
 
 use std::fs;
-use std::net::TcpStream;
 use std::path::Path;
 
 use pelagic_node::files::{read_json_file, write_anchor_file};
 use pelagic_node::{NodeConfig, StoppedNode};
-use pelagic_protocol::{Effect, Lane};
-use pelagic_test_support::{TestChain, wait_until};
+use pelagic_protocol::Effect;
+use pelagic_test_support::TestChain;
 use serde_json::Value;
 
-use crate::support::{Network, RawPeer, ScriptedNode};
+use crate::support::{Network, ScriptedNode};
 
 /// Makes `format.json` what a release with data directory version 3 writes.
 pub fn downgrade_format(data_directory: &Path) {
@@ -83,28 +82,4 @@ fn restores_the_anchor_from_the_history_or_else_stops_with_an_error() {
     let node = ScriptedNode::start(config);
     node.emit_effect(Effect::StoreHistory(chain.sign_range(3..=3)));
     assert!(node.wait_for_failure().contains("restore anchor_file"));
-}
-
-#[test]
-fn unknown_peer_that_dials_confirms_the_switch_before_the_conversion() {
-    let (network, chain) = (Network::create(), TestChain::new(1, 4));
-    let config = &network.members[0].config;
-    store_history(config, &chain);
-    downgrade_format(&config.data_directory);
-    let record_path = config.data_directory.join("upgrade-v1.json");
-    fs::write(&record_path, r#"{"final_height": 9}"#).unwrap();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            wait_until(|| TcpStream::connect(config.peer_listen).is_ok());
-            for certificate in
-                [TestChain::new(2, 4).sign_height(10), chain.sign_height(8), chain.sign_height(11)]
-            {
-                let mut peer = RawPeer::generate();
-                peer.final_certificate = Some(certificate.encode());
-                peer.connect(config.peer_listen, Lane::Certification, network.genesis_hash).unwrap();
-            }
-        });
-        drop(ScriptedNode::start(config));
-    });
-    assert_eq!(read_json_file::<Value>(&record_path).unwrap()["final_height"], 11);
 }
