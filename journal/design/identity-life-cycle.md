@@ -34,8 +34,8 @@ key* of every other receiver, whether that joins or stays. A fresh key serves on
   the highest certified one, and that certified height is final. A node without a share does not count itself in a recovery, so this takes
   `q` *other* share holders. The floor is the ceremony of the final sharing, or 0 if no height is final.
 - (d) The floor rises to the ceremony of the final sharing, durably, before any secret is erased.
-- (e) A disk of an earlier version has no stored floor. It has 0 while it holds an initial key, and otherwise the ceremony of its oldest
-  share, if it has one.
+- (e) A disk of an earlier version has no stored floor. It has the lowest that its secrets imply: the ceremony of a share, or the
+  log of an initial key's first epoch.
 - (f) A node without a floor is not ready (S15).
 
 **M5. A launch key signs the genesis decisions.** Genesis version 3 lists one erasable BLS key per founder, with a proof of possession.
@@ -54,6 +54,10 @@ share and the history (S12).
   finishes, with the keys that it names. Its table is no longer fetched.
 - An identity of 0.3.0 is bound if it names this genesis, or the genesis lists it. Its range of epochs is ignored.
 - An initial key is erased once a height is final under a sharing of the new format.
+- The data directory has version 5, so that 0.3.0 refuses it instead of calling a floor a malformed secret.
+- A member that a chain of 0.1 seated has no proof that it owns its authentication key. If it copied another's, that member can decrypt its
+  share, as if it had disclosed it. This stays within the `2 f` of M3.
+- 0.3.0 was upgraded live at five heights around a handoff, each with nobody, a member or the joiner absent (`live_upgrade.rs`).
 
 ## What the model checker changed
 
@@ -92,3 +96,9 @@ the inherited key's readiness condition, and a member that loses its disk while 
 | Drop the seats | `f` falls to 119. |
 | Launch keys for every statement of log 0 | Tickets, acknowledgements and evidence would need a second key set, and gain nothing. |
 | Require `--founder` and a staker option of every `keygen` | It breaks each launch script of 0.3.0. An identity without a staker is never elected, so the default is safe. |
+
+## What stays open
+
+Two known issues became a reported condition, `anchor_required`: a lost seal cannot be recreated, and a founder without the group key cannot
+verify a later committee's upgrade. "A lost first sharing" stays: `absent_indices` comes from that sharing's Open, and a node cannot tell a
+sharing without a copy from one that it has not fetched yet, so any fallback would make rosters differ.
