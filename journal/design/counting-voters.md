@@ -18,6 +18,9 @@ in the protocol, the inventory carries the result, and the diagnostics only word
 | Count members by the bitmaps | Rejected: healthy members are in 65 to 79% of them, and distant ones in none. |
 | Require a fraction of timely blocks | Rejected: a chain node that polls `GET /v1/blocks` skips heights that are already final. One timely block per timeout suffices. |
 
+The first version left one trigger of `no_blocks` in the node, the distance of 16 heights. With 100 ms rounds it fired 4 s before the claim changed, which failed
+8 of 18 runs of the process test. It moved to `ChainFeed` too, and 18 of 18 passed.
+
 The cost: the margin is negative while the whole chain pauses, since no member can tell that from a stopped chain node.
 
 ## Participation

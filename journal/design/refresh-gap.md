@@ -10,6 +10,9 @@ registration, and by 60 s for its report of a share.
 | a constant gap of 15 s | 8, 12, 17 and 16 s |
 | a refresh waits 10 s for registrations, and then only for the shares of those that registered | with an absent member, 14, 16, 18 and 16 s |
 
+Larger committees, one run each with the model arithmetic, which takes no time, and 5 ms links: 100 members took 23 to 27 s per loss, and 41 to 47 s
+with an absent member. Two losses among 400 took 27 and 33 s. 400 with an absent member was not run.
+
 **The trade.** A dishonest request looks like an honest one. So any rule that repairs each member's first loss at once lets `f` members cause `f`
 refreshes. The limit of two per member and epoch remains: at most 266 per epoch of 400 members, where the gap allowed about 13. Each waits for the preceding
 one and for a final height. A shared budget would bound that lower, but `f` members could spend it before an honest loss.
