@@ -7,7 +7,9 @@ from pathlib import Path
 
 CRATES_DIRECTORY = Path(__file__).parent.parent / "crates"
 # Each of these is one component, whose modules define types that refer to each other.
-SINGLE_COMPONENT_CRATES = {"pelagic-crypto", "pelagic-dkg", "pelagic-types"}
+SINGLE_COMPONENT_CRATES = {
+    f"pelagic-{name}" for name in ("client", "crypto", "dkg", "files", "http", "types")
+}
 
 
 def read_product_code(path: Path) -> str:
@@ -34,7 +36,9 @@ def build_import_graph(source_directory: Path) -> dict[str, set[str]]:
         prefix = "(?:crate|super)" if is_top_level else "crate"
         imports = re.findall(prefix + r"::(\w+|\{[^;]*\})", read_product_code(path))
         names = {name for text in imports for name in re.findall(r"(?<![:\w])\w+", text)}
-        graph.setdefault(module, set()).update({module_by_export.get(name, name) for name in names} - {module})
+        graph.setdefault(module, set()).update(
+            {module_by_export.get(name, name) for name in names} - {module}
+        )
     return graph
 
 
@@ -45,7 +49,10 @@ def main() -> int:
             try:
                 TopologicalSorter(build_import_graph(crate / "src")).prepare()
             except CycleError as error:
-                print(f"{crate.name} has an import cycle: {' -> '.join(reversed(error.args[1]))}", file=sys.stderr)
+                print(
+                    f"{crate.name} has an import cycle: {' -> '.join(reversed(error.args[1]))}",
+                    file=sys.stderr,
+                )
                 cycle_count += 1
     return int(cycle_count > 0)
 

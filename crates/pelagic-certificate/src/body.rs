@@ -40,6 +40,14 @@ pub(crate) const fn compute_body_size(committee_size: u16) -> usize {
     HEADER_SIZE + committee_size.div_ceil(8) as usize
 }
 
+/// The size of a signature or receipt: a compressed G1 point.
+pub const SIGNATURE_SIZE: usize = 48;
+
+/// Returns the size of a final certificate of a committee of `committee_size` members.
+pub const fn compute_final_size(committee_size: u16) -> usize {
+    compute_body_size(committee_size) + 2 * SIGNATURE_SIZE
+}
+
 /// Every field of a certificate before its signature.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertificateBody {
@@ -68,7 +76,7 @@ pub struct CertificateBody {
 impl CertificateBody {
     /// Returns the canonical encoding, which begins with [`VERSION`].
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(crate::compute_final_size(self.committee_size));
+        let mut bytes = Vec::with_capacity(compute_final_size(self.committee_size));
         bytes.push(VERSION);
         for integer in [self.epoch, self.height, self.round] {
             bytes.extend_from_slice(&integer.to_be_bytes());

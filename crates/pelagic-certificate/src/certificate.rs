@@ -3,16 +3,8 @@
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use crate::body::compute_body_size;
+use crate::body::SIGNATURE_SIZE;
 use crate::{CertificateBody, CertificateError, TrustAnchor, decode_hex, decode_text};
-
-/// The size of a signature or receipt: a compressed G1 point.
-pub const SIGNATURE_SIZE: usize = 48;
-
-/// Returns the size of a final certificate of a committee of `committee_size` members.
-pub const fn compute_final_size(committee_size: u16) -> usize {
-    compute_body_size(committee_size) + 2 * SIGNATURE_SIZE
-}
 
 /// A decoded certificate. It proves nothing until it is verified.
 #[derive(Clone, Debug, PartialEq, Eq)]

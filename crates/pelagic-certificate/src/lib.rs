@@ -28,10 +28,10 @@ mod verification;
 
 pub use anchor::TrustAnchor;
 pub use body::{
-    CertificateBody, MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, VERSION, compute_freshness_digest,
-    compute_quorum, compute_receipt_digest,
+    CertificateBody, MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, SIGNATURE_SIZE, VERSION, compute_final_size,
+    compute_freshness_digest, compute_quorum, compute_receipt_digest,
 };
-pub use certificate::{Certificate, SIGNATURE_SIZE, compute_final_size};
+pub use certificate::Certificate;
 pub use committee::{compute_committee_root, compute_member_path, compute_path_root};
 pub use error::{AnchorError, CertificateError};
 pub use text::{HexError, decode_hex, decode_hex_array, decode_text, encode_hex};

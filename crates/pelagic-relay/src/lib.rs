@@ -17,6 +17,7 @@ mod backfill;
 mod discovery;
 mod document_proxy;
 mod epochs;
+mod error;
 mod follower;
 mod freshness;
 mod host;
@@ -28,5 +29,6 @@ mod store;
 mod upstream;
 mod upstream_status;
 
+pub use error::RelayError;
 pub use options::RelayOptions;
-pub use relay::{Relay, RelayError, run_relay};
+pub use relay::{Relay, run_relay};

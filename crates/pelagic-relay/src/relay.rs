@@ -18,7 +18,6 @@ use pelagic_http::{Server, bind_listener};
 use pelagic_progress::Hex;
 use tokio::time::MissedTickBehavior;
 
-use crate::RelayOptions;
 use crate::backfill::backfill_history;
 use crate::discovery::{Discovery, UPDATE_INTERVAL};
 use crate::follower::follow_upstream;
@@ -28,27 +27,7 @@ use crate::monitor::{poll_progress, poll_status};
 use crate::pages::{PageClaims, PageSource};
 use crate::store::Store;
 use crate::upstream::{Upstream, Upstreams};
-
-/// Why a relay did not start, or stopped.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message documents its fields")]
-pub enum RelayError {
-    /// The history cannot be opened or written.
-    #[error(transparent)]
-    History(#[from] HistoryError),
-    /// The upstreams are invalid.
-    #[error(transparent)]
-    Client(#[from] ClientError),
-    /// The listening address is unavailable.
-    #[error("cannot listen on {address}: {cause}")]
-    Listen { address: SocketAddr, cause: io::Error },
-    /// The process cannot hold `max_connections`.
-    #[error("max_connections {max_connections} does not fit the file descriptor limit {descriptor_limit}")]
-    TooFewDescriptors { max_connections: usize, descriptor_limit: u64 },
-    /// The operating system refused a resource.
-    #[error("cannot start the relay: {0}")]
-    Start(io::Error),
-}
+use crate::{RelayError, RelayOptions};
 
 /// Runs a relay until its storage fails. Dropping the future stops it.
 pub async fn run_relay(anchor: TrustAnchor, options: RelayOptions) -> Result<Infallible, RelayError> {

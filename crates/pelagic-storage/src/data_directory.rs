@@ -17,7 +17,7 @@ use crate::blobs::BlobDirectory;
 use crate::erasure_record::RecordLocation;
 use crate::files::{DirectoryLock, Disk, FileError, monitor_access};
 use crate::format::{self, Format, Owner, get_format_path};
-use crate::initial_key;
+use crate::initial_key_files::list_key_files;
 use crate::journal::Journal;
 use crate::migrations::unpadded_journal;
 use crate::secrets::{SecretDirectory, Wrapping, complete_legacy_erasure, recover_temporary_file};
@@ -71,7 +71,7 @@ impl DataDirectory {
         let secrets = &self.secrets.files;
         let paths = secrets.list_blobs("")?.into_iter().map(|name| secrets.get_path(&name));
         paths
-            .chain(initial_key::list_key_files(identity_path)?)
+            .chain(list_key_files(identity_path)?)
             .try_for_each(|path| complete_legacy_erasure(&self.disk, &path))?;
         self.write_format(owner)
     }

@@ -15,8 +15,6 @@ use serde::de::DeserializeOwned;
 use serde_json::error::Category;
 use zeroize::Zeroizing;
 
-pub use crate::identity_file::{create_identity_file, read_identity_file};
-
 /// The largest text file that [`read_text_file`] accepts. A genesis file of 1,000 members is about 1 MiB.
 pub const MAX_TEXT_FILE_SIZE: u64 = 16 << 20;
 

@@ -2,8 +2,7 @@
 //!
 //! The node moves each key into its data directory, where it is erased like any other secret.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use pelagic_dkg::DecryptionKey;
 use pelagic_types::bytes::Bytes;
@@ -13,14 +12,12 @@ use pelagic_types::store::SecretStore;
 use serde::Deserialize;
 use zeroize::Zeroize;
 
-use crate::files::{
-    Disk, FileError, IoContext, TEMPORARY_SUFFIX, allow_missing, get_parent_directory, read_secret_json_file,
-    read_text_file,
-};
+use crate::files::{Disk, FileError, TEMPORARY_SUFFIX, read_secret_json_file, read_text_file};
+use crate::initial_key_files::list_files;
+pub use crate::initial_key_files::list_key_files;
 use crate::secrets::erase_temporary_file;
 use crate::{DataDirectory, StorageError};
 
-const FILE_STEM: &str = "initial-key";
 const VERSION: u32 = 2;
 
 #[derive(Deserialize)]
@@ -51,28 +48,6 @@ pub fn import_initial_keys(identity_path: &Path, directory: &DataDirectory) -> R
         })?;
     }
     Ok(())
-}
-
-/// Returns the paths of the initial keys beside `identity_path`.
-pub fn list_key_files(identity_path: &Path) -> Result<Vec<PathBuf>, FileError> {
-    list_files(identity_path, ".json")
-}
-
-fn list_files(identity_path: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
-    let directory = get_parent_directory(identity_path);
-    let is_key_file = |name: &str| {
-        let suffix = name.strip_prefix(FILE_STEM).and_then(|name| name.strip_suffix(extension));
-        suffix.is_some_and(|suffix| suffix.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()))
-    };
-    let mut paths = Vec::new();
-    for entry in allow_missing(fs::read_dir(directory).add_context("list", directory))?.into_iter().flatten()
-    {
-        let entry = entry.add_context("list", directory)?;
-        if entry.file_name().to_str().is_some_and(is_key_file) {
-            paths.push(entry.path());
-        }
-    }
-    Ok(paths)
 }
 
 /// Returns `None` if the file is empty, as an interrupted `pelagic keygen` leaves it before it publishes the key.

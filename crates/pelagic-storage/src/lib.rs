@@ -21,6 +21,7 @@ pub mod first_start;
 mod format;
 pub mod identity_file;
 pub mod initial_key;
+mod initial_key_files;
 mod journal;
 mod migrations;
 mod secrets;

@@ -11,9 +11,10 @@ use pelagic_storage::{DataDirectory, Owner};
 use crate::api::chain::ChainToken;
 use crate::descriptors::{ConnectionLimits, raise_file_limit};
 use crate::files::{
-    IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, read_identity_file,
-    restore_genesis_file, write_anchor_file,
+    IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, restore_genesis_file,
+    write_anchor_file,
 };
+use crate::identity_file::read_identity_file;
 use crate::protection::{protect_secrets, refuse_unerasable_storage, refuse_volatile_storage};
 use crate::{NodeConfig, NodeError};
 

@@ -5,9 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_node::NodeConfig;
-use pelagic_node::files::{
-    create_identity_file, read_anchor_file, read_genesis_file, read_identity_file, read_json_file,
-};
+use pelagic_node::files::{read_anchor_file, read_genesis_file, read_json_file};
+use pelagic_node::identity_file::{create_identity_file, read_identity_file};
 use pelagic_protocol::{CommitteeError, Genesis, GenesisFile};
 use pelagic_test_support::TestChain;
 

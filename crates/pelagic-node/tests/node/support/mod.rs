@@ -7,7 +7,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU16, Ordering};
 
-use pelagic_node::files::{create_identity_file, create_secret_file, read_genesis_file};
+use pelagic_node::files::{create_secret_file, read_genesis_file};
+use pelagic_node::identity_file::create_identity_file;
 use pelagic_node::{NodeConfig, create_random_generator};
 use pelagic_protocol::{
     GENESIS_VERSION, GenesisFile, Hash, IdentityKeys, IdentityScope, LaunchKey, PeerId, PublicIdentity,

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use pelagic_devnet::chain::{Block, derive_block};
-use pelagic_node::files::read_identity_file;
+use pelagic_node::identity_file::read_identity_file;
 use pelagic_protocol::PeerId;
 use rustix::process::Signal;
 use serde_json::Value;
