@@ -39,13 +39,13 @@ acknowledged journal commit or height. Those marked U need a power loss that lea
 | A power loss while a shorter control log replaces an unreadable one | The longer one is lost | Sync its link first |
 | A power loss on a slow disk, in the commit after a replacement | One start drops the unacknowledged commit, and the next restores it from its copy | A start leaves only the copy of the last commit |
 | One power loss on a slow disk, which tears a commit and the preceding end position, but keeps `journal-end` | Every start fails, and the remedy discards the journal | `journal-end` only proves a loss |
-| A corrupt record beside an unreadable block | Its copy in memory made it count as stored again | Reread only the file |
+| A corrupt record beside an unreadable block | Its copy in memory kept it from becoming missing, or made it count as stored again | A copy stands in only for a record whose own block is unreadable, and a reread takes none |
 
 The three with directory entries need a file system that reorders them, which ext4 and XFS are not known to do. Five of the eleven first failed at a seed
-that `cargo test` does not run, between 4 and 265; each of those got a directed test.
+that `cargo test` does not run, between 4 and 471; each of those got a directed test.
 
 **Wrong alarms.** Two failures were the simulated disk's own: it freed, or kept, blocks beyond the durable size at the wrong time. Two were the test's. It gave
-the history unsigned certificates, although that verifies signatures after a power loss. And it took a damaged record for intact, since a read had returned its copy.
+the history unsigned certificates, although that verifies signatures after a power loss. And it took an unreadable record for intact, since a read had returned its copy.
 
 ## The protocol simulator
 

@@ -31,8 +31,13 @@ impl FileError {
 impl DiskFile {
     /// Fills `buffer` from `offset`, with zeros for unreadable blocks and for bytes past the end of the file.
     /// Returns whether every block was readable.
-    pub fn read_readable_blocks(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<bool, FileError> {
-        let (mut has_failed, mut is_readable) = (false, true);
+    pub fn read_readable_blocks(&self, buffer: &mut [u8], offset: u64) -> Result<bool, FileError> {
+        Ok(self.read_around_errors(buffer, offset)?.is_empty())
+    }
+
+    /// Like [`Self::read_readable_blocks`], but returns the index of each unreadable block.
+    pub fn read_around_errors(&self, mut buffer: &mut [u8], mut offset: u64) -> Result<Vec<u64>, FileError> {
+        let (mut has_failed, mut unreadable_indices) = (false, Vec::new());
         while !buffer.is_empty() {
             let block_remainder = BLOCK_SIZE - (offset % BLOCK_SIZE as u64) as usize;
             let size = if has_failed { block_remainder.min(buffer.len()) } else { buffer.len() };
@@ -47,7 +52,7 @@ impl DiskFile {
                         0
                     }
                     Err(_) => {
-                        is_readable = false;
+                        unreadable_indices.push(offset / BLOCK_SIZE as u64);
                         buffer[..size].fill(0);
                         size
                     }
@@ -55,7 +60,7 @@ impl DiskFile {
             (buffer, offset) = (&mut buffer[byte_count..], offset + byte_count as u64);
         }
         buffer.fill(0);
-        Ok(is_readable)
+        Ok(unreadable_indices)
     }
 
     /// Returns the first `max_size` bytes at most, as [`Self::read_readable_blocks`] reads them, and its result.

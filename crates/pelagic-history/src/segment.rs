@@ -6,7 +6,7 @@ mod layout;
 
 use std::ops::RangeInclusive;
 
-use pelagic_files::DiskFile;
+use pelagic_files::{BLOCK_SIZE, DiskFile};
 
 pub(crate) use self::layout::Layout;
 use crate::HistoryError;
@@ -18,7 +18,7 @@ const TAIL_SIZE: u64 = 1 << 16;
 #[derive(Clone, Copy)]
 pub(crate) struct InvalidRecord<'a> {
     pub(crate) bytes: &'a [u8],
-    /// Whether its read met an unreadable block, whose bytes are zeros.
+    /// Whether one of its blocks is unreadable. Those bytes are zeros.
     pub(crate) has_read_error: bool,
 }
 
@@ -40,8 +40,13 @@ impl Segment {
         let (offset, record_size) =
             (self.layout.compute_offset(*heights.start())?, self.layout.get_record_size());
         let mut buffer = vec![0; (heights.end() - heights.start() + 1) as usize * record_size];
-        let has_read_error = !self.file.read_readable_blocks(&mut buffer, offset)?;
-        for (bytes, height) in buffer.chunks_exact(record_size).zip(heights) {
+        let unreadable_indices = self.file.read_around_errors(&mut buffer, offset)?;
+        for ((bytes, height), offset) in
+            buffer.chunks_exact(record_size).zip(heights).zip((offset..).step_by(record_size))
+        {
+            let is_unreadable =
+                |offset: u64| unreadable_indices.binary_search(&(offset / BLOCK_SIZE as u64)).is_ok();
+            let has_read_error = is_unreadable(offset) || is_unreadable(offset + record_size as u64 - 1);
             visit(
                 height,
                 self.layout.decode_record(height, bytes).ok_or(InvalidRecord { bytes, has_read_error }),

@@ -215,3 +215,14 @@ fn power_loss_during_the_syncs_of_both_callers_does_not_prevent_the_start() {
     }
     fixture.assert_stored(&fixture.open_history(), 1..=2);
 }
+
+#[test]
+fn corrupt_record_beside_an_unreadable_block_becomes_missing() {
+    let fixture = Fixture::new();
+    let history = fixture.open_history();
+    [15..=17, 30..=32].into_iter().for_each(|heights| fixture.store_heights(&history, heights));
+    fixture.disk.damage_block(RECORDS_PATH, 1, Damage::Garbage);
+    fixture.disk.damage_block(RECORDS_PATH, 2, Damage::Unreadable);
+    assert_eq!(history.read_certificate(15).unwrap(), None);
+    assert_eq!(history.get_ranges(), [30..=32]);
+}

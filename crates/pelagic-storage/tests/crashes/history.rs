@@ -38,7 +38,7 @@ struct HistoryWorkload {
     /// The heights that a server may have served, and that no damage has hit since.
     acknowledged: Heights,
     highest_acknowledged: Option<u64>,
-    /// The heights of a damaged block whose damage no read has found yet.
+    /// The heights of a damaged block that no read has found missing or intact yet.
     damaged: Heights,
 }
 
@@ -82,20 +82,18 @@ impl HistoryWorkload {
                 height += read_heights(history, &(height..=*heights.end()))? as u64 + 1;
             }
         }
-        // A read that meets an unreadable block may return a copy, and so overlook a corrupt record.
-        let is_overlooked = |height: &u64| {
-            let (mut record, expected) = ([0; RECORD_SIZE as usize], &ENCODINGS[*height as usize - 1]);
+        // A record in an unreadable block may stay, as long as its copy is in memory.
+        let is_unreadable = |height: &u64| {
             let file = disk.get_disk().open_for_reading(Path::new(RECORDS_PATH)).unwrap();
             history.find_range(*height).is_some()
-                && file.read_exact_at(&mut record, (height - 1) * RECORD_SIZE).is_ok()
-                && !record.starts_with(expected)
+                && file.read_exact_at(&mut [0; RECORD_SIZE as usize], (height - 1) * RECORD_SIZE).is_err()
         };
         self.damaged = self
             .damaged
             .iter()
             .cloned()
             .flatten()
-            .filter(is_overlooked)
+            .filter(is_unreadable)
             .map(|height| height..=height)
             .collect();
         Ok(())

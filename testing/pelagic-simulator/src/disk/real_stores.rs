@@ -9,9 +9,9 @@ use std::path::Path;
 
 use fastrand::Rng;
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
+use pelagic_history::History;
 use pelagic_protocol::{Bytes, PeerId, SecretStore, Store};
 use pelagic_simulated_disk::{Crash, CrashPoint, SimulatedDisk};
-use pelagic_storage::files::OpenOptions;
 use pelagic_storage::{DataDirectory, Journal, Owner, RecordLocation, Wrapping};
 
 use super::{Contents, Write};
@@ -43,7 +43,10 @@ pub(super) struct RealStores {
 
 #[track_caller]
 fn expect_success<T>(result: Result<T, impl Into<Box<dyn Error>>>) -> T {
-    result.unwrap_or_else(|error| panic!("storage: a real store failed: {}", error.into()))
+    match result {
+        Ok(value) => value,
+        Err(error) => panic!("storage: a real store failed: {}", error.into()),
+    }
 }
 
 impl Contents {
@@ -112,16 +115,16 @@ impl Contents {
     }
 
     /// It precedes the insertion into the contents.
-    pub(super) fn mirror_insertion(&self, certificates: &[FinalCertificate]) {
-        let Some(stores) = &self.real_stores.0 else { return };
-        let history = stores.directory.get_history().expect("an anchor precedes every certificate");
-        for certificate in certificates {
-            let height = certificate.body.height;
-            if !self.history.contains_key(&height) && history.find_range(height).is_some() {
-                expect_success(stores.corrupt_record(certificate));
-            }
+    pub(super) fn mirror_insertion(&mut self, certificates: &[FinalCertificate]) {
+        let Some(history) = self.get_real_history() else { return };
+        let is_damaged = |height| !self.history.contains_key(&height) && history.find_range(height).is_some();
+        // The real history still has the record that a fault has removed, and would not take another variant of it.
+        if certificates.iter().any(|certificate| is_damaged(certificate.body.height)) {
+            let anchor = history.get_anchor().clone();
+            let seed = self.real_stores.0.take().expect("the disk has real stores").rng.u64(..);
+            self.attach_real_stores(Some(&anchor), seed);
         }
-        expect_success(history.insert(certificates));
+        expect_success(self.get_real_history().expect("the disk has real stores").insert(certificates));
     }
 
     /// Checks `expected`, which the contents have returned for the intact blob `name`.
@@ -137,6 +140,17 @@ impl Contents {
             let actual = expect_success(stores.directory.read_history(from_height, expected.len()));
             assert!(actual == expected, "storage: the real history differs from height {from_height}");
         }
+    }
+
+    fn get_real_history(&self) -> Option<&History> {
+        Some(
+            self.real_stores
+                .0
+                .as_ref()?
+                .directory
+                .get_history()
+                .expect("an anchor precedes every certificate"),
+        )
     }
 
     /// The real stores keep the intact version of such a blob.
@@ -226,23 +240,6 @@ impl RealStores {
             Write::Secret(name, content) => self.directory.write_secret(name, content)?,
             Write::SecretErasure(name) => self.directory.erase_secret(name)?,
         }
-        Ok(())
-    }
-
-    /// Gives the stored record at the height of `certificate` the damage that the contents have had, and lets a read find it.
-    fn corrupt_record(&self, certificate: &FinalCertificate) -> StoreResult<()> {
-        let (history, size) = (self.directory.get_history().ok_or("no history")?, certificate.encode().len());
-        let path = Path::new(DATA_PATH).join(format!("history/certificates-v1-{size}.bin"));
-        let index = certificate.body.height - history.get_anchor().get_first_height();
-        // A deferred record is only in memory.
-        history.reread_missing_records()?;
-        let file = self.disk.get_disk().open_file(&path, OpenOptions::WRITE)?;
-        file.write_all_at(&[0], index * (size + size_of::<u32>()) as u64)?;
-        file.sync_data()?;
-        assert!(
-            history.read_certificate(certificate.body.height)?.is_none(),
-            "storage: a corrupt record is served"
-        );
         Ok(())
     }
 
