@@ -117,6 +117,7 @@ The history of the project's decisions, with the options that failed. The [docum
 
 - [Ethereum adapter and relayer](design/ethereum-adapter.md)
 - [Linking a block to the chain's head](design/header-ancestry.md)
+- [The C library and the Python package](design/bindings.md)
 - [The message gateway and its relayer](design/message-gateway.md)
 - [Following the chain's head](design/following-heads.md)
 - [Setting the `finalized` tag](design/engine-api.md)

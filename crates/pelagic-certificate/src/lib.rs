@@ -34,5 +34,5 @@ pub use body::{
 pub use certificate::Certificate;
 pub use committee::{compute_committee_root, compute_member_path, compute_path_root};
 pub use error::{AnchorError, CertificateError};
-pub use text::{HexError, decode_hex, decode_hex_array, decode_text, encode_hex};
+pub use text::{HexError, MAX_FILE_SIZE, decode_hex, decode_hex_array, decode_text, encode_hex};
 pub use verification::{FinalCertificate, VerifiedCertificate, verify_final_certificates};

@@ -4,6 +4,9 @@ use alloc::borrow::Cow;
 use alloc::string::String;
 use alloc::vec::Vec;
 
+/// The most bytes that a reader of a certificate file needs to accept. The largest JSON form has about 2 KiB.
+pub const MAX_FILE_SIZE: usize = 64 << 10;
+
 /// Why a string is not hex of the expected size.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents its fields")]

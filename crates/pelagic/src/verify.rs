@@ -6,16 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use pelagic_certificate::{Certificate, HexError, TrustAnchor, VerifiedCertificate, decode_hex, encode_hex};
+use pelagic_certificate::{
+    Certificate, HexError, MAX_FILE_SIZE, TrustAnchor, VerifiedCertificate, decode_hex, encode_hex,
+};
 use pelagic_node::StoppedNode;
 use pelagic_node::files::read_anchor_file;
 use pelagic_protocol::{Bytes, verify_transcript};
 
 use crate::exit::{UsageContext, UsageError};
 use crate::progress::describe_ceremony;
-
-/// The JSON of the largest certificate takes about 2 KiB.
-const MAX_CERTIFICATE_FILE_SIZE: u64 = 64 << 10;
 
 #[derive(Args)]
 struct CertificateArguments {
@@ -56,8 +55,8 @@ impl CertificateArguments {
 pub fn verify_argument(argument: &Path, anchor: &TrustAnchor) -> Result<VerifiedCertificate> {
     let contents = read_argument(argument).mark_usage_error()?;
     ensure!(
-        contents.len() as u64 <= MAX_CERTIFICATE_FILE_SIZE,
-        "invalid certificate: the input is larger than {MAX_CERTIFICATE_FILE_SIZE} bytes"
+        contents.len() <= MAX_FILE_SIZE,
+        "invalid certificate: the input is larger than {MAX_FILE_SIZE} bytes"
     );
     let certificate =
         Certificate::parse(&contents, anchor).and_then(|certificate| certificate.verify(anchor));
@@ -82,7 +81,7 @@ fn read_argument(argument: &Path) -> Result<Vec<u8>> {
         bail!(UsageError(format!("{} is neither an existing file nor hex", argument.display())));
     };
     let mut contents = Vec::new();
-    let result = reader.take(MAX_CERTIFICATE_FILE_SIZE + 1).read_to_end(&mut contents);
+    let result = reader.take(MAX_FILE_SIZE as u64 + 1).read_to_end(&mut contents);
     result.with_context(|| format!("cannot read {}", argument.display()))?;
     Ok(contents)
 }
