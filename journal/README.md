@@ -160,6 +160,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Checks that had been weakened after failing runs](reviews/restored-checks.md)
 - [Review of the protocol and the cryptography](reviews/review.md)
 - [Review of the identity life cycle](reviews/identity-life-cycle.md)
+- [Review of the message gateway](reviews/message-gateway.md)
 - [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
 - [Fifth pass over keys and retirement, before 0.3](reviews/safety-review-fifth-pass-keys.md)
 - [Fourth pass over keys and retirement, before 0.3](reviews/safety-review-fourth-pass-keys.md)

@@ -14,6 +14,7 @@ import {PelagicLogs} from "./PelagicLogs.sol";
 /// @notice Invariants:
 /// - A recipient accepts a message at most once. Its state changes before the recipient is called.
 /// - The first call gives the recipient exactly the message's gas limit, whoever submits it.
+///   A retry gives it at least that.
 /// - No recipient can revert a delivery. A message that it fails stays open to `retryMessage`.
 abstract contract GatewayInbox is GatewayPair {
     using Memory for *;
@@ -45,7 +46,8 @@ abstract contract GatewayInbox is GatewayPair {
 
     /// @notice The gas of a recipient if the message has no attribute, or asks for less.
     uint256 public constant DEFAULT_GAS_LIMIT = 200_000;
-    /// @dev Covers the access to a cold recipient and to its EIP-7702 delegate.
+    /// @dev Covers the access to a cold recipient and to its EIP-7702 delegate, and the encoding
+    /// of a retry's arguments.
     uint256 private constant CALL_GAS = 20_000;
     uint256 private constant ADDRESS_SIZE = 20;
 
@@ -57,7 +59,13 @@ abstract contract GatewayInbox is GatewayPair {
 
     event MessageDelivered(bytes32 indexed sendId);
     /// @notice The fields are the arguments of `retryMessage`.
-    event MessageFailed(bytes32 indexed sendId, bytes sender, address recipient, bytes payload);
+    event MessageFailed(
+        bytes32 indexed sendId,
+        bytes sender,
+        address recipient,
+        bytes payload,
+        uint256 gasLimit
+    );
 
     error ReceivingDisabled();
     /// @notice The log is not a message of the remote gateway for this gateway.
@@ -99,12 +107,15 @@ abstract contract GatewayInbox is GatewayPair {
         bytes32 sendId,
         bytes calldata sender,
         address recipient,
-        bytes calldata payload
+        bytes calldata payload,
+        uint256 gasLimit
     ) external {
-        if (failedMessages[sendId] != keccak256(abi.encode(sender, recipient, payload))) {
+        if (failedMessages[sendId] != keccak256(abi.encode(sender, recipient, payload, gasLimit))) {
             revert MessageNotFailed(sendId);
         }
         delete failedMessages[sendId];
+        // A recipient that catches the failure of an inner call would accept with too little gas.
+        requireGas(sendId, gasLimit);
         bytes4 result = IERC7786Recipient(recipient).receiveMessage(sendId, sender, payload);
         if (result != IERC7786Recipient.receiveMessage.selector) {
             revert InvalidRecipientResult(result);
@@ -170,13 +181,12 @@ abstract contract GatewayInbox is GatewayPair {
             IERC7786Recipient.receiveMessage,
             (sendId, sender, payload)
         );
-        // EIP-150: a call gets at most 63/64 of the remaining gas.
-        if (gasleft() < (gasLimit * 64) / 63 + CALL_GAS) revert InsufficientGas(sendId, gasLimit);
+        requireGas(sendId, gasLimit);
         if (callRecipient(recipient, gasLimit, data)) {
             emit MessageDelivered(sendId);
         } else {
-            failedMessages[sendId] = keccak256(abi.encode(sender, recipient, payload));
-            emit MessageFailed(sendId, sender, recipient, payload);
+            failedMessages[sendId] = keccak256(abi.encode(sender, recipient, payload, gasLimit));
+            emit MessageFailed(sendId, sender, recipient, payload, gasLimit);
         }
     }
 
@@ -192,6 +202,11 @@ abstract contract GatewayInbox is GatewayPair {
             isAccepted := call(gasLimit, recipient, 0, add(data, 32), mload(data), 0, 32)
             isAccepted := and(isAccepted, and(gt(returndatasize(), 31), eq(mload(0), expected)))
         }
+    }
+
+    function requireGas(bytes32 sendId, uint256 gasLimit) private view {
+        // EIP-150: a call gets at most 63/64 of the remaining gas.
+        if (gasleft() < (gasLimit * 64) / 63 + CALL_GAS) revert InsufficientGas(sendId, gasLimit);
     }
 
     function isProved(uint64 nonce) private view returns (bool) {

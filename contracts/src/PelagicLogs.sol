@@ -15,7 +15,7 @@ library PelagicLogs {
     /// @notice The result of the provider's `proveLog`.
     struct LogProof {
         uint64 height;
-        /// For `verifyFinality`, or empty if the light client has recorded `height`.
+        /// For `verifyFinality`.
         bytes finalityProof;
         bytes header;
         uint256 transactionIndex;
@@ -37,7 +37,6 @@ library PelagicLogs {
     uint256 private constant LOGS_INDEX = 3;
 
     error HeightMismatch(uint64 height, uint64 certifiedHeight);
-    error HeightNotRecorded(uint64 height);
     error HeaderMismatch(bytes32 headerHash, bytes32 expectedHash);
     error TransactionFailed(uint256 transactionIndex);
     error LogIndexOutOfRange(uint256 receiptLogIndex, uint256 logCount);
@@ -56,17 +55,13 @@ library PelagicLogs {
         return decodeLog(logs, proof.receiptLogIndex);
     }
 
-    /// @notice Returns the block hash of `height`: that of `finalityProof`, or the recorded one.
+    /// @notice Returns the block hash of `height`, which `finalityProof` must prove final.
+    /// @dev A recorded hash is no substitute: the light client records one without a receipt.
     function verifyBlockHash(
         PelagicLightClient lightClient,
         uint64 height,
         bytes calldata finalityProof
     ) internal view returns (bytes32 blockHash) {
-        if (finalityProof.length == 0) {
-            blockHash = lightClient.blockHashes(height);
-            if (blockHash == 0) revert HeightNotRecorded(height);
-            return blockHash;
-        }
         PelagicLightClient.Certificate memory fields = lightClient.verifyFinality(finalityProof);
         if (fields.height != height) revert HeightMismatch(height, fields.height);
         return fields.blockHash;

@@ -72,7 +72,7 @@ test("mints a token once, however often its message is proved", async () => {
   assert.deepEqual([await client.readContract(balance), await getStatus(proof)], [1n, DELIVERED]);
 });
 
-test("needs a final certificate or a recorded height", async () => {
+test("needs a final certificate, even of a height that the light client has recorded", async () => {
   await sendMessage(PAYLOADS.accept);
   const [proof] = await finalizeMessages();
   // The signature, in the position of the receipt.
@@ -88,13 +88,16 @@ test("needs a final certificate or a recorded height", async () => {
     return { ...proof, finalityProof: encodeFinalityProof(...args) };
   };
   await assert.rejects(deliverMessage(withoutReceipt), /InvalidSignature/);
-  await assert.rejects(deliverMessage(withoutCertificate), /HeightNotRecorded/);
   await assert.rejects(deliverMessage(signBlock(new TestChain(2))), /InvalidSignature/);
   await assert.rejects(deliverMessage(signBlock(new TestChain(1, "other"))), /InvalidSignature/);
   await assert.rejects(deliverMessage({ ...proof, height: proof.height + 1n }), /HeightMismatch/);
-  const args = [proof.certificate, proof.points];
+  // Anyone can record a certificate that has no receipt, and so is not final.
+  const args = [...encodeCertificateArguments(proof.certificate)];
   await callInbox("submitCertificate", args, { address: bridge.lightClient });
-  await deliverMessage(withoutCertificate);
+  await assert.rejects(deliverMessage(withoutCertificate), /InvalidLength/);
+  const segments = [encodeBlock([withoutCertificate])];
+  await assert.rejects(callInbox("deliverMessages", [segments]), /InvalidLength/);
+  await deliverMessage(proof);
   assert.equal(await getStatus(proof), DELIVERED);
 });
 
@@ -182,10 +185,8 @@ test("delivers the rest of a batch beside failing recipients, whose messages can
   assert.deepEqual(await Promise.all(proofs.map(getStatus)), expected);
 
   const failures = parseEventLogs({ ...inbox, logs, eventName: "MessageFailed" });
-  const retryMessage = (index: number, change: object = {}) => {
-    const { sendId, sender, recipient, payload } = { ...failures[index]?.args, ...change };
-    return callInbox("retryMessage", [sendId, sender, recipient, payload]);
-  };
+  const retryMessage = (index: number, change: object = {}) =>
+    callInbox("retryMessage", Object.values({ ...failures[index]?.args, ...change }));
   await assert.rejects(retryMessage(0), /refused/);
   await assert.rejects(retryMessage(3), /InvalidRecipientResult/);
   await assert.rejects(retryMessage(0, { payload: accept }), /MessageNotFailed/);
@@ -209,6 +210,22 @@ test("lets no submitter fail a message by withholding gas", async () => {
   await assert.rejects(deliverMessage(proof, { gas: 1_100_000n }), /InsufficientGas/);
   await deliverMessage(proof, { gas: 1_400_000n });
   assert.equal(await getStatus(proof), DELIVERED);
+});
+
+test("lets no submitter retry a message with less than its gas limit", async () => {
+  await sendMessage(PAYLOADS.revert, [encodeGasAttribute(1_000_000n)]);
+  const [proof] = await finalizeMessages();
+  const { logs } = await deliverMessage(proof);
+  const [failure] = parseEventLogs({ ...inbox, logs, eventName: "MessageFailed" });
+  const retryMessage = (gas: bigint, change: object = {}) =>
+    callInbox("retryMessage", Object.values({ ...failure?.args, ...change }), { gas });
+  const id = await client.snapshot();
+  await callInbox("repairRecipient", [], bridge.endpoint);
+  await assert.rejects(retryMessage(1_000_000n), /InsufficientGas/);
+  await assert.rejects(retryMessage(1_000_000n, { gasLimit: 200_000n }), /MessageNotFailed/);
+  await retryMessage(1_100_000n);
+  assert.equal(await getStatus(proof), DELIVERED);
+  await client.revert({ id });
 });
 
 test("does not deliver a message again to a recipient that submits its proof", async () => {

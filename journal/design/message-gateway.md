@@ -22,7 +22,7 @@ Whole transactions that mint an `ExampleToken`, from `ethereum/bench/messages.ts
 - **`ReceiptTrie`.** `TrieProof` decodes all 17 items of a branch, for 25,000 to 40,000 gas per node. The replacement reads one child from calldata,
   and uses OpenZeppelin's `RLP` for the rest. A test compares both on tries of 1 to 4,097 receipts, with wrong keys and altered proofs.
 - **Parent hashes.** Ten messages in ten blocks would need ten certificates. A linked header costs about 7,500 gas, so the relayer links up to 16.
-- **Recorded heights** are accepted although the light client records a certificate without a receipt. No other block can be certified there.
+- **Recorded heights** were accepted at first, since no other block can be certified there. [A review](../reviews/message-gateway.md) removed that: they need not be final.
 - **Not built.** Sharing branch nodes between the receipts of a batch, which would save calldata in large blocks.
 
 ## Failures
