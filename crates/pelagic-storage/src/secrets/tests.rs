@@ -16,6 +16,8 @@ struct VaultState {
     /// Each call has one step before its effect and one after it. The steps from this number on fail, as after a crash.
     remaining_steps: Option<usize>,
     ignores_changes: bool,
+    /// The number of calls after which the vault loses all keys, once.
+    calls_until_clearing: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +35,10 @@ impl MemoryVault {
             Ok::<_, FileError>(())
         };
         take_step(&mut state)?;
+        if state.calls_until_clearing == Some(0) {
+            state.keys.clear();
+        }
+        state.calls_until_clearing = state.calls_until_clearing.and_then(|count| count.checked_sub(1));
         let result =
             if state.ignores_changes { call(&mut state.keys.clone()) } else { call(&mut state.keys) };
         take_step(&mut state).map(|()| result)
@@ -51,7 +57,7 @@ impl KeyVault for MemoryVault {
     }
 
     fn read_key(&self, id: &str) -> Result<WrappingKey, FileError> {
-        self.run_call(|keys| keys[id].clone())
+        self.run_call(|keys| keys.get(id).cloned())?.ok_or_else(|| self.create_error(format!("no key {id}")))
     }
 
     fn destroy_key(&self, id: &str) -> Result<(), FileError> {
@@ -288,6 +294,20 @@ fn running_node_outlasts_a_failing_vault_and_replaces_its_lost_keys() {
     host.vault.0.lock().remaining_steps = None;
     secrets.repair_secrets().unwrap();
     assert_eq!(host.list_shares(), [0]);
+}
+
+/// A failed write stops the node, whose memory then holds the only copy of each share.
+#[test]
+fn vault_that_is_cleared_during_a_write_costs_no_share() {
+    for call_count in 0..3 {
+        let host = Host::new(&MemoryVault::default());
+        let secrets = host.start_node(Wrapping::Enabled).unwrap();
+        write_share(&secrets, 0).unwrap();
+        host.vault.0.lock().calls_until_clearing = Some(call_count);
+        write_share(&secrets, 1).unwrap();
+        secrets.repair_secrets().unwrap();
+        assert_eq!(host.list_shares(), [0, 1], "cleared after {call_count} calls");
+    }
 }
 
 #[test]

@@ -65,14 +65,20 @@ impl WrappingKeys {
         let id = self.compute_id(name);
         if !self.keys.contains_key(&id) {
             let key = self.vault.create_key(&id)?;
-            let is_stored =
-                self.vault.list_ids()?.contains(&id) && bool::from(self.vault.read_key(&id)?.ct_eq(&*key));
-            if !is_stored {
-                return Err(self.vault.create_error(format!("it did not keep the new key {id}")));
-            }
+            // If the vault was cleared meanwhile, an error would stop the process that holds the only copy of each share.
+            let key =
+                self.confirm_key(&id, key).or_else(|_| self.confirm_key(&id, self.vault.create_key(&id)?))?;
             self.keys.insert(id.clone(), key);
         }
         Ok(&self.keys[&id])
+    }
+
+    /// Returns `key` if the vault lists `id`, and has that key for it (W1).
+    fn confirm_key(&self, id: &str, key: WrappingKey) -> Result<WrappingKey, FileError> {
+        if self.vault.list_ids()?.contains(id) && bool::from(self.vault.read_key(id)?.ct_eq(&*key)) {
+            return Ok(key);
+        }
+        Err(self.vault.create_error(format!("it did not keep the new key {id}")))
     }
 
     /// Returns a random nonce, the ciphertext of `content` and its tag.
