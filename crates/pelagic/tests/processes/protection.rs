@@ -111,7 +111,15 @@ fn validator_refuses_a_data_directory_on_tmpfs_unless_it_is_allowed() {
     }
     let mut process = network.nodes[0].restart();
     assert_eq!(process.wait_for_exit().code(), Some(1));
-    process.wait_for_output("is on tmpfs");
+    // An unprivileged process on a host with swap is refused for that first.
+    let has_swap = !fs::read_to_string("/proc/meminfo")
+        .unwrap()
+        .split_whitespace()
+        .collect::<String>()
+        .contains("SwapTotal:0kB");
+    if !(has_swap && process.read_log().contains("this host has swap")) {
+        process.wait_for_output("is on tmpfs");
+    }
     assert!(network.locate_file(0, "first-start.json").exists(), "the refusal moved the launch key");
     network.start_nodes(1..4);
     network.wait_for_shares(1..4);
