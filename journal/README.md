@@ -159,6 +159,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [An adversarial review of the 0.2 protocol](reviews/protocol-review.md)
 - [Checks that had been weakened after failing runs](reviews/restored-checks.md)
 - [Review of the protocol and the cryptography](reviews/review.md)
+- [Tests of relay freshness, secrets, streams and the storage port, before 0.4](reviews/relays-secrets-and-streams.md)
 - [Review of the identity life cycle](reviews/identity-life-cycle.md)
 - [Review of the message gateway](reviews/message-gateway.md)
 - [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
