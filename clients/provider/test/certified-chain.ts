@@ -162,7 +162,9 @@ export async function startCertifiedChain(scope: Scope, anvilOptions: Options = 
 
   function createProvider(options: Partial<ProviderOptions> = {}) {
     const { anchor } = certifier;
-    const defaults = { anchor, endpoints: [endpoint], rpcUrl: anvil.url, retryTimeoutMs: 0 };
+    // anvil loads its KZG setup at the first blob transaction, which takes seconds of processor time.
+    const timeouts = { retryTimeoutMs: 0, rpcTimeoutMs: 120_000 };
+    const defaults = { anchor, endpoints: [endpoint], rpcUrl: anvil.url, ...timeouts };
     const provider = createVerifiedProvider({ ...defaults, ...options });
     const sendCall = (method: string, ...params: unknown[]) => provider.request({ method, params });
     return { ...provider, sendCall };
