@@ -224,7 +224,7 @@ def check_keygen_keeps_keys() -> None:
         run_shell(
             f"""sed -i -e '1i identity_file = "{name}"' -e /^identity_file/d /var/lib/pelagic/node.toml"""
         )
-        output = run_shell("! pelagic-keygen --address validator.example.org:7400 2>&1")
+        output = run_shell("! pelagic-keygen --address validator.example.org:7400 --no-staker 2>&1")
         assert "never overwrites a key" in output
     assert run_shell(checksum_command) == expected_checksums
     run_shell("test ! -e /var/lib/pelagic/identity.json -a ! -e /var/lib/pelagic/chain-token")
