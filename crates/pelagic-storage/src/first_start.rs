@@ -10,8 +10,11 @@ use pelagic_types::bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::files::{Disk, FileError, allow_missing, create_secret_file, path_exists, read_secret_json_file};
-use crate::secrets::erase_file;
+use crate::files::{
+    Disk, FileError, TEMPORARY_SUFFIX, allow_missing, append_suffix, create_secret_file, path_exists,
+    read_secret_json_file,
+};
+use crate::secrets::{erase_file, recover_temporary_file};
 
 const FILE_NAME: &str = "first-start.json";
 const VERSION: u32 = 1;
@@ -70,9 +73,14 @@ impl FirstStart {
         create_secret_file(&path, &content)
     }
 
-    /// Returns `None` if there is no file beside `identity_path`, as after the first start.
+    /// Returns `None` if there is no file beside `identity_path`, as after the first start. It first completes an erasure
+    /// of that file which a crash has interrupted.
     pub fn read_from(identity_path: &Path) -> Result<Option<Self>, FileError> {
         let path = Self::locate_file(identity_path);
+        let temporary_path = append_suffix(&path, TEMPORARY_SUFFIX);
+        if path_exists(&temporary_path)? {
+            recover_temporary_file(&Disk::REAL, &temporary_path)?;
+        }
         let file = read_secret_json_file::<FirstStartFile>(&path, "the file that `pelagic keygen` writes");
         let Some(file) = allow_missing(file)? else { return Ok(None) };
         if file.version != VERSION {

@@ -62,3 +62,22 @@ fn no_file_contains_a_secret_of_any_kind_once_its_sharing_is_superseded() {
         find_secrets(&directory, &secrets).is_empty().then_some(())
     });
 }
+
+/// An erasure renames the file before it overwrites it.
+#[test]
+fn start_completes_an_interrupted_erasure_of_the_first_start_file() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    let [path, renamed_path] =
+        ["first-start.json", "first-start.json.tmp"].map(|name| network.locate_file(0, name));
+    let content = std::fs::read(&path).unwrap();
+    let restart_node = |network: &mut Network| {
+        network.start_nodes([0]);
+        network.nodes[0].wait_for_status("answers", TIMEOUT, |_| true);
+        network.kill_nodes([0]);
+    };
+    restart_node(&mut network);
+    std::fs::write(&renamed_path, content).unwrap();
+    restart_node(&mut network);
+    assert!(!renamed_path.exists(), "M5: {} still holds the launch key", renamed_path.display());
+    assert_eq!(network.list_files(0, "secrets", "launch").len(), 1);
+}
