@@ -93,6 +93,12 @@ fn restored_data_directories_of_a_quorum_certify_no_sibling() {
     assert!(!restore_and_fork(&[0, 1, 2], &[], Scope::DataDirectory));
 }
 
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn two_restored_data_directories_in_a_past_committee_certify_no_sibling() {
+    assert!(!restore_and_fork(&[0, 1], &[3], Scope::DataDirectory));
+}
+
 /// Member 3 is down from the backup until after a handoff, so its authentication key decrypts its share of epoch 1.
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]

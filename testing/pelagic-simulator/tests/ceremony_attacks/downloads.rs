@@ -113,14 +113,18 @@ fn copied_completion_hashes_do_not_delay_a_handoff() {
 
 /// Returns the duration of a handoff in which the coalition announces contributions that it never serves, and
 /// serves a stream of well-formed drafts after `response_delay`.
-fn measure_handoff_under_late_responses(committee_size: usize, response_delay: Duration) -> Duration {
+fn measure_handoff_under_late_responses(
+    committee_size: usize,
+    response_delay: Duration,
+    seed: u64,
+) -> Duration {
     use pelagic_protocol::types::entry::{CompleteDealing, Draft};
     use pelagic_protocol::types::message::Request;
     let parameters = Parameters {
         committee_size,
         epoch_length: 160,
         phase_window_ms: 1000,
-        ..Parameters::new_fault_free(1)
+        ..Parameters::new_fault_free(seed)
     };
     let mut script = Script::new(parameters, (committee_size - 1) / 3, |message| {
         matches!(message, Message::Ceremony(_) | Message::Response { .. })
@@ -175,9 +179,19 @@ fn measure_handoff_under_late_responses(committee_size: usize, response_delay: D
 fn late_responses_delay_a_handoff_by_less_than_two_phase_windows() {
     let results = [4, 7, 16].map(|committee_size| {
         let durations = [0, 9]
-            .map(|delay| measure_handoff_under_late_responses(committee_size, Duration::from_secs(delay)));
+            .map(|delay| measure_handoff_under_late_responses(committee_size, Duration::from_secs(delay), 1));
         println!("committee_size {committee_size}: {durations:?}");
         durations
     });
     assert!(results.iter().all(|[baseline, duration]| *duration < *baseline + Duration::from_millis(1500)));
+}
+
+/// The tickets of one seed hide a delay of one `D`, and the mean of eight does not.
+#[test]
+fn late_responses_do_not_delay_the_mean_handoff() {
+    let [baseline, duration] = [0, 9].map(|delay| {
+        let measure_seed = |seed| measure_handoff_under_late_responses(7, Duration::from_secs(delay), seed);
+        (0..8).map(measure_seed).sum::<Duration>() / 8
+    });
+    assert!(duration < baseline + Duration::from_millis(500), "{duration:?}; baseline {baseline:?}");
 }

@@ -81,6 +81,7 @@ fn agreement_rules_never_certify_two_forks() {
 #[test]
 fn successive_disk_losses_keep_every_invariant() {
     let mut totals = run_attacks(34..40, |_| Attack::DiskLosses);
+    assert!(totals["restorations"] > 3, "no loss followed a restoration");
     // A change of the protocol redraws each seed's faults, so further seeds supply a kind that these lack.
     let mut further_seeds = 40..50;
     for name in ["disk_wipes", "disk_rollbacks", "removed_secrets", "removed_journals", "damaged_files"] {
@@ -91,5 +92,4 @@ fn successive_disk_losses_keep_every_invariant() {
             }
         }
     }
-    assert!(totals["restorations"] > 3, "no loss followed a restoration");
 }
