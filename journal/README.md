@@ -161,6 +161,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Review of the protocol and the cryptography](reviews/review.md)
 - [Tests of relay freshness, secrets, streams and the storage port, before 0.4](reviews/relays-secrets-and-streams.md)
 - [Review of the identity life cycle](reviews/identity-life-cycle.md)
+- [Identities, readiness and the upgrade on real processes](reviews/identities-on-processes.md)
 - [Review of the message gateway](reviews/message-gateway.md)
 - [Review of agreement and durability, before 0.3](reviews/safety-review-agreement.md)
 - [Fifth pass over keys and retirement, before 0.3](reviews/safety-review-fifth-pass-keys.md)
