@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::process::{Command, Output};
 
+use rustix::process::Signal;
+
 use crate::handoff::{collect_secrets, find_secrets};
 use crate::host_requirements::{format_volume, wrap_command};
 use crate::protection::copy_directory;
@@ -14,10 +16,17 @@ use crate::support::{TIMEOUT, wait_until};
 const PROGRAM: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/tpm/pelagic-tpm2-keys");
 
 struct Tpm {
-    _process: Process,
+    process: Process,
     tcti: String,
     /// A socket's path must be short.
     _directory: tempfile::TempDir,
+}
+
+impl Drop for Tpm {
+    /// swtpm inherits an ignored `SIGINT` from a shell's background job, so the `SIGINT` of [`Process`] may not end it.
+    fn drop(&mut self) {
+        self.process.stop(Signal::KILL);
+    }
 }
 
 impl Tpm {
@@ -31,7 +40,7 @@ impl Tpm {
         command.args(arguments.split(' '));
         let tcti = format!("swtpm:path={path}/tpm");
         let tpm = Self {
-            _process: Process::spawn(command, &workspace.join("swtpm.log")),
+            process: Process::spawn(command, &workspace.join("swtpm.log")),
             tcti,
             _directory: directory,
         };
