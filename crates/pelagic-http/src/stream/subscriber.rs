@@ -317,6 +317,8 @@ impl Subscriber {
                 }
                 return Some(Request::Remove);
             }
+            // Nobody would read the answer, which would double the cost of a mass disconnection.
+            End::Closed if feed.output.is_empty() => return Some(Request::Remove),
             End::Refusal(closure) if self.framing == Framing::WebSocket => {
                 write_close_frame(closure, &mut feed.output)
             }

@@ -87,7 +87,7 @@ impl Subscriber<'_> {
         let report = &mut *context.report.borrow_mut();
         if std::mem::take(&mut self.is_recovering) {
             report.interruption.record_microseconds(now - self.last_delivery_time);
-        } else if self.min_interval_ms.is_some() && window.contains(&self.last_delivery_time) {
+        } else if self.min_interval_ms.is_some() && window.contains(&now) && self.last_delivery_time > 0 {
             report.newest_only_interval.record_microseconds(now - self.last_delivery_time);
         }
         if window.contains(&due_time) {
