@@ -110,7 +110,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [One download per height, from several endpoints](design/client-streams.md)
 - [Clients and relays on a slow link](design/slow-client-links.md)
 - [Status page](design/status-page.md)
-- [Stream fan-out](design/stream-fan-out.md)
+- [Stream fan-out](design/stream-fan-out.md), and [TLS, WebSocket and newest-only streams](design/tls-in-the-relay.md)
 - [TypeScript client](design/typescript-client.md)
 
 ## Ethereum

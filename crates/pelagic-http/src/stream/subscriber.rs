@@ -105,6 +105,8 @@ pub(super) struct Subscriber {
     connection: Connection,
     framing: Framing,
     subscription: Subscription,
+    /// When in each interval a newest-only subscription is due.
+    offset: u16,
     phase: Phase,
     last_send_ms: u64,
     readiness_deadline: Option<Instant>,
@@ -114,12 +116,13 @@ pub(super) struct Subscriber {
 
 impl Subscriber {
     /// Returns a subscriber and its first input.
-    pub(super) fn new(connection: Connection, request: StreamRequest) -> (Self, Input) {
+    pub(super) fn new(connection: Connection, request: StreamRequest, offset: u16) -> (Self, Input) {
         let StreamRequest { framing, response_head, subscription, readiness_deadline } = request;
         let subscriber = Self {
             connection,
             framing,
             subscription,
+            offset,
             phase: Phase::Blocked,
             last_send_ms: 0,
             readiness_deadline,
@@ -289,7 +292,7 @@ impl Subscriber {
     fn record_delivery(&mut self, feed: &mut Feed<'_>, first_height: u64, count: u64) {
         feed.delivery_count += count;
         let last_height = first_height + (count - 1);
-        self.subscription.selection.record_delivery(last_height, feed.now_ms, |limit| fastrand::u64(..limit));
+        self.subscription.selection.record_delivery(last_height, feed.now_ms, self.offset);
     }
 
     fn send_output(&mut self, feed: &mut Feed<'_>) -> io::Result<()> {

@@ -11,6 +11,9 @@ const MIN_INTERVAL_RANGE_MS: RangeInclusive<u64> = 0..=3_600_000;
 const HEARTBEAT_RANGE_MS: RangeInclusive<u64> = 250..=60_000;
 /// Below the 60 s after which common proxies close an idle connection.
 const MAX_DEFAULT_HEARTBEAT_MS: u64 = 30_000;
+const UNGROUPED_COUNT: usize = 1024;
+/// The writes of a group take under 1 ms.
+const GROUP_SIZE: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Subscription {
@@ -122,20 +125,18 @@ impl Selection {
         }
     }
 
-    /// Records that the heights up to `last_height` were sent (A3). `draw_offset` returns a random number below its argument.
-    pub(super) fn record_delivery(
-        &mut self,
-        last_height: u64,
-        now_ms: u64,
-        draw_offset: impl FnOnce(u64) -> u64,
-    ) {
+    /// Records that the heights up to `last_height` were sent (A3). `offset` is a result of [`compute_offset`].
+    pub(super) fn record_delivery(&mut self, last_height: u64, now_ms: u64, offset: u16) {
         match (&mut *self, last_height.checked_add(1)) {
             (Self::Gapless { from }, Some(next_height)) => *from = Some(next_height),
             (Self::Newest { min_height, interval_ms, due_ms }, Some(next_height)) => {
                 *min_height = next_height;
                 *due_ms = match (*interval_ms, *due_ms) {
                     (0, _) => 0,
-                    (interval_ms, 0) => now_ms + interval_ms + draw_offset(interval_ms),
+                    (interval_ms, 0) => {
+                        let offset_ms = (interval_ms * u64::from(offset)) >> u16::BITS;
+                        (now_ms + interval_ms - offset_ms).next_multiple_of(interval_ms) + offset_ms
+                    }
                     (interval_ms, due_ms) => advance_due_time(due_ms, interval_ms, now_ms),
                 };
             }
@@ -150,6 +151,15 @@ impl Selection {
             _ => None,
         }
     }
+}
+
+/// Returns the offset, in 65,536ths of any interval, of the subscriber at `index` of its thread.
+///
+/// Multiples of the golden ratio spread any count of them evenly. On a busy thread, neighbors share an offset, since
+/// their sockets and keys lie close together in memory (journal/design/tls-in-the-relay.md).
+pub(super) fn compute_offset(index: usize) -> u16 {
+    let group_index = if index < UNGROUPED_COUNT { index } else { index / GROUP_SIZE };
+    (group_index as u16).wrapping_mul(40_503)
 }
 
 /// Returns the next time with the offset of `due_ms`. After a late turn, it skips one that would follow within half an interval.
@@ -175,7 +185,7 @@ mod tests {
         Vec::from_iter(times_ms.filter_map(|now_ms| {
             let head = Head { final_height: Some(get_height(now_ms)), is_ready: true };
             let height = *selection.select_heights(head, now_ms)?.end();
-            selection.record_delivery(height, now_ms, |limit| limit * 3 / 10);
+            selection.record_delivery(height, now_ms, 19_661);
             Some((now_ms, height))
         }))
     }
@@ -183,7 +193,7 @@ mod tests {
     #[test]
     fn newest_only_delivers_at_once_and_then_at_its_offset() {
         let deliveries = list_deliveries("min_interval_ms=1000", 50..4000, |now_ms| now_ms / 100);
-        assert_eq!(deliveries, [(50, 0), (1350, 13), (2350, 23), (3350, 33)]);
+        assert_eq!(deliveries, [(50, 0), (1300, 13), (2300, 23), (3300, 33)]);
     }
 
     #[test]
@@ -198,6 +208,16 @@ mod tests {
             let times_ms = [0].into_iter().chain(late_ms..=next_ms);
             let deliveries = list_deliveries("min_interval_ms=1000", times_ms, |now_ms| now_ms);
             assert_eq!(deliveries, [(0, 0), (late_ms, late_ms), (next_ms, next_ms)]);
+        }
+    }
+
+    #[test]
+    fn offsets_spread_any_count_of_subscribers() {
+        for subscriber_count in [100, 1000, 20_000, 1_000_000] {
+            let mut counts = [0; 10];
+            (0..subscriber_count)
+                .for_each(|index| counts[usize::from(compute_offset(index)) * 10 / 65_536] += 1);
+            assert!(counts.iter().all(|&count| count <= subscriber_count / 8), "{counts:?}");
         }
     }
 

@@ -21,7 +21,7 @@ use super::broadcast::{Mailbox, Message};
 use super::catch_up::read_stored_frames;
 use super::recent_heights::RecentHeights;
 use super::subscriber::{Feed, Input, Request, Subscriber};
-use super::subscription::Head;
+use super::subscription::{Head, compute_offset};
 use super::{StreamContext, StreamRequest};
 use crate::connection::Connection;
 use crate::limits::ConnectionPermit;
@@ -162,7 +162,7 @@ impl Worker {
             (&mut SourceFd(&connection.get_socket().as_raw_fd()), Token(self.entries.vacant_key()));
         let registration =
             self.poll.registry().register(source, token, Interest::READABLE | Interest::WRITABLE);
-        let (subscriber, input) = Subscriber::new(connection, request);
+        let (subscriber, input) = Subscriber::new(connection, request, compute_offset(token.0));
         let index =
             self.entries.insert(Entry { subscriber, timer_ms: None, runtime, read: None, _permit: permit });
         match registration {
