@@ -40,8 +40,8 @@ key* of every other receiver, whether that joins or stays. A fresh key serves on
 
 **M5. A launch key signs the genesis decisions.** Genesis version 3 lists one erasable BLS key per founder, with a proof of possession.
 *Commits* in log 0 are signed and verified under those keys; a decision is a commit quorum, so nothing else needs them. A founder signs in
-log 0 only with its launch key and without an anchor. It erases the key once its durable log has left log 0. Only founders store the seal,
-and only a founder without an anchor fetches it. Any other node needs an anchor to start, and so does every node of a genesis of version 1
+log 0 only with its launch key and without an anchor. It erases the key once its durable log has left log 0. Every node stores that seal
+([at first, only founders did](../reviews/identities-on-processes.md)), and only a founder without an anchor takes the group key from it. Any other node needs an anchor to start, and so does every node of a genesis of version 1
 or 2, unless it is started with `--finish-genesis`.
 
 **M6. Deletion depends on the present.** `can_delete_data` holds when recovery has ended; no open committee, running ceremony or known

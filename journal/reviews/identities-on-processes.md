@@ -8,7 +8,7 @@ A model that wrote none of the changes of 0.4.0 tested [M1 to M6](../design/iden
 | find | how it showed | outcome |
 | --- | --- | --- |
 | A founder's launch key stayed in `first-start.json.tmp` for ever | `SIGKILL` at each of the 83 renames, unlinks, syncs and writes of a first start; 2 left it. An erasure renames first, and only the initial keys' temporary files were looked for | Fixed: reading the file completes its erasure |
-| A founder that missed the genesis cannot join once the other founders have left | With one of four disks wiped, finality stalled until `anchor.json` was copied. In 0.3.0, joiners served the seal | A known issue. For a genesis with launch keys, every node could fetch and serve the seal again |
+| A founder that missed the genesis cannot join once the other founders have left | With one of four disks wiped, finality stalled until `anchor.json` was copied. In 0.3.0, joiners served the seal | Fixed: with launch keys, every node fetches and serves the seal. Retirement does not wait for that, so the loss of every copy is a known issue |
 | 0.3.0 refuses a roster with an identity of the new `keygen` | 400 from nodes that had missed the switch, until they followed it | The changelog says which `keygen` to use |
 | The client API's table lacked 503 `stopping` | `/v1/members` during a switch | Listed |
 
@@ -20,8 +20,13 @@ crash points, partitions, absences, returns and a roster per epoch. The next fau
 
 | runs | members | heights | faults | violations |
 | --- | --- | --- | --- | --- |
-| 9 of this version | 4, 7 and 16 | 6,028 | 309 | none |
-| 5 that switch from 0.3.0, most with absent joiners | 4 and 7 | 1,939 | 67 | only the last two finds |
+| 9 of this version | 4, 7 and 16 | 6,074 | 309 | none |
+| 5 that switch from 0.3.0, 4 with an absent joiner | 4 and 7 | 1,939 | 67 | only the last two finds |
+| 7 more at once, on four cores; one switches | 4, 7 and 16 | 4,831 | 155 | five, below |
+
+- Two runs met the founder that missed the genesis. With its fix both seeds pass, and so does the directed run.
+- One `min_height` request took 3.7 s, and the run that switches carried over in epochs of 12 s, under 0.3.0 too. The cores were saturated. Nearly alone for 60 s, that seed has no P8 violation; the first was not repeated.
+- One refresh ran although no key was lost. A member was still `restoring` after a common power loss, which by 0.3.0's rule also asks for one. That cause is not proved.
 
 Three checks were corrected after a failure, and the same records checked again. The new margin check overlooked carry-overs. Two others
 took the switch for one process: `latest` is 503 during its recovery, and the candidate check has other fields after it.
@@ -53,6 +58,6 @@ The scenarios and the testbed's checker only moved. The simulator's checker gain
 | `late_responses_do_not_delay_a_handoff` | The limit rose from 1 to 1.5 s; its seed takes 1.04 s | The mean of four seeds must also be under 1 s. The mean of eight is 0.26 s |
 | `successive_disk_losses_keep_every_invariant` | Further seeds also counted toward `restorations` | Only the fixed seeds do |
 | `backlog_in_which_every_round_forked_drains_faster_than_it_grows` | It no longer names the last block, and has ten seeds | Unchanged: no promise chooses between those branches, and its height implies the others |
-| The two tests in which joiners supply the group key | Deleted | One is back, expected to fail |
-| `member_that_missed_the_genesis_follows_an_upgraded_later_committee`, and the script for a lost seal | Expected failures became tests of the limitation, without a fix | The known issue covers both |
+| The two tests in which joiners supply the group key | Deleted | One is back, and passes |
+| `member_that_missed_the_genesis_follows_an_upgraded_later_committee`, and the script for a lost seal | Expected failures became tests of the limitation, without a fix | The known issue covers both, with an expected failure for the lost seal |
 | The scripts for revived shares | Ported to Rust with the same forks, but one control was missing | Added |

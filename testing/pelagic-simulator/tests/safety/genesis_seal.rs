@@ -44,19 +44,34 @@ fn running_founder_learns_the_group_key_from_the_last_other_founder() {
     assert!(wait_for_progress(&mut simulation));
 }
 
-/// Expected to fail: only founders store the seal.
 #[test]
-#[should_panic(expected = "known issue")]
 fn running_founder_learns_the_group_key_from_joiners() {
     let (mut simulation, joiners) = replace_founders::<3>();
     simulation.set_message_filter(|_| true);
     simulation.crash_node(joiners[0]);
+    assert!(wait_for_progress(&mut simulation), "node {ABSENT} has no anchor");
+}
+
+/// Expected to fail: nothing can recreate the seal.
+#[test]
+#[should_panic(expected = "known issue")]
+fn running_founder_joins_after_the_loss_of_every_seal() {
+    let (mut simulation, joiners) = replace_founders::<3>();
+    corrupt_seals(&mut simulation, &joiners);
+    simulation.crash_node(joiners[0]);
     assert!(wait_for_progress(&mut simulation), "known issue: node {ABSENT} has no anchor");
+}
+
+fn corrupt_seals(simulation: &mut Simulation, indices: &[usize]) {
+    for index in indices {
+        GENESIS_SEAL_NAMES.iter().for_each(|name| simulation.corrupt_blob(*index, name));
+    }
 }
 
 #[test]
 fn founder_asks_for_the_anchor_if_no_peer_has_the_seal_and_joins_with_it() {
     let (mut simulation, joiners) = replace_founders::<3>();
+    corrupt_seals(&mut simulation, &joiners);
     simulation.crash_node(ABSENT);
     simulation.set_message_filter(|_| true);
     simulation.start_node(ABSENT);
