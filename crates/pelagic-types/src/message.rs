@@ -16,7 +16,7 @@ use super::object::ObjectId;
 use super::statement::{QuorumCertificate, Statement, Ticket, Value, Vote};
 
 /// The version of this module's encoding.
-pub const WIRE_VERSION: u32 = 7;
+pub const WIRE_VERSION: u32 = 8;
 
 /// Every completion without an encryption is smaller, in bytes.
 pub const MAX_INLINE_COMPLETION_SIZE: usize = 512;
