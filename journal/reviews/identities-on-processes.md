@@ -31,6 +31,16 @@ crash points, partitions, absences, returns and a roster per epoch. The next fau
 Three checks were corrected after a failure, and the same records checked again. The new margin check overlooked carry-overs. Two others
 took the switch for one process: `latest` is 503 during its recovery, and the candidate check has other fields after it.
 
+### A repetition on 3b399a55
+
+Another model, which wrote none of the code, ran five cases of 100 s at once on eight shared cores: seeds 1, 4 and 21 of `mixed` (4, 7 and 16 members), 42 of
+`disk_losses` and 43 of `turnover`. They had 2,818 heights, 138,966 requests and 182 faults. Four had no violation.
+
+Seed 43 violated `OP18-leavers` and `ST11-retired` with one event. A retired node that still ran was listed again from epoch 9, and was paused
+before it saw that roster. It resumed 26 s later as a member of epoch 10. Its first status had `epoch` 10, `sealed_epoch` 8, no `member_index` and the problem `behind`,
+but `can_delete_data` was still true, so the harness deleted a member's directory. It held no secret, and no height was lost. M6 asks whether a *known* committee or roster lists the node,
+and not whether the node knows the current ones. `ST11-retired` only followed: that check counts copies up to the end of the node's last epoch, which was still running.
+
 ## Attacks that failed
 
 | attack | result |

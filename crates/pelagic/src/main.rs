@@ -37,6 +37,8 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
+    processor: runtime::ProcessorArguments,
+    #[command(flatten)]
     logging: runtime::LogArguments,
 }
 
@@ -99,6 +101,7 @@ fn main() -> ExitCode {
     if matches!(arguments.command, Command::Node(_)) {
         pelagic_node::block_node_signals();
     }
+    arguments.processor.limit_instruction_set();
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Relay(_));
     let log_guard = arguments.logging.install_logger(is_server);
     let result = run_command(arguments.command);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use pelagic_crypto::cpu::{self, InstructionSet};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
@@ -18,6 +19,37 @@ const MAX_BUFFERED_LINES: usize = 2048;
 const OUTPUT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long an exiting process waits for a blocking task, which a hung disk may never end.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+#[command(next_help_heading = "Processor")]
+pub struct ProcessorArguments {
+    /// The highest instruction set that the cryptography may use, to measure a slower processor
+    #[arg(
+        long,
+        global = true,
+        env = "PELAGIC_MAX_INSTRUCTION_SET",
+        value_name = "SET",
+        default_value = "ifma"
+    )]
+    max_instruction_set: InstructionSetName,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum InstructionSetName {
+    Portable,
+    Avx2,
+    Ifma,
+}
+
+impl ProcessorArguments {
+    pub fn limit_instruction_set(&self) {
+        cpu::limit_instruction_set(match self.max_instruction_set {
+            InstructionSetName::Portable => InstructionSet::Portable,
+            InstructionSetName::Avx2 => InstructionSet::Avx2,
+            InstructionSetName::Ifma => InstructionSet::Ifma,
+        });
+    }
+}
 
 #[derive(Args)]
 #[command(next_help_heading = "Logging")]
