@@ -7,9 +7,7 @@ from pathlib import Path
 
 CRATES_DIRECTORY = Path(__file__).parent.parent / "crates"
 # Each of these is one component, whose modules define types that refer to each other.
-SINGLE_COMPONENT_CRATES = {
-    f"pelagic-{name}" for name in ("client", "crypto", "dkg", "files", "http", "types")
-}
+SINGLE_COMPONENT_CRATES = {f"pelagic-{name}" for name in ("crypto", "dkg", "files", "types")}
 
 
 def read_product_code(path: Path) -> str:

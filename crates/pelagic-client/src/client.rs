@@ -9,13 +9,10 @@ use crate::endpoint_set::EndpointSet;
 use crate::high_water_mark::HighWaterMark;
 use crate::queries::{HeightQuery, LatestQuery, PageQuery, QueryContext, RoundQuery};
 use crate::verifier::Verifier;
-use crate::{ClientError, ClientOptions, Endpoint, EndpointError, HedgeDelay, RoundOutcome, Watcher};
+use crate::{ClientError, ClientOptions, Endpoint, EndpointError, HedgeDelay, RoundOutcome};
 
 /// The most certificates in one request: 76 KB at 400 validators.
 pub const PAGE_SIZE: usize = 250;
-
-/// The longest interval of [`Client::watch_latest`].
-pub const MAX_MIN_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// How often `latest` is queried if each answer expires during its query.
 const MAX_LATEST_ATTEMPT_COUNT: usize = 3;
@@ -157,20 +154,6 @@ impl Client {
             self.raise_high_water_mark(certificate).await?;
         }
         Ok(outcome)
-    }
-
-    /// Follows the chain from height `from`, or by default from the latest certificate.
-    pub fn watch(&self, from: Option<u64>) -> Watcher {
-        Watcher::new(self.clone(), from, None)
-    }
-
-    /// Follows only the latest certificate, and downloads at most one per `min_interval`. It skips heights, and never
-    /// goes backward. Two results are at least 90% of `min_interval` apart, which allows for the network's jitter.
-    pub fn watch_latest(&self, min_interval: Duration) -> Result<Watcher, ClientError> {
-        if min_interval > MAX_MIN_INTERVAL {
-            return Err(ClientError::IntervalTooLong { min_interval });
-        }
-        Ok(Watcher::new(self.clone(), None, Some(min_interval)))
     }
 
     /// Returns up to `limit` certificates from height `from`, and at most one page.

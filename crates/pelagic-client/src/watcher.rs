@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::endpoint_set::join_next_task;
 use crate::merged_stream::MergedStream;
 use crate::subscription::StreamRequest;
-use crate::{Backoff, Client, ClientError};
+use crate::{Backoff, Client, ClientError, MAX_MIN_INTERVAL};
 
 /// How soon an endpoint that failed is asked again during an outage, if a silent one keeps the query open.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,8 +38,24 @@ pub struct Watcher {
     wait_start: Option<Instant>,
 }
 
+impl Client {
+    /// Follows the chain from height `from`, or by default from the latest certificate.
+    pub fn watch(&self, from: Option<u64>) -> Watcher {
+        Watcher::new(self.clone(), from, None)
+    }
+
+    /// Follows only the latest certificate, and downloads at most one per `min_interval`. It skips heights, and never
+    /// goes backward. Two results are at least 90% of `min_interval` apart, which allows for the network's jitter.
+    pub fn watch_latest(&self, min_interval: Duration) -> Result<Watcher, ClientError> {
+        if min_interval > MAX_MIN_INTERVAL {
+            return Err(ClientError::IntervalTooLong { min_interval });
+        }
+        Ok(Watcher::new(self.clone(), None, Some(min_interval)))
+    }
+}
+
 impl Watcher {
-    pub(crate) fn new(client: Client, from: Option<u64>, min_interval: Option<Duration>) -> Self {
+    fn new(client: Client, from: Option<u64>, min_interval: Option<Duration>) -> Self {
         Self {
             client,
             next_height: from,

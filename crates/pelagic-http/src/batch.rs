@@ -6,8 +6,6 @@ use bytes::Bytes;
 use pelagic_certificate::{Certificate, TrustAnchor};
 use pelagic_history::{History, HistoryError};
 
-use crate::stream::write_binary_message;
-
 /// How each certificate of a [`Batch`] is written.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Encoding {
@@ -95,4 +93,20 @@ pub(crate) fn write_certificate(
 pub(crate) fn write_certificate_json(encoded: &[u8], anchor: &TrustAnchor, output: &mut Vec<u8>) {
     let certificate = Certificate::decode(encoded).expect("the history holds verified certificates");
     certificate.write_json(anchor.get_chain_id(), output);
+}
+
+/// Appends the binary WebSocket message `payload` to `output`.
+#[cfg(feature = "https")]
+pub(crate) fn write_binary_message(payload: &[u8], output: &mut Vec<u8>) {
+    use tungstenite::protocol::frame::FrameHeader;
+    use tungstenite::protocol::frame::coding::{Data, OpCode};
+
+    let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
+    header.format(payload.len() as u64, output).expect("writing to a vector succeeds");
+    output.extend_from_slice(payload);
+}
+
+#[cfg(not(feature = "https"))]
+pub(crate) fn write_binary_message(_: &[u8], _: &mut Vec<u8>) {
+    unreachable!("this build accepts no WebSocket handshake")
 }

@@ -17,8 +17,8 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::ApiError;
+use crate::http1::{MAX_HEADER_SIZE, create_connection_builder};
 use crate::limits::compute_address_key;
-use crate::listener::{MAX_HEADER_SIZE, create_connection_builder};
 use crate::routes::{build_error_response, requires_readiness, route_operational, serve_status};
 use crate::socket::ResponseSocket;
 use crate::state::State;

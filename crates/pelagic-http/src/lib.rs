@@ -23,10 +23,12 @@ mod error;
 mod excess_connections;
 mod headers;
 mod host;
+mod http1;
 mod limits;
 mod listener;
 mod metrics;
 mod page_cache;
+mod priority;
 mod range_body;
 mod request;
 mod request_threads;
@@ -37,18 +39,17 @@ mod server;
 mod socket;
 mod state;
 mod stream;
-#[cfg_attr(not(feature = "https"), path = "tls/absent.rs")]
-mod tls;
 
 pub use async_trait::async_trait;
 pub use config::{LOOPBACK_NETWORKS, ServerConfig};
+pub use connection::tls::TlsAcceptor;
 pub use error::ApiError;
 pub use host::Host;
+pub use http1::create_connection_builder;
 pub use hyper::StatusCode;
 pub use ipnet::IpNet;
-pub use listener::create_connection_builder;
 pub use metrics::encode_metrics;
-pub use server::{Server, bind_listener, lower_thread_priority};
-pub use tls::TlsAcceptor;
+pub use priority::lower_thread_priority;
+pub use server::{Server, bind_listener};
 #[cfg(feature = "fuzzing")]
-pub use {stream::fuzzing::check_websocket, tls::fuzzing::check_tls};
+pub use {connection::tls::fuzzing::check_tls, stream::fuzzing::check_websocket};

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use hyper::Request;
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
@@ -17,6 +16,7 @@ use tokio::sync::mpsc;
 
 use crate::ApiError;
 use crate::excess_connections::ExcessConnections;
+use crate::http1::{MAX_HEADER_SIZE, create_connection_builder};
 use crate::limits::ConnectionPermit;
 use crate::request_threads::RequestThreads;
 use crate::routes::{Outcome, build_error_response, route_request};
@@ -24,19 +24,8 @@ use crate::socket::ResponseSocket;
 use crate::state::State;
 use crate::stream::{StreamRequest, start_stream};
 
-/// Larger request headers get a 431.
-pub(crate) const MAX_HEADER_SIZE: usize = 32 * 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Returns a builder of HTTP/1.1 connections that answer 431 and close when the request line and headers
-/// exceed `max_header_size` bytes. Panics if `max_header_size` is below 8 KiB.
-pub fn create_connection_builder(max_header_size: usize) -> http1::Builder {
-    let mut builder = http1::Builder::new();
-    // `max_buf_size` bounds the read and write buffers, but one read can exceed it.
-    builder.max_header_size(max_header_size).max_buf_size(max_header_size);
-    builder
-}
 
 /// Accepts connections and spreads them over `threads`. Its own thread reads no file, so it can report a hung disk.
 pub(crate) async fn accept_connections(

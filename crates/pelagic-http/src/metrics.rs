@@ -7,8 +7,6 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use std::sync::atomic::AtomicU64;
 
-use crate::ServerConfig;
-
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub(crate) connections: Gauge<u64, AtomicU64>,
@@ -24,8 +22,13 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) fn render_text(&self, config: &ServerConfig, history: Option<&History>) -> String {
-        let max_connections = ConstGauge::new(config.max_connections as u64);
+    pub(crate) fn render_text(
+        &self,
+        max_connections: usize,
+        has_tls: bool,
+        history: Option<&History>,
+    ) -> String {
+        let max_connections = ConstGauge::new(max_connections as u64);
         let missing_count = ConstGauge::new(history.map_or(0, History::count_missing_heights));
         let corrupt_count = ConstCounter::new(history.map_or(0, History::get_corrupt_record_count));
         let mut registry = Registry::with_prefix("pelagic_http");
@@ -43,7 +46,7 @@ impl Metrics {
         registry.register("broadcast_seconds", "Time spent broadcasting", self.broadcast_seconds.clone());
         registry.register("missing_heights", "Final heights that are not stored", missing_count);
         registry.register("corrupt_records", "Stored heights found corrupt", corrupt_count);
-        if config.tls.is_some() {
+        if has_tls {
             registry.register("tls_handshakes", "Completed TLS handshakes", self.tls_handshakes.clone());
             registry.register(
                 "tls_resumptions",

@@ -144,7 +144,12 @@ async fn route_read(state: &State, permit: &ConnectionPermit, request: &Parts) -
                     .into_iter()
                     .find(|(header, _)| request.headers.contains_key(*header))
                     .map(|(_, delay)| Instant::now() + delay);
-            let stream_request = StreamRequest::parse(state, request, readiness_deadline)?;
+            let stream_request = StreamRequest::parse(
+                &state.chain,
+                state.config.heartbeat_interval,
+                request,
+                readiness_deadline,
+            )?;
             if request.method == Method::GET {
                 return Ok(Outcome::Subscribe(stream_request));
             }
@@ -257,7 +262,8 @@ pub(crate) async fn route_operational(
         "/metrics" => {
             let history = state.chain.get_history().ok().map(AsRef::as_ref);
             let mut text =
-                state.metrics.render_text(&state.config, history) + &state.host.render_metrics().await;
+                state.metrics.render_text(state.config.max_connections, state.config.tls.is_some(), history)
+                    + &state.host.render_metrics().await;
             if is_operator {
                 text += &state.host.render_member_metrics().await;
             }

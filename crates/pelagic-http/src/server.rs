@@ -7,12 +7,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use pelagic_history::History;
-use rustix::process::{getpid, getpriority_process, setpriority_process};
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::listener::accept_connections;
+use crate::priority::apply_niceness;
 use crate::request_threads::RequestThreads;
 use crate::state::State;
 use crate::{Host, ServerConfig};
@@ -137,16 +137,4 @@ fn configure_listener(listener: &TcpListener, config: &ServerConfig) -> io::Resu
     socket.set_tcp_notsent_lowat(MAX_UNSENT_SIZE)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_nonblocking(true)
-}
-
-/// Sets the nice value of the calling thread to that of the main thread plus `niceness_increment`.
-pub fn lower_thread_priority(niceness_increment: u8) -> io::Result<()> {
-    let main_niceness = getpriority_process(Some(getpid()))?;
-    Ok(setpriority_process(None, main_niceness + i32::from(niceness_increment))?)
-}
-
-pub(crate) fn apply_niceness(niceness_increment: u8) {
-    if let Err(error) = lower_thread_priority(niceness_increment) {
-        tracing::warn!(%error, niceness_increment, "cannot lower the priority of the client API");
-    }
 }

@@ -20,7 +20,7 @@ use crate::connection::Connection;
 use crate::limits::ConnectionPermit;
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
-use crate::server::apply_niceness;
+use crate::priority::apply_niceness;
 
 /// A thread gets this many subscribers, which take about 2 ms per height, before another is woken.
 const MIN_SUBSCRIBERS_PER_THREAD: u64 = 256;

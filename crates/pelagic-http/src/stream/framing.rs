@@ -1,7 +1,6 @@
 //! The two wire formats of a stream.
 
-use super::websocket::write_binary_message;
-use crate::batch::Encoding;
+use crate::batch::{Encoding, write_binary_message};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Framing {

@@ -17,7 +17,7 @@ mod websocket;
 mod worker;
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hyper::header::HeaderValue;
 use hyper::http::request::Parts;
@@ -26,7 +26,6 @@ use socket2::SockRef;
 pub(crate) use self::broadcast::{Broadcaster, StreamContext};
 use self::framing::Framing;
 use self::subscription::{Selection, Subscription};
-pub(crate) use self::websocket::write_binary_message;
 use crate::ApiError;
 use crate::chain_view::ChainView;
 use crate::connection::Connection;
@@ -34,7 +33,6 @@ use crate::headers::{NO_STORE, encode_closing_head};
 use crate::limits::ConnectionPermit;
 use crate::request::parse_resume_height;
 use crate::response::{ApiResponse, build_full_response};
-use crate::state::State;
 
 /// Bounds the kernel memory that a subscriber holds by not reading. Linux doubles it.
 const SEND_BUFFER_SIZE: usize = 32 * 1024;
@@ -50,7 +48,8 @@ pub(crate) struct StreamRequest {
 
 impl StreamRequest {
     pub(crate) fn parse(
-        state: &State,
+        chain: &ChainView,
+        heartbeat_interval: Duration,
         request: &Parts,
         readiness_deadline: Option<Instant>,
     ) -> Result<Self, ApiError> {
@@ -59,9 +58,7 @@ impl StreamRequest {
             None => (Framing::Events, encode_closing_head(&build_stream_response(String::new()))),
         };
         let query = request.uri.query().unwrap_or_default();
-        let mut subscription =
-            Subscription::parse(query, parse_resume_height(request)?, state.config.heartbeat_interval)?;
-        let chain = &state.chain;
+        let mut subscription = Subscription::parse(query, parse_resume_height(request)?, heartbeat_interval)?;
         match &mut subscription.selection {
             Selection::Gapless { from } => *from = Some(resolve_start_height(chain, *from)?),
             Selection::Newest { .. } => chain.get_history().and_then(|_| chain.check_ready())?,

@@ -5,8 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use hyper::header::{SEC_WEBSOCKET_KEY, SEC_WEBSOCKET_VERSION, UPGRADE};
 use hyper::http::request::Parts;
 use tungstenite::handshake::derive_accept_key;
-use tungstenite::protocol::frame::coding::{Data, OpCode};
-use tungstenite::protocol::frame::{CloseFrame, Frame, FrameHeader};
+use tungstenite::protocol::frame::{CloseFrame, Frame};
 use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Error, Message};
 
@@ -37,13 +36,6 @@ pub(super) fn answer_handshake(request: &Parts) -> Result<Option<Vec<u8>>, ApiEr
         derive_accept_key(key.as_bytes())
     );
     Ok(Some(head.into()))
-}
-
-/// Appends the binary message `payload` to `output`.
-pub(crate) fn write_binary_message(payload: &[u8], output: &mut Vec<u8>) {
-    let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..FrameHeader::default() };
-    header.format(payload.len() as u64, output).expect("writing to a vector succeeds");
-    output.extend_from_slice(payload);
 }
 
 pub(super) fn write_close_frame(closure: &Closure, output: &mut Vec<u8>) {

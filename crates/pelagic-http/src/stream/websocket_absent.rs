@@ -13,10 +13,6 @@ pub(super) fn answer_handshake(_: &Parts) -> Result<Option<Vec<u8>>, ApiError> {
     Ok(None)
 }
 
-pub(crate) fn write_binary_message(_: &[u8], _: &mut Vec<u8>) {
-    unreachable!("{ABSENCE}")
-}
-
 pub(super) fn write_close_frame(_: &Closure, _: &mut Vec<u8>) {
     unreachable!("{ABSENCE}")
 }

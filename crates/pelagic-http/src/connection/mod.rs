@@ -1,5 +1,8 @@
 //! A client's non-blocking socket, with or without TLS. It holds a buffer only while the socket is full.
 
+#[cfg_attr(not(feature = "https"), path = "tls/absent.rs")]
+pub(crate) mod tls;
+
 use std::io::{self, ErrorKind, Write};
 use std::mem::MaybeUninit;
 use std::net::TcpStream;
@@ -10,7 +13,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::Interest;
 
-use crate::tls::Session;
+use self::tls::Session;
 
 /// The most bytes of one read.
 const READ_SIZE: usize = 2048;
