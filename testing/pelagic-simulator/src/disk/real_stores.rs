@@ -91,7 +91,9 @@ impl Contents {
         let has_taken_effect = match write {
             Write::Journal(write) => {
                 let preceding = if write.replace { &[][..] } else { &self.journal };
-                !write.records.is_empty() && stores.recovered_records == [preceding, &write.records].concat()
+                // An unchanged journal does not show that the write, or its sync of the history, has begun.
+                stores.recovered_records != self.journal
+                    && stores.recovered_records == [preceding, &write.records].concat()
             }
             Write::Blob(name, content) => stores.read_blob(name).as_deref() == Some(content),
             Write::BlobDeletion(name) => stores.read_blob(name).is_none(),
@@ -250,5 +252,32 @@ impl RealStores {
     fn read_secrets(&self) -> BTreeMap<String, Vec<u8>> {
         let secrets = expect_success(self.directory.read_secrets());
         secrets.into_iter().map(|(name, secret)| (name, secret.to_vec())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_protocol::JournalWrite;
+    use pelagic_protocol::types::record::Record;
+    use pelagic_test_support::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn interrupted_snapshot_that_equals_the_journal_does_not_count_as_a_sync_of_the_history() {
+        let (chain, mut lost_count) = (TestChain::new(1, 4), 0);
+        let certificates = chain.sign_range(1..=1);
+        let records = vec![borsh::to_vec(&Record::Membership).unwrap()];
+        let write =
+            JournalWrite { sequence: 1, records, sync_history: true, replace: true, is_concurrent: false };
+        for seed in 0..100 {
+            let mut contents = Contents::default();
+            contents.attach_real_stores(Some(&chain.anchor), seed);
+            contents.apply_journal_write(&write);
+            contents.insert_history(&certificates);
+            contents.interrupt_write(Write::Journal(&write));
+            lost_count += usize::from(contents.history.is_empty());
+        }
+        assert!(lost_count > 0, "no crash has preceded the sync");
     }
 }
