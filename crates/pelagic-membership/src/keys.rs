@@ -24,6 +24,8 @@ pub struct FloorFacts {
 pub struct DeletionFacts {
     /// Whether its recovery has ended.
     pub is_recovered: bool,
+    /// Whether a height is final in an epoch whose committee it does not know.
+    pub is_log_outdated: bool,
     /// Whether an open committee, the running ceremony or the next roster lists it.
     pub is_listed: bool,
     /// Whether it holds any secret but its floor.
@@ -77,7 +79,7 @@ pub fn is_listed_launch_key(genesis: &Genesis, owner: &PublicKeys, launch_key: &
 impl DeletionFacts {
     /// Applies M6.
     pub fn can_delete_data(&self) -> bool {
-        self.is_recovered && !self.is_listed && !self.has_keys && self.has_successors
+        self.is_recovered && !self.is_log_outdated && !self.is_listed && !self.has_keys && self.has_successors
     }
 }
 

@@ -74,6 +74,7 @@ impl Membership {
     pub fn can_delete_data(&self, view: &MembershipView) -> bool {
         let facts = DeletionFacts {
             is_recovered: !view.is_recovering,
+            is_log_outdated: view.replica.is_log_outdated(),
             is_listed: view.is_certifying() || view.is_incoming(),
             has_keys: view.replica.get_signer().get_keys().has_keys(),
             has_successors: self.retirement.has_successors(),

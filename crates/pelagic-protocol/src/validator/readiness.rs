@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use pelagic_safety::readiness::{
     KeyFacts, LogFacts, ReadinessFacts, RunningCeremony, Settlement, SettlementFacts, StorageFacts,
 };
-use pelagic_types::identifiers::{ControlLogId, PeerId, Position};
+use pelagic_types::identifiers::{ControlLogId, PeerId};
 use pelagic_types::message::{Inventory, PeerStatus};
 use pelagic_types::report::{FeedFault, State, UnreadyReason};
 use pelagic_types::sharing_with_open::SharingWithOpen;
@@ -112,8 +112,7 @@ impl Readiness {
         let log = replica.get_log();
         LogFacts {
             head: log.get_head(),
-            is_outdated: replica.is_ahead(Position::Height(replica.get_ledger().get_highest_final_height()))
-                || log.get_current_epoch().lacks_final_sharing(),
+            is_outdated: replica.is_log_outdated() || log.get_current_epoch().lacks_final_sharing(),
             running: log.get_running().map(|running| RunningCeremony {
                 position: running.open.header.ceremony,
                 kind: running.open.header.kind,

@@ -53,6 +53,25 @@ fn wiped_former_member_outside_every_roster_gets_a_floor_and_may_delete_its_data
     }));
 }
 
+#[test]
+fn former_member_that_lacks_the_committee_of_a_final_height_may_not_delete_its_data() {
+    let (mut simulation, joiner) = prepare_return();
+    simulation.start_node(LEAVER);
+    wait_until_retired(&mut simulation);
+    simulation.set_message_filter(|envelope| envelope.recipient != LEAVER);
+    stop_chain_at(&mut simulation, 2 * EPOCH_LENGTH + 2);
+    replace_member(&mut simulation, 3, joiner, LEAVER);
+    stop_chain_at(&mut simulation, 3 * EPOCH_LENGTH + 2);
+    simulation.set_message_filter(|envelope| {
+        envelope.recipient != LEAVER
+            || !matches!(Message::decode(&envelope.payload), Ok(Message::Response { .. }))
+    });
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        list_unready_reasons(simulation, LEAVER).contains(&UnreadyReason::OutdatedLog)
+    }));
+    assert!(!can_delete_data(&simulation, LEAVER));
+}
+
 /// The leaver loses its disk as a member, is restored, and is down from its last height until after its return.
 #[test]
 fn member_that_was_restored_before_leaving_is_seated_again_while_it_is_down() {
