@@ -4,8 +4,8 @@
 
 use std::convert::Infallible;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -17,6 +17,7 @@ use hyper::header::{
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use matchit::Router;
 use pelagic_certificate::Certificate;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_http::{ApiError, create_connection_builder};
@@ -147,6 +148,26 @@ fn parse_epoch(text: &str) -> Result<u64, ApiError> {
     text.parse().map_err(|_| create_parameter_error("epoch is not an unsigned 64-bit integer"))
 }
 
+enum Resource {
+    Blocks,
+    Roster,
+    Candidates,
+    Probes,
+}
+
+static ROUTES: LazyLock<Router<Resource>> = LazyLock::new(|| {
+    let mut router = Router::new();
+    for (path, resource) in [
+        ("/v1/blocks", Resource::Blocks),
+        ("/v1/rosters/{epoch}", Resource::Roster),
+        ("/v1/rosters/{epoch}/candidates", Resource::Candidates),
+        ("/v1/probes", Resource::Probes),
+    ] {
+        router.insert(path, resource).expect("the routes do not conflict");
+    }
+    router
+});
+
 pub(crate) struct ChainApi {
     token: ChainToken,
     driver: DriverHandle,
@@ -224,24 +245,22 @@ impl ChainApi {
 
     async fn route_request(&self, request: Request<Incoming>) -> Response<Full<Bytes>> {
         let (head, body) = request.into_parts();
-        let path = head.uri.path();
-        let result = match path.strip_prefix("/v1/rosters/") {
-            Some(suffix) => match suffix.strip_suffix("/candidates") {
-                Some(epoch) if head.method == Method::POST => self.check_candidates(epoch, body).await,
-                Some(_) => return refuse_method("POST"),
-                None if head.method == Method::PUT => self.submit_roster(suffix, body, &head.headers).await,
-                None if head.method == Method::GET => self.read_roster(suffix).await,
-                None => return refuse_method("GET, PUT"),
-            },
-            None if path == "/v1/probes" && head.method == Method::POST => self.probe_identity(body).await,
-            None if path == "/v1/probes" => return refuse_method("POST"),
-            None if path != "/v1/blocks" => Err(ApiError::not_found(
-                "not_found",
-                "the chain API has only GET and POST /v1/blocks, GET and PUT /v1/rosters/{epoch}, POST /v1/rosters/{epoch}/candidates, and POST /v1/probes",
-            )),
-            None if head.method == Method::POST => self.submit_block(body).await,
-            None if head.method == Method::GET => self.list_blocks().await,
-            None => return refuse_method("GET, POST"),
+        let Ok(route) = ROUTES.at(head.uri.path()) else {
+            let message = "the chain API has only GET and POST /v1/blocks, GET and PUT /v1/rosters/{epoch}, \
+                           POST /v1/rosters/{epoch}/candidates, and POST /v1/probes";
+            return ApiError::not_found("not_found", message).into_response();
+        };
+        let epoch = route.params.get("epoch").unwrap_or_default();
+        let result = match (route.value, &head.method) {
+            (Resource::Blocks, &Method::GET) => self.list_blocks().await,
+            (Resource::Blocks, &Method::POST) => self.submit_block(body).await,
+            (Resource::Blocks, _) => return refuse_method("GET, POST"),
+            (Resource::Roster, &Method::GET) => self.read_roster(epoch).await,
+            (Resource::Roster, &Method::PUT) => self.submit_roster(epoch, body, &head.headers).await,
+            (Resource::Roster, _) => return refuse_method("GET, PUT"),
+            (Resource::Candidates, &Method::POST) => self.check_candidates(epoch, body).await,
+            (Resource::Probes, &Method::POST) => self.probe_identity(body).await,
+            (Resource::Candidates | Resource::Probes, _) => return refuse_method("POST"),
         };
         result.map_or_else(ApiError::into_response, |body| create_json_response(&body))
     }
