@@ -33,7 +33,7 @@ pub use pelagic_storage::{
     StoppedNode, StorageError, files, first_start, identity_file, initial_key, select_anchor,
 };
 pub use pelagic_transport::Version;
-pub use protection::{disable_core_dumps, prevent_swapping};
+pub use protection::{check_host, disable_core_dumps, prevent_swapping};
 pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};
 
 /// Returns a generator seeded by the operating system.

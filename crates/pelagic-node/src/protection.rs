@@ -75,6 +75,14 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     Ok(update_origin(&config.data_directory)?)
 }
 
+/// Checks what a start requires of the host of an existing `data_directory`, which another process may be using.
+pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
+    prevent_swapping(config)?;
+    refuse_volatile_storage(config)?;
+    refuse_unerasable_storage(config)?;
+    list_record_locations(config).map(drop)
+}
+
 /// Prepares the secrets of `directory` for use: erases the restored ones, and wraps or unwraps the others.
 pub(crate) fn open_secrets(
     config: &NodeConfig,

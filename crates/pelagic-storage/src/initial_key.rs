@@ -41,7 +41,13 @@ pub fn import_initial_keys(identity_path: &Path, directory: &DataDirectory) -> R
         erase_temporary_file(&Disk::REAL, &path)?;
     }
     for path in list_key_files(identity_path)? {
-        directory.import_file(&path, |_| {
+        directory.import_file(&path, |is_erasable| {
+            // The key implies a floor (M4), which a file that stays could give to a later data directory.
+            if !is_erasable {
+                let reason =
+                    "the node must erase this file, but it is read-only; make it and its directory writable";
+                return Err(FileError::invalid(&path, reason).into());
+            }
             let Some((key, validity)) = read_key(&path)? else { return Ok(()) };
             let name = SecretName::from_initial_key(&key, validity).to_string();
             directory.write_secret(&name, &*key.to_bytes()).map_err(StorageError::Store)

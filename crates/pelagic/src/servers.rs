@@ -30,6 +30,9 @@ pub struct NodeArguments {
     /// Start without an anchor although the genesis file has version 1 or 2. Only for a chain whose genesis ceremony has not ended
     #[arg(long)]
     finish_genesis: bool,
+    /// Only check that this version accepts the host's storage and swap, and exit. The validator may be running
+    #[arg(long)]
+    check_host: bool,
 }
 
 #[derive(Args)]
@@ -46,6 +49,11 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let mut config = AcceptedConfig::load_config(&arguments.config).mark_usage_error()?;
     config.credentials_directory = arguments.credentials_directory.clone();
     config.finishes_genesis = arguments.finish_genesis;
+    if arguments.check_host {
+        pelagic_node::check_host(&config)?;
+        println!("pelagic {} can run on this host", crate::upgrade::get_version());
+        return Ok(());
+    }
     exit_with_supervisor()?;
     pelagic_node::prevent_swapping(&config)?;
     let result =

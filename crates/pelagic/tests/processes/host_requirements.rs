@@ -3,6 +3,8 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
 
+use pelagic_node::files::create_secret_file;
+
 use crate::diagnostics::count_warnings;
 use crate::protection::assert_backup_revives_no_share;
 use crate::support::network::{CURRENT_BINARY, Network};
@@ -40,6 +42,22 @@ fn validator_refuses_storage_that_keeps_overwritten_files() {
     ] {
         wrap_command(&mut network, &format_volume(mkfs_command, mount_options));
         network.nodes[0].restart().wait_for_output(expected);
+    }
+}
+
+#[test]
+#[ignore = "needs root, and the mkfs of each file system"]
+fn host_check_reports_what_a_start_would_refuse() {
+    for (mkfs_command, expected_output, expected_code) in [
+        ("mkfs.btrfs", "is on the copy-on-write file system Btrfs", 1),
+        ("mkfs.ext4", "can run on this host", 0),
+    ] {
+        let mut network = Network::create(CURRENT_BINARY, 4, None);
+        network.nodes[0].command.push("--check-host".into());
+        wrap_command(&mut network, &format!("mkdir -p data/secrets; {}", format_volume(mkfs_command, "rw")));
+        let mut process = network.nodes[0].restart();
+        process.wait_for_output(expected_output);
+        assert_eq!(process.wait_for_exit().code(), Some(expected_code));
     }
 }
 
@@ -111,6 +129,19 @@ fn validator_with_read_only_keys_starts_and_revives_no_erased_share() {
     network.wait_for_shares(0..4);
     assert_eq!(count_warnings(&network.nodes[0], "no longer needed, but it is read-only"), 1);
     assert_backup_revives_no_share(network, |_| {});
+}
+
+#[test]
+#[ignore = "needs root"]
+fn validator_refuses_an_initial_key_that_it_cannot_erase() {
+    let mut network = Network::create(CURRENT_BINARY, 4, None);
+    mount_keys_read_only(&mut network, "true");
+    let content = format!(r#"{{"version": 1, "decryption_key": "{}"}}"#, "01".repeat(32));
+    create_secret_file(&network.locate_file(0, "keys/initial-key.json"), content.as_bytes()).unwrap();
+    let mut process = network.nodes[0].restart();
+    process.wait_for_output("the node must erase this file");
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+    assert!(network.list_files(0, "secrets", "initial-").is_empty());
 }
 
 #[test]

@@ -146,6 +146,18 @@ fn quorum_certifies_if_one_of_exactly_a_quorum_of_prepared_members_stops_at_the_
 }
 
 #[test]
+#[should_panic(expected = "validator 0 has stopped")]
+fn validator_keeps_running_if_the_next_binary_would_refuse_its_host() {
+    let mut network = start_network(0..4, 1, r#"case "$*" in *--config*) exit 1;; esac"#);
+    network.submit_block(&derive_main_block(1));
+    let process = network.processes[0].as_mut().unwrap();
+    wait_until("the upgrade is overdue", TIMEOUT, || {
+        assert_eq!(process.poll_exit(), None, "validator 0 has stopped");
+        process.read_log().contains("upgrade_overdue").then_some(())
+    });
+}
+
+#[test]
 fn binary_and_configuration_are_durable_before_an_upgrade_is_announced() {
     let mut network = start_network(0..1, 100, "");
     let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");

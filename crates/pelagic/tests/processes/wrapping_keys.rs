@@ -19,7 +19,7 @@ struct Tpm {
     process: Process,
     tcti: String,
     /// A socket's path must be short.
-    _directory: tempfile::TempDir,
+    directory: tempfile::TempDir,
 }
 
 impl Drop for Tpm {
@@ -39,28 +39,33 @@ impl Tpm {
         );
         command.args(arguments.split(' '));
         let tcti = format!("swtpm:path={path}/tpm");
-        let tpm = Self {
-            process: Process::spawn(command, &workspace.join("swtpm.log")),
-            tcti,
-            _directory: directory,
-        };
+        let tpm = Self { process: Process::spawn(command, &workspace.join("swtpm.log")), tcti, directory };
         wait_until("the TPM answers", TIMEOUT, || {
             tpm.run_script("tpm2_getrandom 1").status.success().then_some(())
         });
         tpm
     }
 
-    /// In `script`, `$0` is the shipped program.
+    fn get_lock_path(&self) -> String {
+        self.directory.path().display().to_string()
+    }
+
+    /// In `script`, `$0` is the shipped program, and `run_program` runs it for this TPM.
     fn run_script(&self, script: &str) -> Output {
         Command::new("bash")
-            .args(["-ec", script, PROGRAM])
+            .args([
+                "-ec",
+                &format!(r#"run_program() {{ timeout 60 "$0" --lock-file "$LOCK_PATH" "$@"; }}; {script}"#),
+                PROGRAM,
+            ])
+            .env("LOCK_PATH", self.get_lock_path())
             .env("TPM2TOOLS_TCTI", &self.tcti)
             .output()
             .unwrap()
     }
 
     fn enable_wrapping(&self, network: &Network) {
-        let command = [PROGRAM, "--tcti", &self.tcti].map(String::from);
+        let command = [PROGRAM, "--tcti", &self.tcti, "--lock-file", &self.get_lock_path()].map(String::from);
         network.nodes[0].edit_config(|config| config.wrapping_key_command = command.into());
     }
 }
@@ -131,16 +136,29 @@ fn program_is_idempotent_and_reuses_the_index_of_an_interrupted_creation() {
     let output = Tpm::start(&workspace).run_script(
         r#"set -x; first=$(printf %032d 1) second=$(printf %032d 2)
         tpm2_nvdefine --size 96 --attributes 'authread|authwrite|writeall|no_da' 0x01250000
-        "$0" list | cmp - /dev/null
-        key=$("$0" create $first)
+        run_program list | cmp - /dev/null
+        key=$(run_program create $first)
         test "$(tpm2_getcap handles-nv-index)" = '- 0x1250000'
-        test "$("$0" create $second)" != "$key"
-        test "$("$0" create $first) $("$0" read $first)" = "$key $key"
-        "$0" destroy $first; "$0" destroy $first
-        test "$("$0" list)" = $second
-        "$0" read $first && exit 1
+        test "$(run_program create $second)" != "$key"
+        test "$(run_program create $first) $(run_program read $first)" = "$key $key"
+        run_program destroy $first; run_program destroy $first
+        test "$(run_program list)" = $second
+        run_program read $first && exit 1
         tpm2_nvdefine --size 8 0x01250009
-        "$0" list 2>&1 | grep 'belongs to another program'"#,
+        run_program list 2>&1 | grep 'belongs to another program'"#,
+    );
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "needs swtpm and tpm2-tools"]
+fn program_waits_only_for_the_lock_of_its_lock_file() {
+    let workspace = Workspace::new();
+    let output = Tpm::start(&workspace).run_script(
+        r#"set -x; exec 8<"$0"; flock 8; run_program list
+        exec 8<"$LOCK_PATH"; flock 8
+        test "$(timeout 1 "$0" --lock-file "$LOCK_PATH" list; echo $?)" = 124
+        "$0" --lock-file /absent list 2>&1 | grep 'cannot read /absent'"#,
     );
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
