@@ -136,6 +136,19 @@ impl CertificateBody {
             .finalize()
     }
 
+    /// Returns whether `other` certifies another block or version at this height, or an adjacent one that does not link.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let (lower, upper) = if self.height <= other.height { (self, other) } else { (other, self) };
+        match upper.height - lower.height {
+            0 => {
+                (upper.block_hash, upper.round, upper.parent_hash)
+                    != (lower.block_hash, lower.round, lower.parent_hash)
+            }
+            1 => upper.parent_hash != lower.block_hash,
+            _ => false,
+        }
+    }
+
     /// Returns the number of bits set in `signer_bitmap`.
     pub fn count_signers(&self) -> u16 {
         self.signer_bitmap.iter().fold(0, |count, byte| count.saturating_add(byte.count_ones() as u16))

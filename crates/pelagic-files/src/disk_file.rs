@@ -77,6 +77,11 @@ impl DiskFile {
         self.run_operation("resize", |handle| handle.set_size(size))
     }
 
+    /// Turns `range`, which consists of whole blocks, into a hole.
+    pub fn free_blocks(&self, range: Range<u64>) -> Result<(), FileError> {
+        self.run_operation("punch a hole in", |handle| handle.free_blocks(range))
+    }
+
     /// Makes the content and the size durable.
     pub fn sync_data(&self) -> Result<(), FileError> {
         self.sync_changes(SyncScope::Data)

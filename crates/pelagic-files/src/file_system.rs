@@ -49,6 +49,8 @@ pub trait FileHandle: Send + Sync {
     fn write_all_at(&self, content: &[u8], offset: u64) -> io::Result<()>;
     /// Calls `ftruncate`.
     fn set_size(&self, size: u64) -> io::Result<()>;
+    /// Turns the whole blocks of `range` into a hole. A power loss may undo it.
+    fn free_blocks(&self, range: Range<u64>) -> io::Result<()>;
     /// Makes `scope` durable.
     fn sync_changes(&self, scope: SyncScope) -> io::Result<()>;
     /// Calls `fstat`.

@@ -96,6 +96,16 @@ impl FileHandle for File {
         self.set_len(size)
     }
 
+    fn free_blocks(&self, range: Range<u64>) -> io::Result<()> {
+        cfg_select! {
+            target_os = "linux" => {
+                let flags = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+                Ok(rustix::fs::fallocate(self, flags, range.start, range.end - range.start)?)
+            }
+            _ => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
     fn sync_changes(&self, scope: SyncScope) -> io::Result<()> {
         match scope {
             SyncScope::Data => self.sync_data(),

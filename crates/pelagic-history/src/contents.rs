@@ -1,22 +1,21 @@
 //! What the readers of a history share with its writer.
 
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
 
 use parking_lot::RwLock;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
 use crate::directory::Directory;
-use crate::growing_segment::{Certificates, GrowingSegment};
+use crate::growing_file::Certificates;
 use crate::index::Index;
+use crate::records::Records;
 
 pub(crate) struct Contents {
     pub(crate) directory: Directory,
     /// No thread holds this lock during I/O.
     pub(crate) index: RwLock<Index>,
-    /// Created by the first insertion, which reveals the certificate size.
-    pub(crate) records: OnceLock<GrowingSegment>,
+    pub(crate) records: Records,
 }
 
 impl Contents {
@@ -39,13 +38,13 @@ impl Contents {
     /// Returns each stored height in the blocks of `heights` whose record is invalid, or is a `rejected` certificate.
     pub(crate) fn find_corrupt_heights(
         &self,
-        records: &GrowingSegment,
         heights: RangeInclusive<u64>,
         rejected: &Certificates,
     ) -> Result<RangeInclusiveSet<u64>, HistoryError> {
         let mut corrupt = RangeInclusiveSet::new();
-        records.read_records(records.segment.layout.extend_to_blocks(heights), |height, record| {
-            let is_valid = record.is_ok_and(|bytes| rejected.get(&height).is_none_or(|other| other != bytes));
+        self.records.read_records(self.records.extend_to_blocks(heights), |height, record| {
+            let is_valid =
+                record.is_some_and(|bytes| rejected.get(&height).is_none_or(|other| other != bytes));
             if !is_valid && self.index.read().get_stored().contains(&height) {
                 corrupt.insert(height..=height);
             }

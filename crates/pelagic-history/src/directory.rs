@@ -6,7 +6,7 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_files::{Creation, DirectoryLock, Disk, DiskFile, FileError, OpenOptions, allow_missing};
 
 use crate::HistoryError;
-use crate::segment::Segment;
+use crate::records::Records;
 
 const ANCHOR_FILE_NAME: &str = "anchor.json";
 
@@ -36,7 +36,7 @@ impl Directory {
     }
 
     /// Checks the anchor against the one recorded, and records it if that is missing or corrupt.
-    pub(crate) fn bind_anchor(&self, records: Option<&Segment>, access: Access) -> Result<(), HistoryError> {
+    pub(crate) fn bind_anchor(&self, records: &Records, access: Access) -> Result<(), HistoryError> {
         let (path, expected) = (self.path.join(ANCHOR_FILE_NAME), self.anchor.to_json());
         let stored = match self.read_file(ANCHOR_FILE_NAME).transpose() {
             Some(Err(error)) if !error.is_unreadable() => return Err(error.into()),
@@ -45,9 +45,9 @@ impl Directory {
         };
         if let Some(stored) = stored {
             // The checksum of a record covers its anchor.
-            let is_corrupt = match records {
-                Some(records) => records.has_valid_tail()?,
-                None => !stored.as_ref().is_ok_and(|contents| TrustAnchor::parse(contents).is_ok()),
+            let is_corrupt = match records.list_files().is_empty() {
+                false => records.has_valid_tail()?,
+                true => !stored.as_ref().is_ok_and(|contents| TrustAnchor::parse(contents).is_ok()),
             };
             if !is_corrupt {
                 stored?;

@@ -1,5 +1,6 @@
 //! Storage errors.
 
+use std::io;
 use std::path::PathBuf;
 
 /// Why a history operation failed.
@@ -22,11 +23,8 @@ pub enum HistoryError {
     #[error("{path} differs from the given trust anchor: the history is of another chain, or corrupt")]
     AnchorMismatch { path: PathBuf },
     /// The directory holds a record file that this version cannot read.
-    #[error("{path} is not the single record file of history format version 1")]
+    #[error("{path} is not a record file of history format version 1")]
     UnsupportedFormat { path: PathBuf },
-    /// A certificate's size differs from that of the stored ones.
-    #[error("certificate at height {height} has {size} bytes, but this history holds {expected}-byte ones")]
-    SizeMismatch { height: u64, size: usize, expected: usize },
     /// A height has no offset in the record file.
     #[error("height {height} is outside the range that the record file can address")]
     HeightOutOfRange { height: u64 },
@@ -36,4 +34,20 @@ pub enum HistoryError {
     /// An earlier `fsync` failed, so unsynced records may be lost.
     #[error("an earlier fsync in {directory} failed ({cause}); the history must be reopened")]
     SyncFailed { directory: PathBuf, cause: String },
+    /// An error that no file of the history has caused.
+    #[error(transparent)]
+    Other(io::Error),
+}
+
+impl From<HistoryError> for io::Error {
+    fn from(error: HistoryError) -> Self {
+        Self::other(error)
+    }
+}
+
+/// Undoes the conversion that [`pelagic_segment::SegmentStore`] requires.
+impl From<io::Error> for HistoryError {
+    fn from(error: io::Error) -> Self {
+        error.downcast().unwrap_or_else(Self::Other)
+    }
 }

@@ -1,10 +1,11 @@
 //! The interface of a history, and its reads.
 
 mod audit;
+mod segments;
 
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_files::{DirectoryLock, Disk};
@@ -12,10 +13,11 @@ use pelagic_files::{DirectoryLock, Disk};
 use crate::HistoryError;
 use crate::contents::Contents;
 use crate::directory::{Access, Directory};
-use crate::growing_segment::{Caller, GrowingSegment, list_record_files};
+use crate::growing_file::Caller;
 use crate::index::Index;
+use crate::records::{Records, list_record_files};
 use crate::recovery::Recovery;
-use crate::segment::Segment;
+use crate::segment_files::SegmentFiles;
 use crate::writer::Writer;
 
 /// A chain's final certificates. Only a reader that finds a corrupt record waits for a write or an `fsync`.
@@ -23,6 +25,7 @@ pub struct History {
     contents: Arc<Contents>,
     /// Absent if the history is read-only.
     writer: Option<Writer>,
+    segment_files: SegmentFiles,
     _directory_lock: DirectoryLock,
 }
 
@@ -57,11 +60,10 @@ impl History {
         let directory_lock = directory.acquire_lock()?;
         let Recovery { records, digests, snapshot, scanned, .. } =
             Recovery::recover_files(&directory, access)?;
-        let (index, records) =
-            (Index::new(snapshot, scanned).into(), records.map(OnceLock::from).unwrap_or_default());
+        let (index, segment_files) = (Index::new(snapshot, scanned).into(), SegmentFiles::open(&directory)?);
         let contents = Arc::new(Contents { directory, index, records });
         let writer = digests.map(|digests| Writer::new(contents.clone(), digests));
-        Ok(Self { contents, writer, _directory_lock: directory_lock })
+        Ok(Self { contents, writer, segment_files, _directory_lock: directory_lock })
     }
 
     /// Returns whether `directory` has a record file, of any chain.
@@ -75,8 +77,7 @@ impl History {
         directory: &Path,
         anchor: &TrustAnchor,
     ) -> Result<bool, HistoryError> {
-        GrowingSegment::find(&Directory::new(disk, directory, anchor), Access::ReadOnly)?
-            .map_or(Ok(false), |records| records.segment.has_valid_tail())
+        Records::open(&Directory::new(disk, directory, anchor), Access::ReadOnly)?.has_valid_tail()
     }
 
     /// Returns the trust anchor of the stored chain.
@@ -100,6 +101,17 @@ impl History {
     /// corruption.
     pub fn sync_as_writer(&self) -> Result<(), HistoryError> {
         self.get_writer()?.sync_records(Caller::Writer)
+    }
+
+    /// Like [`Self::sync`], but only once the next opening would have to scan several thousand heights.
+    pub fn sync_for_checkpoint(&self) -> Result<(), HistoryError> {
+        let (writer, is_due) = (self.get_writer()?, self.contents.index.read().is_checkpoint_due());
+        if is_due { writer.sync_records(Caller::Reader) } else { Ok(()) }
+    }
+
+    /// Makes `heights` missing, durably, and frees their disk space. After a restart, a few at either end are stored again.
+    pub fn prune_heights(&self, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
+        self.get_writer()?.prune_heights(heights)
     }
 
     /// Reads the next missing heights that the file may hold, and stores those that are valid: a read error may have been
@@ -127,20 +139,22 @@ impl History {
         limit: usize,
         visit: impl FnMut(&[u8]),
     ) -> Result<usize, HistoryError> {
-        let (Some(range), Some(records), 1..) = (self.find_range(from), self.contents.records.get(), limit)
-        else {
+        let (Some(range), 1..) = (self.find_range(from), limit) else {
             return Ok(0);
         };
         let last = from.saturating_add(limit as u64 - 1).min(*range.end());
-        let certificate_size = records.segment.layout.certificate_size;
-        let mut prefix = Vec::with_capacity((from..=last).count() * certificate_size);
-        let mut has_wrong_checksum = false;
-        records.read_records(from..=last, |_, certificate| match certificate {
-            Ok(certificate) if !has_wrong_checksum => prefix.extend_from_slice(certificate),
-            Ok(_) => {}
-            Err(_) => has_wrong_checksum = true,
+        let (mut prefix, mut sizes, mut has_wrong_checksum) = (Vec::new(), Vec::new(), false);
+        self.contents.records.read_records(from..=last, |height, certificate| match certificate {
+            Some(certificate) if !has_wrong_checksum => {
+                prefix.reserve((height..=last).count() * certificate.len());
+                prefix.extend_from_slice(certificate);
+                sizes.push(certificate.len());
+            }
+            Some(_) => {}
+            None => has_wrong_checksum = true,
         })?;
-        let certificates = Vec::from_iter(prefix.chunks_exact(certificate_size));
+        let mut remainder = &prefix[..];
+        let certificates = Vec::from_iter(sizes.into_iter().filter_map(|size| remainder.split_off(..size)));
         let invalid_indices = match &self.writer {
             Some(writer) => writer.digests.find_invalid_indices(from, &certificates)?,
             None => Vec::new(),
@@ -150,12 +164,10 @@ impl History {
                 invalid_indices.iter().map(|&index| (from + index as u64, certificates[index].to_vec()));
             let rejected = rejected.collect();
             match &self.writer {
-                Some(writer) => writer.discard_corrupt_records(records, from..=last, &rejected)?,
-                None => self.contents.discard_heights(self.contents.find_corrupt_heights(
-                    records,
-                    from..=last,
-                    &rejected,
-                )?),
+                Some(writer) => writer.discard_corrupt_records(from..=last, &rejected)?,
+                None => {
+                    self.contents.discard_heights(self.contents.find_corrupt_heights(from..=last, &rejected)?)
+                }
             }
         }
         let valid_count = invalid_indices.first().copied().unwrap_or(certificates.len());
@@ -211,8 +223,8 @@ impl History {
         self.contents.check_sync_state()
     }
 
-    pub(crate) fn get_segment(&self) -> Option<&Segment> {
-        self.contents.records.get().map(|records| &records.segment)
+    pub(crate) fn get_records(&self) -> &Records {
+        &self.contents.records
     }
 
     pub(crate) fn get_writer(&self) -> Result<&Writer, HistoryError> {

@@ -17,14 +17,18 @@ pub(crate) struct Index {
     unsynced: RangeInclusiveSet<u64>,
     /// Heights that any sync has covered, including those that were damaged since.
     acknowledged: RangeInclusiveSet<u64>,
-    /// Corrupt heights whose removal no completed sync has recorded. Their neighbors may have no second copy.
+    /// Corrupt or pruned heights whose removal no completed sync has recorded. Their neighbors may have no second copy.
     discarded: RangeInclusiveSet<u64>,
+    /// The heights that this process has pruned, and not stored since.
+    pruned: RangeInclusiveSet<u64>,
     window: CopyWindow,
     /// Whether `window` has gained heights whose copies no sync has stored.
     has_moved_window: bool,
     snapshot_sequence: u64,
     heights_since_checkpoint: u64,
     corrupt_record_count: u64,
+    /// How often stored heights have become missing.
+    removal_count: u64,
     /// The error of the first sync that failed.
     sync_failure: Option<String>,
 }
@@ -38,7 +42,7 @@ pub(crate) struct SyncPlan {
     pub(crate) window: CopyWindow,
     pub(crate) has_discards: bool,
     covered_heights: RangeInclusiveSet<u64>,
-    corrupt_record_count: u64,
+    removal_count: u64,
 }
 
 impl Index {
@@ -90,6 +94,7 @@ impl Index {
     pub(crate) fn add_heights(&mut self, heights: RangeInclusive<u64>) {
         self.heights_since_checkpoint += heights.end() - heights.start() + 1;
         self.stored.insert(heights.clone());
+        self.pruned.remove(heights.clone());
         self.unsynced.insert(heights);
         self.window.limit_size(&self.stored);
     }
@@ -97,6 +102,22 @@ impl Index {
     /// Makes the stored `heights` missing (H2).
     pub(crate) fn discard_heights(&mut self, heights: RangeInclusive<u64>) {
         self.corrupt_record_count += heights.end() - heights.start() + 1;
+        self.remove_heights(heights);
+    }
+
+    /// Makes `heights` missing, without counting them as damaged.
+    pub(crate) fn prune_heights(&mut self, heights: RangeInclusive<u64>) {
+        self.acknowledged.remove(heights.clone());
+        self.pruned.insert(heights.clone());
+        self.remove_heights(heights);
+    }
+
+    pub(crate) fn is_pruned(&self, height: u64) -> bool {
+        self.pruned.contains(&height)
+    }
+
+    fn remove_heights(&mut self, heights: RangeInclusive<u64>) {
+        self.removal_count += 1;
         self.stored.remove(heights.clone());
         self.discarded.insert(heights);
         self.window.limit_size(&self.stored);
@@ -145,14 +166,15 @@ impl Index {
             window: self.window.clone(),
             has_discards,
             covered_heights: self.unsynced.clone(),
-            corrupt_record_count: self.corrupt_record_count,
+            removal_count: self.removal_count,
         })
     }
 
     pub(crate) fn complete_sync(&mut self, plan: SyncPlan) {
         self.acknowledged.extend(plan.completion.durable);
+        self.pruned.iter().for_each(|heights| self.acknowledged.remove(heights.clone()));
         // A record that was found corrupt meanwhile may have been written again after the `fsync`.
-        if self.corrupt_record_count == plan.corrupt_record_count {
+        if self.removal_count == plan.removal_count {
             plan.covered_heights.into_iter().for_each(|heights| self.unsynced.remove(heights));
             if plan.has_discards {
                 self.discarded.clear();

@@ -1,15 +1,17 @@
 //! Stores a chain's final certificates on disk, for nodes and relays.
 //!
-//! The certificates of a segment have one size, so the record of a height lies at a computed offset in a sparse file.
-//! Memory use depends only on the number of gaps. A history has one segment.
+//! Each certificate size has a sparse file, in which the record of a height lies at a computed offset. Memory use depends
+//! only on the number of gaps.
 //!
 //! | module | responsibility |
 //! | --- | --- |
 //! | `history` | Reads, on any thread |
 //! | `writer` | Every change: insertions, repairs and syncs. A read-only history has none. |
 //! | `index` | Which heights are stored and durable, and what a sync must store. No I/O. |
-//! | `segment` | A file's layout, and reads of it. No lock. |
-//! | `growing_segment` | Writes in place, and the copies that they need |
+//! | `records` | The record files, and reads across them |
+//! | `record_file` | A file's layout, and reads of it. No lock. |
+//! | `growing_file` | Writes in place, and the copies that they need |
+//! | `segment_files` | The seals of ended epochs, and their variants |
 //! | `recovery` | Opening |
 //!
 //! # Invariants
@@ -32,13 +34,15 @@ mod contents;
 mod digests;
 mod directory;
 mod error;
-mod growing_segment;
+mod growing_file;
 mod history;
 mod index;
+mod record_file;
+mod records;
 mod recovery;
 mod rounds;
 mod scrub;
-mod segment;
+mod segment_files;
 mod snapshot;
 mod window;
 mod writer;

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
-use crate::checkpoint::{read_checkpoint, write_checkpoint};
+use crate::checkpoint::{has_lost_records, read_checkpoint, write_checkpoint};
 use crate::digests::DigestFile;
 use crate::directory::{Access, Directory};
-use crate::growing_segment::{Caller, Certificates, GrowingSegment};
+use crate::growing_file::{Caller, Certificates};
+use crate::records::Records;
 use crate::snapshot::Snapshot;
 use crate::window::CopyWindow;
 
@@ -18,7 +19,7 @@ const BATCH_SIZE: usize = 16_384;
 /// The files of a locked history directory.
 pub(crate) struct Recovery<'a> {
     directory: &'a Directory,
-    pub(crate) records: Option<GrowingSegment>,
+    pub(crate) records: Records,
     /// Absent with [`Access::ReadOnly`].
     pub(crate) digests: Option<DigestFile>,
     /// Its `durable` heights are the stored ones.
@@ -30,9 +31,9 @@ pub(crate) struct Recovery<'a> {
 impl<'a> Recovery<'a> {
     pub(crate) fn recover_files(directory: &'a Directory, access: Access) -> Result<Self, HistoryError> {
         let is_writable = access == Access::ReadWrite;
-        let records = GrowingSegment::find(directory, access)?;
+        let records = Records::open(directory, access)?;
         let snapshot = Snapshot::read_from(directory)?;
-        directory.bind_anchor(records.as_ref().map(|records| &records.segment), access)?;
+        directory.bind_anchor(&records, access)?;
         let mut recovery = Self {
             directory,
             records,
@@ -42,23 +43,19 @@ impl<'a> Recovery<'a> {
         };
         let mut checkpoint = read_checkpoint(directory)?;
         recovery.snapshot.acknowledged.extend(checkpoint.iter().cloned());
-        // The record file was truncated or deleted. Once it grew again, these ranges would cover its holes.
-        if checkpoint.last().map(RangeInclusive::end)
-            > recovery.get_extent()?.as_ref().map(RangeInclusive::end)
-        {
+        // A record file was truncated or deleted. Once it grew again, these ranges would cover its holes.
+        if has_lost_records(directory, &recovery.records, &checkpoint)? {
             tracing::warn!(directory = %directory.path.display(), "history has lost checkpointed heights");
             checkpoint.clear();
             if is_writable {
-                write_checkpoint(directory, &checkpoint)?;
+                write_checkpoint(directory, &recovery.records, &checkpoint)?;
             }
         }
         if is_writable {
             recovery.restore_copies()?;
         }
         let mut stored = recovery.scan_records(&checkpoint)?;
-        if let Some(records) = &recovery.records {
-            stored.extend(list_ranges(&records.get_deferred_records()));
-        }
+        stored.extend(list_ranges(&recovery.records.get_deferred_records()));
         if is_writable {
             recovery.sync_records(stored)?;
         } else {
@@ -67,18 +64,13 @@ impl<'a> Recovery<'a> {
         Ok(recovery)
     }
 
-    fn get_extent(&self) -> Result<Option<RangeInclusive<u64>>, HistoryError> {
-        Ok(self.records.as_ref().map(|records| records.segment.get_extent()).transpose()?.flatten())
-    }
-
     /// Writes the second copy of each invalid record back.
     fn restore_copies(&mut self) -> Result<(), HistoryError> {
-        if let (None, Some(certificate)) = (&self.records, self.snapshot.copies.values().next()) {
-            self.records = Some(GrowingSegment::open(self.directory, certificate.len(), Access::ReadWrite)?);
+        for certificate in self.snapshot.copies.values() {
+            self.records.open_file(self.directory, certificate.len())?;
         }
-        let Some(records) = &self.records else { return Ok(()) };
-        let intact = records.read_certificates(list_ranges(&self.snapshot.copies))?;
-        records.add_copies(&self.snapshot.copies);
+        let intact = self.records.read_certificates(&list_ranges(&self.snapshot.copies))?;
+        self.records.list_files().iter().for_each(|file| file.add_copies(&self.snapshot.copies));
         let mut damaged = self.snapshot.copies.clone();
         damaged.retain(|height, _| !intact.contains_key(height));
         let Some(first_height) = damaged.keys().next() else { return Ok(()) };
@@ -87,7 +79,7 @@ impl<'a> Recovery<'a> {
             record_count = damaged.len(),
             "restoring damaged history records from their copies"
         );
-        self.rewrite_records(records, &damaged)
+        self.rewrite_records(&damaged)
     }
 
     /// Returns the stored heights.
@@ -95,18 +87,16 @@ impl<'a> Recovery<'a> {
         &mut self,
         checkpoint: &RangeInclusiveSet<u64>,
     ) -> Result<RangeInclusiveSet<u64>, HistoryError> {
-        let (Some(records), Some(extent)) = (&self.records, self.get_extent()?) else {
-            return Ok(RangeInclusiveSet::new());
-        };
-        let mut stored = RangeInclusiveSet::from_iter([extent.clone()]);
-        for gap in checkpoint.gaps(&extent) {
-            stored.remove(gap.clone());
-            self.scanned.extend(records.find_valid_runs(gap)?);
+        let (records, mut stored) = (&self.records, checkpoint.clone());
+        for file in records.list_files().iter() {
+            for gap in file.reader.get_extent()?.iter().flat_map(|extent| checkpoint.gaps(extent)) {
+                self.scanned.extend(file.find_valid_runs(gap)?);
+            }
         }
         if let Some(digests) = &self.digests {
             for batch in self.scanned.clone().into_iter().flat_map(split_range) {
                 let rejections = digests.list_rejections(batch)?.into_iter().map(|height| height..=height);
-                for (height, certificate) in records.read_certificates(rejections)? {
+                for (height, certificate) in records.read_certificates(&rejections.collect())? {
                     // A power loss may have dropped the digest of a record that was fetched again.
                     if !digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
                         self.scanned.remove(height..=height);
@@ -120,7 +110,8 @@ impl<'a> Recovery<'a> {
 
     /// Makes `stored` durable, with the copies that H5 requires before the next insertion.
     fn sync_records(&mut self, stored: RangeInclusiveSet<u64>) -> Result<(), HistoryError> {
-        if let Some(records) = &self.records {
+        let records = &self.records;
+        if !records.list_files().is_empty() {
             let window = CopyWindow::from_stored(&stored);
             // The previous process may have left these records in the page cache only. They are written again, because
             // after a failed `fsync`, Linux keeps the pages readable but marks them clean.
@@ -130,11 +121,11 @@ impl<'a> Recovery<'a> {
                 let batch = RangeInclusiveSet::from_iter(
                     heights.by_ref().take(BATCH_SIZE).map(|height| height..=height),
                 );
-                self.rewrite_records(records, &records.read_certificates(batch)?)?;
+                self.rewrite_records(&records.read_certificates(&batch)?)?;
                 records.prune_copies(&stored, &window);
             }
             // A killed process may have restored records without a sync. Their copies are dropped next.
-            records.get_sync_handle(Caller::Writer).sync_data()?;
+            self.sync_files()?;
             self.snapshot.copies = records.get_deferred_records();
             self.snapshot.copies.extend(records.read_boundaries(&stored, &window)?);
             records.prune_copies(&stored, &window);
@@ -147,24 +138,26 @@ impl<'a> Recovery<'a> {
     }
 
     /// Durably writes `certificates`, after a copy of every record in their blocks (H5).
-    fn rewrite_records(
-        &self,
-        records: &GrowingSegment,
-        certificates: &Certificates,
-    ) -> Result<(), HistoryError> {
-        let ranges = list_ranges(certificates);
+    fn rewrite_records(&self, certificates: &Certificates) -> Result<(), HistoryError> {
+        let blocks = list_ranges(certificates).into_iter().map(|range| self.records.extend_to_blocks(range));
         let mut snapshot = self.snapshot.clone();
-        snapshot.copies.extend(records.read_certificates(
-            ranges.iter().map(|range| records.segment.layout.extend_to_blocks(range.clone())),
-        )?);
+        snapshot.copies.extend(self.records.read_certificates(&blocks.collect())?);
         snapshot.write_atomically(self.directory)?;
-        for range in ranges {
-            records.write_records(
-                *range.start(),
-                certificates.range(range).map(|(_, certificate)| certificate),
-            )?;
+        let entries = Vec::from_iter(certificates);
+        for run in entries.chunk_by(|lower, upper| lower.0 + 1 == *upper.0 && lower.1.len() == upper.1.len())
+        {
+            let file = self.records.open_file(self.directory, run[0].1.len())?;
+            file.write_records(*run[0].0, &Vec::from_iter(run.iter().map(|(_, certificate)| certificate)))?;
         }
-        Ok(records.get_sync_handle(Caller::Writer).sync_data()?)
+        self.sync_files()
+    }
+
+    fn sync_files(&self) -> Result<(), HistoryError> {
+        Ok(self
+            .records
+            .list_files()
+            .iter()
+            .try_for_each(|file| file.get_sync_handle(Caller::Writer).sync_data())?)
     }
 }
 

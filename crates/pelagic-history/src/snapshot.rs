@@ -16,7 +16,7 @@ use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
 use crate::directory::{Access, Directory};
-use crate::growing_segment::{Caller, Certificates};
+use crate::growing_file::{Caller, Certificates};
 
 const FILE_COUNT: usize = 5;
 const COMPLETION_INDEX: usize = FILE_COUNT - 1;

@@ -1,21 +1,20 @@
 //! Every change to the records of an open history.
 
+mod pruning;
 mod repair;
 mod syncer;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use pelagic_certificate::FinalCertificate;
+use pelagic_certificate::{FinalCertificate, compute_final_size};
 
 use self::syncer::Syncer;
 use crate::HistoryError;
 use crate::contents::Contents;
 use crate::digests::DigestFile;
-use crate::directory::Access;
-use crate::growing_segment::{Caller, Certificates, GrowingSegment};
+use crate::growing_file::{Caller, Certificates, GrowingFile};
 
 pub(crate) struct Writer {
     contents: Arc<Contents>,
@@ -23,28 +22,28 @@ pub(crate) struct Writer {
     /// Serializes the writes of records, and the changes of the stored heights. A sync does not take it.
     pub(crate) write_lock: Mutex<()>,
     syncer: Syncer,
-    /// Where the next [`Self::reread_missing_records`] continues.
-    reread_height: AtomicU64,
 }
 
 impl Writer {
     pub(crate) fn new(contents: Arc<Contents>, digests: DigestFile) -> Self {
-        Self { contents, digests, write_lock: Mutex::new(()), syncer: Syncer::new(), reread_height: 0.into() }
+        Self { contents, digests, write_lock: Mutex::new(()), syncer: Syncer::new() }
     }
 
     pub(crate) fn insert_certificates(&self, certificates: &[FinalCertificate]) -> Result<(), HistoryError> {
         let _write_guard = self.write_lock.lock();
         self.contents.check_sync_state()?;
-        for run in
-            certificates.chunk_by(|lower, upper| lower.body.height.checked_add(1) == Some(upper.body.height))
-        {
-            let records = self.open_records(&run[0])?;
+        let is_in_run = |lower: &FinalCertificate, upper: &FinalCertificate| {
+            lower.body.height.checked_add(1) == Some(upper.body.height) && get_size(lower) == get_size(upper)
+        };
+        for run in certificates.chunk_by(is_in_run) {
+            let file = self.contents.records.open_file(&self.contents.directory, get_size(&run[0]))?;
             let heights = run[0].body.height..=run[run.len() - 1].body.height;
             let gaps = Vec::from_iter(self.contents.index.read().get_stored().gaps(&heights));
             for gap in gaps {
-                let missing = run.iter().filter(|certificate| gap.contains(&certificate.body.height));
+                let missing =
+                    run[(gap.start() - heights.start()) as usize..].iter().take(gap.clone().count());
                 let missing = Vec::from_iter(missing.map(|certificate| certificate.encode()));
-                self.fill_gap(records, gap, &missing)?;
+                self.fill_gap(&file, gap, &missing)?;
             }
         }
         Ok(())
@@ -57,11 +56,11 @@ impl Writer {
     /// The caller holds `write_lock`.
     fn fill_gap(
         &self,
-        records: &GrowingSegment,
+        file: &GrowingFile,
         gap: RangeInclusive<u64>,
         certificates: &[Vec<u8>],
     ) -> Result<(), HistoryError> {
-        let (index, layout) = (&self.contents.index, records.segment.layout);
+        let (index, layout) = (&self.contents.index, file.reader.layout);
         // It rejects a height that has no block.
         layout.compute_offset(*gap.start())?;
         let needs_copies = index.write().prepare_insertion(&gap, &layout.extend_to_blocks(gap.clone()));
@@ -69,25 +68,19 @@ impl Writer {
             self.sync_records(Caller::Writer)?;
             index.write().confirm_window();
         }
-        let is_written = records.write_records(*gap.start(), certificates)?;
+        let is_written = file.write_records(*gap.start(), certificates)?;
         self.digests.write_digests(*gap.start(), certificates)?;
         if !is_written {
             // The block is written once its other records have been fetched again.
-            self.remove_corrupt_records(records, gap.clone(), &Certificates::new())?;
+            self.remove_corrupt_records(gap.clone(), &Certificates::new())?;
         }
         index.write().add_heights(gap);
         let index = index.read();
-        records.prune_copies(index.get_stored(), index.get_window());
+        self.contents.records.prune_copies(index.get_stored(), index.get_window());
         Ok(())
     }
+}
 
-    /// Returns the segment of `certificate`, which it creates if needed. The caller holds `write_lock`.
-    fn open_records(&self, certificate: &FinalCertificate) -> Result<&GrowingSegment, HistoryError> {
-        if let Some(records) = self.contents.records.get() {
-            return Ok(records);
-        }
-        let records =
-            GrowingSegment::open(&self.contents.directory, certificate.encode().len(), Access::ReadWrite)?;
-        Ok(self.contents.records.get_or_init(|| records))
-    }
+fn get_size(certificate: &FinalCertificate) -> usize {
+    compute_final_size(certificate.body.committee_size)
 }

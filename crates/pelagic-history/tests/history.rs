@@ -180,11 +180,9 @@ fn refuses_second_opener_other_anchor_and_other_format() {
 }
 
 #[test]
-fn refuses_other_size_and_unaddressable_height() {
+fn refuses_unaddressable_height() {
     let fixture = Fixture::new();
     let history = fixture.open_with_ranges(&[(1, 1)]);
-    let error = history.insert(&TestChain::new(1, 4).build_unsigned_range(2..=2)).unwrap_err();
-    assert!(matches!(error, HistoryError::SizeMismatch { height: 2, size: 256, expected: 305 }));
     let mut certificate = fixture.chain.sign_height(1).into_inner();
     certificate.body.height = u64::MAX;
     let error = history.insert(&[FinalCertificate::from_verified_unchecked(certificate)]).unwrap_err();

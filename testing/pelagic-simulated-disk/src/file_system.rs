@@ -199,6 +199,13 @@ impl FileHandle for Handle {
         })
     }
 
+    /// The blocks read as zeros, and a power loss treats them like any other write.
+    fn free_blocks(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        let size = self.read_metadata()?.size;
+        let end = range.end.min(size - size % pelagic_files::BLOCK_SIZE as u64).max(range.start);
+        self.write_all_at(&vec![0; (end - range.start) as usize], range.start)
+    }
+
     fn sync_changes(&self, scope: SyncScope) -> io::Result<()> {
         let result = self.disk.call_interceptor(&Operation {
             kind: OperationKind::Sync,

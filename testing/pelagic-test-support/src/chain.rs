@@ -11,6 +11,7 @@ use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::sha256::compute_sha256;
 use pelagic_progress::{FreshnessProof, Hex, Nonce, Progress, ProgressRequest};
+use pelagic_segment::{CHUNK_HEIGHT_COUNT, Manifest, Seal, SegmentLayout};
 
 /// A deterministic chain that starts at height 1 and has epochs of 100 heights.
 #[derive(Clone)]
@@ -29,6 +30,12 @@ impl TestChain {
         let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([seed; 32]));
         let anchor = TrustAnchor::new("test-chain".into(), PublicKey::from_secret(&secret), 1, 100).unwrap();
         Self { anchor, committee_root: compute_sha256(b"committee"), committee_size, secret }
+    }
+
+    /// Returns the same chain with epochs of `epoch_length` heights.
+    pub fn with_epoch_length(self, epoch_length: u64) -> Self {
+        let key = PublicKey::from_secret(&self.secret);
+        Self { anchor: TrustAnchor::new("test-chain".into(), key, 1, epoch_length).unwrap(), ..self }
     }
 
     /// Returns the round of `height`. The rounds 10, 21, 32, ... are skipped, and so is round 0.
@@ -77,6 +84,24 @@ impl TestChain {
         heights.map(|height| self.sign_height(height)).collect()
     }
 
+    /// Returns another final certificate of the block at `height`.
+    pub fn sign_variant(&self, height: u64) -> FinalCertificate {
+        self.sign_body(CertificateBody { view: 1, ..self.build_body(height) })
+    }
+
+    /// Returns the seal of `certificates`, which must be those of one whole segment.
+    pub fn seal_certificates(&self, certificates: &[FinalCertificate]) -> Seal {
+        let layout = SegmentLayout::from_anchor(&self.anchor);
+        let hashes = certificates
+            .chunks(CHUNK_HEIGHT_COUNT as usize)
+            .map(|chunk| compute_sha256(&encode_certificates(chunk)));
+        let segment = layout.compute_segment(certificates[0].body.height);
+        let manifest = Manifest::new(&layout, segment, certificates.len() as u64, hashes.collect()).unwrap();
+        let message = HashedMessage::hash(&manifest.compute_digest(self.anchor.get_chain_id()));
+        Seal::verify_signature(manifest, sign_message(&self.secret, &message).to_bytes(), &self.anchor)
+            .unwrap()
+    }
+
     /// Returns the proof that `next_height` was not final before `nonce`.
     pub fn sign_freshness(&self, nonce: Nonce, next_height: u64) -> FreshnessProof {
         let digest = compute_freshness_digest(self.anchor.get_chain_id(), &nonce.0, next_height);
@@ -100,4 +125,9 @@ impl TestChain {
         };
         heights.map(build).map(FinalCertificate::from_verified_unchecked).collect()
     }
+}
+
+/// Returns the concatenated encodings of `certificates`.
+pub fn encode_certificates(certificates: &[FinalCertificate]) -> Vec<u8> {
+    Vec::from_iter(certificates.iter().map(|certificate| certificate.encode())).concat()
 }

@@ -10,7 +10,7 @@ mod tls;
 
 use std::time::{Duration, Instant};
 
-pub use chain::TestChain;
+pub use chain::{TestChain, encode_certificates};
 pub use http::{
     EventReader, HttpResponse, assert_header_limits, fetch_float_metric, fetch_metric, fetch_response,
     fetch_url,

@@ -16,19 +16,20 @@ impl History {
     pub fn find_damaged_heights(&self) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
         let _write_guard = self.writer.as_ref().map(|writer| writer.write_lock.lock());
         let index = self.contents.index.read();
-        let mut damaged = index.get_acknowledged() | index.get_stored();
+        let (mut damaged, mut invalid) =
+            (index.get_acknowledged() | index.get_stored(), RangeInclusiveSet::new());
         drop(index);
-        if let Some(records) = self.contents.records.get()
-            && let Some(extent) = records.segment.get_extent()?
-        {
-            records.scan_records(extent, |height, record| match record {
+        for file in self.contents.records.list_files().iter() {
+            let Some(extent) = file.reader.get_extent()? else { continue };
+            file.scan_records(extent, |height, record| match record {
                 Ok(_) => damaged.remove(height..=height),
-                Err(record) if !records.segment.layout.is_unwritten(height, record.bytes) => {
-                    damaged.insert(height..=height)
+                Err(record) if !file.reader.layout.is_unwritten(height, record.bytes) => {
+                    invalid.insert(height..=height)
                 }
                 Err(_) => {}
             })?;
         }
+        damaged.extend(invalid);
         Ok(damaged.into_iter().collect())
     }
 

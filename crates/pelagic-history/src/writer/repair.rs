@@ -8,29 +8,31 @@ use rangemap::RangeInclusiveSet;
 
 use super::Writer;
 use crate::HistoryError;
-use crate::growing_segment::{Caller, Certificates, GrowingSegment};
-use crate::segment::Segment;
+use crate::growing_file::{Caller, Certificates, GrowingFile};
 
 /// The most records that one call of [`Writer::reread_missing_records`] reads.
 const REREAD_BATCH_SIZE: u64 = 4096;
 
 impl Writer {
     pub(crate) fn reread_missing_records(&self) -> Result<(), HistoryError> {
-        let Some(records) = self.contents.records.get() else { return Ok(()) };
-        let mut valid = RangeInclusiveSet::new();
-        for heights in self.select_missing_heights(&records.segment)? {
-            // A copy in memory would not show that the file holds the record.
-            let mut certificates = Certificates::new();
-            records.segment.read_records(heights, |height, record| {
-                certificates.extend(record.ok().map(|bytes| (height, bytes.to_vec())))
-            })?;
-            for (height, certificate) in certificates {
-                if self.digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
-                    valid.insert(height..=height);
+        let (files, mut valid) = (self.contents.records.list_files(), RangeInclusiveSet::new());
+        for file in files.iter() {
+            for heights in self.select_missing_heights(file)? {
+                // A copy in memory would not show that the file holds the record.
+                let mut certificates = Certificates::new();
+                file.reader.read_records(heights, |height, record| {
+                    certificates.extend(record.ok().map(|bytes| (height, bytes.to_vec())))
+                })?;
+                certificates.retain(|height, _| !self.contents.index.read().is_pruned(*height));
+                for (height, certificate) in certificates {
+                    if self.digests.find_invalid_indices(height, &[&certificate])?.is_empty() {
+                        valid.insert(height..=height);
+                        file.mark_unsynced();
+                    }
                 }
             }
         }
-        if valid.is_empty() && records.get_deferred_records().is_empty() {
+        if valid.is_empty() && self.contents.records.get_deferred_records().is_empty() {
             return Ok(());
         }
         let _write_guard = self.write_lock.lock();
@@ -42,18 +44,17 @@ impl Writer {
         drop(index);
         // H5
         self.sync_records(Caller::Reader)?;
-        records.retry_deferred_records()
+        files.iter().try_for_each(|file| file.retry_deferred_records())
     }
 
     /// Like [`Self::remove_corrupt_records`], durably, for a caller without `write_lock`.
     pub(crate) fn discard_corrupt_records(
         &self,
-        records: &GrowingSegment,
         heights: RangeInclusive<u64>,
         rejected: &Certificates,
     ) -> Result<(), HistoryError> {
         let write_guard = self.write_lock.lock();
-        self.remove_corrupt_records(records, heights, rejected)?;
+        self.remove_corrupt_records(heights, rejected)?;
         drop(write_guard);
         self.sync_records(Caller::Reader)
     }
@@ -67,11 +68,10 @@ impl Writer {
     /// The caller holds `write_lock`. The records are read again, since another thread may have replaced them.
     pub(super) fn remove_corrupt_records(
         &self,
-        records: &GrowingSegment,
         heights: RangeInclusive<u64>,
         rejected: &Certificates,
     ) -> Result<(), HistoryError> {
-        let corrupt = self.contents.find_corrupt_heights(records, heights, rejected)?;
+        let corrupt = self.contents.find_corrupt_heights(heights, rejected)?;
         for height in rejected.keys().filter(|height| corrupt.contains(height)) {
             self.digests.write_rejection(*height)?;
         }
@@ -79,20 +79,23 @@ impl Writer {
         Ok(())
     }
 
-    /// Returns the next missing heights outside the holes of `segment`, and starts again after the last.
-    fn select_missing_heights(&self, segment: &Segment) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
-        let mut next_height = self.reread_height.swap(0, Ordering::Relaxed);
-        let gaps =
-            segment.get_extent()?.map(|extent| self.contents.list_gaps(*extent.end())).unwrap_or_default();
+    /// Returns the next missing heights outside the holes of `file`, and starts again after the last.
+    fn select_missing_heights(&self, file: &GrowingFile) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
+        let mut next_height = file.reread_height.swap(0, Ordering::Relaxed);
+        let gaps = file
+            .reader
+            .get_extent()?
+            .map(|extent| self.contents.list_gaps(*extent.end()))
+            .unwrap_or_default();
         let (mut ranges, mut remaining_count) = (Vec::new(), REREAD_BATCH_SIZE);
         for (first, last) in gaps.into_iter().map(RangeInclusive::into_inner) {
-            while let Some(first) = segment.find_allocated_height(first.max(next_height)..=last)? {
+            while let Some(first) = file.reader.find_allocated_height(first.max(next_height)..=last)? {
                 // The first record of a gap usually shares a block with a stored one, and a hole may follow it.
-                let last = last.min(*segment.layout.extend_to_blocks(first..=first).end());
+                let last = last.min(*file.reader.layout.extend_to_blocks(first..=first).end());
                 ranges.push(first..=last);
                 (next_height, remaining_count) = (last + 1, remaining_count.saturating_sub(last - first + 1));
                 if remaining_count == 0 {
-                    self.reread_height.store(next_height, Ordering::Relaxed);
+                    file.reread_height.store(next_height, Ordering::Relaxed);
                     return Ok(ranges);
                 }
             }

@@ -1,13 +1,13 @@
 //! Makes the records durable, together with a snapshot that holds their second copies (H3, H5).
 
 use parking_lot::Mutex;
-use pelagic_files::monitor_access;
+use pelagic_files::{DiskFile, monitor_access};
 
 use crate::HistoryError;
 use crate::checkpoint::write_checkpoint;
 use crate::contents::Contents;
 use crate::digests::DigestFile;
-use crate::growing_segment::Caller;
+use crate::growing_file::Caller;
 use crate::index::SyncPlan;
 use crate::snapshot::{CompletionWriter, SnapshotWriter};
 
@@ -53,9 +53,9 @@ impl Syncer {
                 digests.sync_data()?;
             }
             self.completion_writer.lock().write_completion(&contents.directory, &plan.completion)?;
-            checkpoint_guard
-                .iter()
-                .try_for_each(|_| write_checkpoint(&contents.directory, &plan.completion.durable))
+            checkpoint_guard.iter().try_for_each(|_| {
+                write_checkpoint(&contents.directory, &contents.records, &plan.completion.durable)
+            })
         })
         .inspect_err(|error| contents.index.write().fail_sync(error.to_string()))?;
         contents.index.write().complete_sync(plan);
@@ -68,19 +68,20 @@ impl Syncer {
         snapshot_writer: &mut SnapshotWriter,
         plan: &mut SyncPlan,
     ) -> Result<(), HistoryError> {
-        let (directory, records) =
-            (&contents.directory, contents.records.get().expect("heights imply a record file"));
+        let (directory, records) = (&contents.directory, &contents.records);
         // Taken before the `fsync`, which does not cover one that is written meanwhile.
         plan.snapshot.copies = records.get_deferred_records();
         plan.snapshot.copies.extend(records.read_boundaries(&plan.completion.durable, &plan.window)?);
-        let file = records.get_sync_handle(caller).clone();
+        let mut files = records.list_files().to_vec();
+        files.retain(|file| file.take_sync_need(caller));
+        let handles = Vec::from_iter(files.iter().map(|file| file.get_sync_handle(caller).clone()));
         // A new thread has the caller's priority.
-        let worker = directory.disk.start_worker("history-sync", file.get_path())?;
+        let worker = directory.disk.start_worker("history-sync", &directory.path)?;
         worker.run_concurrently(
-            move || file.sync_data(),
+            move || handles.iter().try_for_each(DiskFile::sync_data),
             || snapshot_writer.write_snapshot(directory, &plan.snapshot),
         )?;
-        Ok(records.segment.file.check_link()?)
+        Ok(files.iter().try_for_each(|file| file.reader.file.check_link())?)
     }
 }
 

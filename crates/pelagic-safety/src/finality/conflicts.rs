@@ -3,18 +3,12 @@
 use std::io;
 
 use pelagic_certificate::{Certificate, CertificateBody};
-use pelagic_types::statement::Value;
 use pelagic_types::store::{Store, read_stored_certificate};
 
 /// Returns whether `first` and `second` certify different blocks or versions of one height, or adjacent heights that do
 /// not link.
 pub fn are_conflicting(first: &CertificateBody, second: &CertificateBody) -> bool {
-    let (lower, upper) = if first.height <= second.height { (first, second) } else { (second, first) };
-    match upper.height - lower.height {
-        0 => Value::from_body(upper) != Value::from_body(lower),
-        1 => upper.parent_hash != lower.block_hash,
-        _ => false,
-    }
+    first.conflicts_with(second)
 }
 
 /// Returns a certificate in the history that conflicts with `body`.

@@ -24,13 +24,19 @@ const MAX_HEIGHT: u64 = 480;
 
 static CHAIN: LazyLock<TestChain> = LazyLock::new(|| TestChain::new(1, 400));
 static CERTIFICATES: LazyLock<Vec<FinalCertificate>> = LazyLock::new(|| CHAIN.sign_range(1..=MAX_HEIGHT));
-static ENCODINGS: LazyLock<Vec<Vec<u8>>> =
-    LazyLock::new(|| CERTIFICATES.iter().map(|certificate| certificate.encode()).collect());
+/// The committee's size changes every 20 heights, and returns to earlier values.
+static RESIZED_CERTIFICATES: LazyLock<Vec<FinalCertificate>> = LazyLock::new(|| {
+    let chains = [400, 4, 400, 1000].map(|committee_size| TestChain::new(1, committee_size));
+    (1..=DENSE_HEIGHT_COUNT).map(|height| chains[(height as usize - 1) / 20].sign_height(height)).collect()
+});
 
 type Heights = RangeInclusiveSet<u64>;
 
 #[derive(Clone)]
 struct HistoryWorkload {
+    certificates: &'static [FinalCertificate],
+    /// Whether the steps include pruning.
+    has_pruning: bool,
     max_height: u64,
     /// Whether the steps include damage and read errors.
     has_disk_faults: bool,
@@ -55,31 +61,42 @@ enum Step {
     },
     InsertDuringReadErrors(RangeInclusive<u64>),
     Reread,
-}
-
-fn insert_heights(history: &History, heights: &RangeInclusive<u64>) -> StoreResult<()> {
-    Ok(history.insert(&CERTIFICATES[*heights.start() as usize - 1..*heights.end() as usize])?)
-}
-
-/// Returns how many of `heights` are readable in sequence, and asserts their content.
-fn read_heights(history: &History, heights: &RangeInclusive<u64>) -> StoreResult<usize> {
-    let mut expected = ENCODINGS[*heights.start() as usize - 1..].iter();
-    let check_record =
-        |actual: &[u8]| assert!(expected.next().unwrap() == actual, "wrong record in {heights:?}");
-    Ok(history.visit_range(*heights.start(), heights.clone().count(), check_record)?)
+    Prune(RangeInclusive<u64>),
 }
 
 impl HistoryWorkload {
+    fn insert_heights(&self, history: &History, heights: &RangeInclusive<u64>) -> StoreResult<()> {
+        Ok(history.insert(&self.certificates[*heights.start() as usize - 1..*heights.end() as usize])?)
+    }
+
+    /// Returns how many of `heights` are readable in sequence, and asserts their content.
+    fn read_heights(&self, history: &History, heights: &RangeInclusive<u64>) -> StoreResult<usize> {
+        let mut expected = self.certificates[*heights.start() as usize - 1..].iter();
+        let check_record = |actual: &[u8]| {
+            assert!(expected.next().unwrap().encode() == actual, "wrong record in {heights:?}")
+        };
+        Ok(history.visit_range(*heights.start(), heights.clone().count(), check_record)?)
+    }
+
     fn new(max_height: u64, has_disk_faults: bool) -> Self {
         let [inserted, acknowledged, damaged] = Default::default();
-        Self { max_height, has_disk_faults, inserted, acknowledged, highest_acknowledged: None, damaged }
+        Self {
+            certificates: &CERTIFICATES,
+            has_pruning: false,
+            max_height,
+            has_disk_faults,
+            inserted,
+            acknowledged,
+            highest_acknowledged: None,
+            damaged,
+        }
     }
 
     fn read_damaged_heights(&mut self, disk: &SimulatedDisk, history: &History) -> StoreResult<()> {
         for heights in self.damaged.iter() {
             let mut height = *heights.start();
             while height <= *heights.end() {
-                height += read_heights(history, &(height..=*heights.end()))? as u64 + 1;
+                height += self.read_heights(history, &(height..=*heights.end()))? as u64 + 1;
             }
         }
         // A record in an unreadable block may stay, as long as its copy is in memory.
@@ -124,7 +141,7 @@ impl Workload for HistoryWorkload {
             self.acknowledged
         );
         assert!(&stored & &self.inserted == stored, "stored {stored:?}, inserted {:?}", self.inserted);
-        if !self.has_disk_faults {
+        if !self.has_disk_faults && !self.has_pruning {
             assert!(
                 history.get_highest_synced_height() >= self.highest_acknowledged,
                 "the highest height fell"
@@ -136,8 +153,9 @@ impl Workload for HistoryWorkload {
         for heights in stored.iter() {
             let mut height = *heights.start();
             while height <= *heights.end() {
-                height += read_heights(&read_only, &(height..=*heights.end()))? as u64;
-                let is_readable = height > *heights.end() || read_heights(&history, &(height..=height))? == 1;
+                height += self.read_heights(&read_only, &(height..=*heights.end()))? as u64;
+                let is_readable =
+                    height > *heights.end() || self.read_heights(&history, &(height..=height))? == 1;
                 assert!(is_readable, "lost height: {height} is listed, but unreadable");
                 height += 1;
             }
@@ -157,6 +175,7 @@ impl Workload for HistoryWorkload {
         };
         let heights = first..=self.max_height.min(first + [0, 0, 2, 15][rng.usize(..4)]);
         let step = match (rng.u8(..if self.has_disk_faults { 12 } else { 8 }), self.acknowledged.first()) {
+            (0, _) if self.has_pruning => Step::Prune(first..=first + 30),
             (5..8, _) => Step::Sync { is_writer: rng.bool() },
             (8 | 9, Some(heights)) => Step::Damage {
                 height: rng.u64(heights.clone()),
@@ -176,6 +195,7 @@ impl Workload for HistoryWorkload {
                 self.acknowledged.remove(heights.clone());
                 self.damaged.insert(heights);
             }
+            Step::Prune(heights) => self.acknowledged.remove(heights.clone()),
             Step::Sync { .. } | Step::Reread => {}
         }
         step
@@ -183,7 +203,7 @@ impl Workload for HistoryWorkload {
 
     fn run_step(&mut self, disk: &SimulatedDisk, history: &mut History, step: &Step) -> StoreResult<()> {
         match step {
-            Step::Insert(heights) => insert_heights(history, heights)?,
+            Step::Insert(heights) => self.insert_heights(history, heights)?,
             Step::Sync { is_writer: true } => history.sync_as_writer()?,
             Step::Sync { is_writer: false } => history.sync()?,
             Step::Damage { height, damage } => {
@@ -199,10 +219,11 @@ impl Workload for HistoryWorkload {
                     let needs_read = operation.kind == OperationKind::Read || is_partial;
                     if needs_read && operation.path == RECORDS_PATH { Err(Errno::IO.into()) } else { Ok(()) }
                 });
-                insert_heights(history, heights)?;
+                self.insert_heights(history, heights)?;
                 history.sync()?;
                 disk.clear_interceptor();
             }
+            Step::Prune(heights) => history.prune_heights(heights.clone())?,
             Step::Reread => history.reread_missing_records()?,
         }
         self.acknowledge_synced_heights(history);
@@ -218,6 +239,23 @@ fn crash_at_any_write_loses_no_height() {
             &HistoryWorkload::new(DENSE_HEIGHT_COUNT, false),
             &SimulatedDisk::new(0),
             search,
+            seed,
+        );
+    }
+}
+
+#[test]
+fn crash_at_any_write_loses_no_height_of_any_certificate_size_or_beside_pruning() {
+    for seed in select_seeds(4) {
+        let workload = HistoryWorkload {
+            certificates: &RESIZED_CERTIFICATES,
+            has_pruning: seed % 2 == 1,
+            ..HistoryWorkload::new(DENSE_HEIGHT_COUNT, false)
+        };
+        explore_crashes(
+            &workload,
+            &SimulatedDisk::new(0),
+            Search { step_count: 25, second_crash_interval: 40 },
             seed,
         );
     }
@@ -257,7 +295,7 @@ fn snapshot_of_an_earlier_crash_does_not_add_to_a_torn_one() {
     let run_syncs = |disk: &SimulatedDisk, heights: RangeInclusive<u64>| {
         let history = workload.clone().open_store(disk).unwrap();
         let sync_height = |height| {
-            insert_heights(&history, &(height..=height)).unwrap();
+            workload.insert_heights(&history, &(height..=height)).unwrap();
             disk.record_crash_points(|| history.sync_as_writer().unwrap()).1
         };
         Vec::from_iter(heights.map(sync_height)).pop().unwrap()
@@ -278,7 +316,7 @@ fn crash_among_many_gaps_loses_no_height() {
     let history = workload.open_store(&disk).unwrap();
     for first in (1..MAX_HEIGHT - 12).step_by(3) {
         workload.inserted.insert(first..=first + 1);
-        insert_heights(&history, &(first..=first + 1)).unwrap();
+        workload.insert_heights(&history, &(first..=first + 1)).unwrap();
     }
     history.sync().unwrap();
     workload.acknowledge_synced_heights(&history);

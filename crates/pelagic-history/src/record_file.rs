@@ -1,6 +1,6 @@
-//! A file of records at consecutive heights, with its own first height and certificate size. It may have holes.
+//! A file of records at consecutive heights, all of one certificate size. It may have holes.
 //!
-//! A [`Segment`] only reads, and has no lock. [`crate::growing_segment`] adds what writing in place requires.
+//! A [`RecordFile`] only reads, and has no lock. [`crate::growing_file`] adds what writing in place requires.
 
 mod layout;
 
@@ -25,12 +25,12 @@ pub(crate) struct InvalidRecord<'a> {
 /// An encoded certificate, or what is stored instead.
 pub(crate) type Record<'a> = Result<&'a [u8], InvalidRecord<'a>>;
 
-pub(crate) struct Segment {
+pub(crate) struct RecordFile {
     pub(crate) file: DiskFile,
     pub(crate) layout: Layout,
 }
 
-impl Segment {
+impl RecordFile {
     /// Calls `visit` with each of `heights` and its record.
     pub(crate) fn read_records(
         &self,

@@ -9,9 +9,9 @@ use std::ops::RangeInclusive;
 use pelagic_files::BLOCK_SIZE;
 use rangemap::RangeInclusiveSet;
 
-use super::{Certificates, GrowingSegment};
+use super::{Certificates, GrowingFile};
 use crate::HistoryError;
-use crate::segment::Record;
+use crate::record_file::Record;
 use crate::window::CopyWindow;
 
 #[derive(Default)]
@@ -21,11 +21,13 @@ pub(super) struct Copies {
     pub(super) deferred: RangeInclusiveSet<u64>,
 }
 
-impl GrowingSegment {
-    /// Keeps those of `certificates` in memory that have no copy there yet.
+impl GrowingFile {
+    /// Keeps those of `certificates` in memory that belong in this file and have no copy there yet.
     pub(crate) fn add_copies(&self, certificates: &Certificates) {
         let mut copies = self.copies.lock();
-        for (height, certificate) in certificates {
+        let size = self.reader.layout.certificate_size;
+        for (height, certificate) in certificates.iter().filter(|(_, certificate)| certificate.len() == size)
+        {
             copies.certificates.entry(*height).or_insert_with(|| certificate.clone());
         }
     }
@@ -49,6 +51,12 @@ impl GrowingSegment {
         certificates.retain(|height, _| boundaries.contains(height) || deferred.contains(height));
     }
 
+    /// Returns `false` if `heights` lie in a hole of the file, and none of them is deferred.
+    pub(crate) fn may_have_records(&self, heights: &RangeInclusive<u64>) -> Result<bool, HistoryError> {
+        let has_deferred = self.copies.lock().deferred.overlaps(heights);
+        Ok(has_deferred || self.reader.find_allocated_height(heights.clone())?.is_some())
+    }
+
     /// Returns the records that an `fsync` does not cover.
     pub(crate) fn get_deferred_records(&self) -> Certificates {
         let copies = self.copies.lock();
@@ -65,31 +73,33 @@ impl GrowingSegment {
     /// Writes the blocks of the deferred `heights`. Returns whether none stays deferred.
     pub(super) fn write_blocks(&self, heights: RangeInclusive<u64>) -> Result<bool, HistoryError> {
         let block_size = BLOCK_SIZE as u64;
-        let first_index = self.segment.layout.compute_offset(*heights.start())? / block_size;
-        let end_index = self.segment.layout.compute_offset(heights.end() + 1)?.div_ceil(block_size);
-        let file_size = self.segment.file.read_size()?;
+        let first_index = self.reader.layout.compute_offset(*heights.start())? / block_size;
+        let end_index = self.reader.layout.compute_offset(heights.end() + 1)?.div_ceil(block_size);
+        let file_size = self.reader.file.read_size()?;
         let mut written = RangeInclusiveSet::from_iter([heights]);
         let mut has_skipped_block = false;
         for offset in (first_index..end_index).map(|index| index * block_size) {
-            let block_heights = self.segment.layout.compute_height(offset)
-                ..=self.segment.layout.compute_height(offset + block_size - 1);
+            let block_heights = self.reader.layout.compute_height(offset)
+                ..=self.reader.layout.compute_height(offset + block_size - 1);
             let mut block = [0; BLOCK_SIZE];
-            let is_readable = self.segment.file.read_readable_blocks(&mut block, offset)?;
+            let is_readable = self.reader.file.read_readable_blocks(&mut block, offset)?;
             let mut is_complete = true;
             for height in block_heights.clone() {
-                let record_offset = self.segment.layout.compute_offset(height)?;
+                let record_offset = self.reader.layout.compute_offset(height)?;
                 let Some(certificate) = self.copies.lock().certificates.get(&height).cloned() else {
                     is_complete &= record_offset >= file_size;
                     continue;
                 };
-                let record = self.segment.layout.encode_record(height, &certificate)?;
+                let mut record = Vec::new();
+                self.reader.layout.append_record(&mut record, height, &certificate);
                 let source = &record[offset.saturating_sub(record_offset) as usize..];
                 let target = &mut block[record_offset.saturating_sub(offset) as usize..];
                 let size = source.len().min(target.len());
                 target[..size].copy_from_slice(&source[..size]);
             }
             if is_readable || is_complete {
-                self.segment.file.write_all_at(&block, offset)?;
+                self.reader.file.write_all_at(&block, offset)?;
+                self.mark_unsynced();
             } else {
                 has_skipped_block = true;
                 written.remove(block_heights);

@@ -1,4 +1,4 @@
-//! The offsets and checksums of a segment's records, each a final certificate and its CRC-32.
+//! The offsets and checksums of a file's records, each a final certificate and its CRC-32.
 //!
 //! The checksum covers the trust anchor and the height, so a misplaced record is invalid too.
 
@@ -52,12 +52,11 @@ impl Layout {
             ..=self.compute_height(end_offset.next_multiple_of(block_size) - 1)
     }
 
-    pub(crate) fn encode_record(&self, height: u64, certificate: &[u8]) -> Result<Vec<u8>, HistoryError> {
-        let (size, expected) = (certificate.len(), self.certificate_size);
-        if size != expected {
-            return Err(HistoryError::SizeMismatch { height, size, expected });
-        }
-        Ok([certificate, &self.compute_checksum(height, certificate)].concat())
+    /// Appends the record of `certificate`, which has `certificate_size` bytes, to `buffer`.
+    pub(crate) fn append_record(&self, buffer: &mut Vec<u8>, height: u64, certificate: &[u8]) {
+        assert_eq!(certificate.len(), self.certificate_size, "height {height} belongs in another file");
+        buffer.extend_from_slice(certificate);
+        buffer.extend_from_slice(&self.compute_checksum(height, certificate));
     }
 
     /// Returns the certificate of `record`, if that is a valid record of `height`.

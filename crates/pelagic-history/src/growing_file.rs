@@ -1,26 +1,20 @@
-//! The segment that receives insertions, in any order: `certificates-v1-SIZE.bin`.
-//!
-//! The format version and the certificate size are in the name, so there is no header to lose.
+//! A record file that receives insertions, in any order.
 
 mod copies;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, compute_final_size};
-use pelagic_files::{Disk, DiskFile};
+use pelagic_files::DiskFile;
 use rangemap::RangeInclusiveSet;
 
 use self::copies::Copies;
 use crate::HistoryError;
 use crate::directory::{Access, Directory};
-use crate::segment::{Layout, Record, Segment};
+use crate::record_file::{Layout, Record, RecordFile};
 use crate::window::CopyWindow;
-
-const CERTIFICATE_SIZES: RangeInclusive<usize> =
-    compute_final_size(MIN_COMMITTEE_SIZE)..=compute_final_size(MAX_COMMITTEE_SIZE);
 
 /// Encoded certificates by height.
 pub(crate) type Certificates = BTreeMap<u64, Vec<u8>>;
@@ -32,32 +26,19 @@ pub(crate) enum Caller {
     Writer,
 }
 
-pub(crate) struct GrowingSegment {
-    pub(crate) segment: Segment,
+pub(crate) struct GrowingFile {
+    pub(crate) reader: RecordFile,
     /// One handle per [`Caller`]. The kernel reports a failed write-back once to each handle, so of two concurrent
     /// syncs on the same handle, one could succeed wrongly.
     sync_handles: [DiskFile; 2],
+    /// By [`Caller`], whether a write has followed the start of its last sync.
+    needs_sync: [AtomicBool; 2],
     copies: Mutex<Copies>,
+    /// Where the next search for readable records continues.
+    pub(crate) reread_height: AtomicU64,
 }
 
-impl GrowingSegment {
-    /// Opens the record file of `directory`, if it has one.
-    pub(crate) fn find(directory: &Directory, access: Access) -> Result<Option<Self>, HistoryError> {
-        let mut records = None;
-        for name in list_record_files(&directory.disk, &directory.path)? {
-            let size = name
-                .strip_prefix("certificates-v1-")
-                .and_then(|rest| rest.strip_suffix(".bin")?.parse().ok());
-            match size {
-                Some(size) if CERTIFICATE_SIZES.contains(&size) && records.is_none() => {
-                    records = Some(Self::open(directory, size, access)?);
-                }
-                _ => return Err(HistoryError::UnsupportedFormat { path: directory.path.join(name) }),
-            }
-        }
-        Ok(records)
-    }
-
+impl GrowingFile {
     /// Opens or creates the file for certificates of `certificate_size` bytes.
     pub(crate) fn open(
         directory: &Directory,
@@ -68,57 +49,67 @@ impl GrowingSegment {
         let open_file = || directory.open_file(&name, access);
         let layout = Layout::new(&directory.anchor, directory.anchor.get_first_height(), certificate_size);
         Ok(Self {
-            segment: Segment { file: open_file()?, layout },
+            reader: RecordFile { file: open_file()?, layout },
             sync_handles: [open_file()?, open_file()?],
-
+            needs_sync: Default::default(),
             copies: Mutex::default(),
+            reread_height: 0.into(),
         })
     }
 
-    /// Writes `certificates` at consecutive heights from `first_height`, and keeps their copies until
+    /// Writes `certificates` at consecutive heights from `first_height`, and keeps the copies of those at both ends until
     /// [`Self::prune_copies`]. Returns `false` if an unreadable block defers some of them.
-    pub(crate) fn write_records<'a>(
+    pub(crate) fn write_records(
         &self,
         first_height: u64,
-        certificates: impl IntoIterator<Item = &'a Vec<u8>>,
+        certificates: &[impl AsRef<[u8]>],
     ) -> Result<bool, HistoryError> {
-        let offset = self.segment.layout.compute_offset(first_height)?;
-        let certificates =
-            Certificates::from_iter((first_height..=u64::MAX).zip(certificates.into_iter().cloned()));
-        let Some(heights) = certificates.keys().next_back().map(|&last| first_height..=last) else {
+        let layout = &self.reader.layout;
+        let offset = layout.compute_offset(first_height)?;
+        let Some(last_height) = certificates.len().checked_sub(1).map(|index| first_height + index as u64)
+        else {
             return Ok(true);
         };
-        let mut buffer = Vec::new();
-        for (height, certificate) in &certificates {
-            buffer.extend(self.segment.layout.encode_record(*height, certificate)?);
-        }
-        self.copies.lock().certificates.extend(certificates);
-        let (_, is_readable) = self.segment.file.read_block_margins(offset, buffer.len())?;
+        let heights = first_height..=last_height;
+        let entries = heights.clone().zip(certificates.iter().map(AsRef::as_ref));
+        let mut buffer = Vec::with_capacity(certificates.len() * layout.get_record_size());
+        entries
+            .clone()
+            .for_each(|(height, certificate)| layout.append_record(&mut buffer, height, certificate));
+        let (_, is_readable) = self.reader.file.read_block_margins(offset, buffer.len())?;
+        let ends = [first_height, last_height].map(|height| layout.extend_to_blocks(height..=height));
+        let copies =
+            entries.filter(|(height, _)| !is_readable || ends.iter().any(|end| end.contains(height)));
+        self.copies
+            .lock()
+            .certificates
+            .extend(copies.map(|(height, certificate)| (height, certificate.to_vec())));
         if is_readable {
-            self.segment.file.write_all_at(&buffer, offset)?;
+            self.reader.file.write_all_at(&buffer, offset)?;
+            self.mark_unsynced();
             return Ok(true);
         }
-        tracing::warn!(?heights, path = %self.segment.file.get_path().display(), "a block of the history is unreadable");
+        tracing::warn!(?heights, path = %self.reader.file.get_path().display(), "a block of the history is unreadable");
         self.copies.lock().deferred.insert(heights.clone());
         self.write_blocks(heights)
     }
 
-    /// Like [`Segment::read_records`], with the copies of deferred and unreadable records.
+    /// Like [`RecordFile::read_records`], with the copies of deferred and unreadable records.
     pub(crate) fn read_records(
         &self,
         heights: RangeInclusive<u64>,
         visit: impl FnMut(u64, Record),
     ) -> Result<(), HistoryError> {
-        self.segment.read_records(heights, self.substitute_copies(visit))
+        self.reader.read_records(heights, self.substitute_copies(visit))
     }
 
-    /// Like [`Segment::scan_records`], with the same copies.
+    /// Like [`RecordFile::scan_records`], with the same copies.
     pub(crate) fn scan_records(
         &self,
         heights: RangeInclusive<u64>,
         visit: impl FnMut(u64, Record),
     ) -> Result<(), HistoryError> {
-        self.segment.scan_records(heights, self.substitute_copies(visit))
+        self.reader.scan_records(heights, self.substitute_copies(visit))
     }
 
     /// Returns the runs of valid records among `heights`.
@@ -165,26 +156,29 @@ impl GrowingSegment {
         stored: &RangeInclusiveSet<u64>,
         window: &CopyWindow,
     ) -> RangeInclusiveSet<u64> {
-        let edges = window.iterate_edges(stored).filter(|height| *height >= self.segment.layout.first_height);
+        let edges = window.iterate_edges(stored).filter(|height| *height >= self.reader.layout.first_height);
         let deferred = self.copies.lock().deferred.clone();
         let mut boundaries = RangeInclusiveSet::new();
         for heights in edges.map(|height| height..=height).chain(deferred) {
-            let (first, last) = self.segment.layout.extend_to_blocks(heights).into_inner();
+            let (first, last) = self.reader.layout.extend_to_blocks(heights).into_inner();
             let ranges = stored.overlapping(first..=last);
             boundaries.extend(ranges.map(|range| first.max(*range.start())..=last.min(*range.end())));
         }
         boundaries
     }
 
+    /// Makes the next sync of each [`Caller`] cover this file. It follows the write.
+    pub(crate) fn mark_unsynced(&self) {
+        self.needs_sync.iter().for_each(|needs_sync| needs_sync.store(true, Ordering::SeqCst));
+    }
+
+    /// Returns whether `caller` must sync this file, which it then does.
+    pub(crate) fn take_sync_need(&self, caller: Caller) -> bool {
+        self.needs_sync[caller as usize].swap(false, Ordering::SeqCst)
+    }
+
     /// Returns the handle by which `caller` syncs the records.
     pub(crate) fn get_sync_handle(&self, caller: Caller) -> &DiskFile {
         &self.sync_handles[caller as usize]
     }
-}
-
-/// Returns the name of each record file of any version.
-pub(crate) fn list_record_files(disk: &Disk, directory: &Path) -> Result<Vec<String>, HistoryError> {
-    let mut names = disk.list_directory(directory)?;
-    names.retain(|name| name.starts_with("certificates-"));
-    Ok(names)
 }

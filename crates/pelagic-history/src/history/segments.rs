@@ -1,0 +1,58 @@
+//! The seals of a history.
+
+use std::io;
+
+use pelagic_segment::{Seal, SegmentFile, SegmentLayout, SegmentStore};
+use rangemap::RangeInclusiveSet;
+
+use super::History;
+use crate::HistoryError;
+
+impl History {
+    /// Returns the numbering of its segments.
+    pub fn get_segment_layout(&self) -> SegmentLayout {
+        SegmentLayout::from_anchor(self.get_anchor())
+    }
+
+    /// Returns the segments that have a stored seal. Their heights may be missing.
+    pub fn get_sealed_segments(&self) -> RangeInclusiveSet<u64> {
+        self.segment_files.get_sealed()
+    }
+
+    /// Returns the segments whose seals were found corrupt, or not to match the records, since the last call.
+    pub fn take_lost_seals(&self) -> RangeInclusiveSet<u64> {
+        self.segment_files.take_lost_seals()
+    }
+
+    /// Returns the stored seal of `segment`, unless it is missing or corrupt.
+    pub fn read_seal(&self, segment: u64) -> Result<Option<Seal>, HistoryError> {
+        Ok(Seal::read_from(self, &self.get_segment_layout(), segment)?)
+    }
+
+    /// Deletes the seal of `segment`.
+    pub fn delete_seal(&self, segment: u64) -> Result<(), HistoryError> {
+        self.get_writer()?;
+        self.segment_files.delete_seal(&self.contents.directory, segment)
+    }
+}
+
+impl SegmentStore for History {
+    fn visit_records(
+        &self,
+        from_height: u64,
+        limit: usize,
+        visit: &mut dyn FnMut(&[u8]),
+    ) -> io::Result<usize> {
+        Ok(self.visit_range(from_height, limit, visit)?)
+    }
+
+    fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.segment_files.read_file(&self.contents.directory, file)?)
+    }
+
+    fn write_file(&self, file: SegmentFile, contents: &[u8]) -> io::Result<()> {
+        // A copy of many segments thus leaves little for the next opening to scan.
+        self.sync_for_checkpoint()?;
+        Ok(self.segment_files.write_file(&self.contents.directory, file, contents)?)
+    }
+}

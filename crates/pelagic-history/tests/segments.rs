@@ -1,0 +1,89 @@
+//! Certificate sizes, seals and pruning, on real files.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use pelagic_certificate::FinalCertificate;
+use pelagic_crypto::random::RandomGenerator;
+use pelagic_history::{History, Scrubber};
+use pelagic_segment::{ChunkTrust, Seal};
+use pelagic_test_support::{TestChain, encode_certificates};
+use rangemap::RangeInclusiveSet;
+
+/// Stores `seal` of `certificates` as a copy from another server does.
+fn adopt_seal(history: &History, seal: &Seal, certificates: &[FinalCertificate]) {
+    let (chunk, bytes) = (seal.iterate_chunks().next().unwrap(), encode_certificates(certificates));
+    let mut rng = RandomGenerator::from_seed([0; 32]);
+    let absent = chunk.accept_bytes(history, history.get_anchor(), &bytes, ChunkTrust::Seal, &mut rng);
+    history.insert(&absent.unwrap().unwrap()).unwrap();
+    seal.write_to(history).unwrap();
+}
+
+#[test]
+fn each_epoch_has_its_own_certificate_size() {
+    let directory = tempfile::tempdir().unwrap();
+    let chains =
+        [4, 400, 4, 1000].map(|committee_size| TestChain::new(1, committee_size).with_epoch_length(3000));
+    let certificates = Vec::from_iter((0..4).flat_map(|epoch| {
+        chains[epoch as usize].build_unsigned_range(epoch * 3000 + 1..=(epoch + 1) * 3000)
+    }));
+    let open_history = || History::open(&directory, &chains[0].anchor).unwrap();
+    let history = open_history();
+    certificates.rchunks(700).for_each(|page| history.insert(page).unwrap());
+    history.sync().unwrap();
+    drop(history);
+    let history = open_history();
+    assert!(history.read_range(1, 12_000).unwrap().concat() == encode_certificates(&certificates));
+    assert_eq!(history.find_damaged_heights().unwrap(), []);
+    drop(history);
+    // The checkpoint covers the heights of this file, which is not the longest.
+    fs::remove_file(directory.path().join("certificates-v1-305.bin")).unwrap();
+    assert_eq!(open_history().get_ranges(), [1..=3000, 6001..=12_000]);
+}
+
+#[test]
+fn served_variant_survives_sealing_and_pruning() {
+    let (chain, directory) = (TestChain::new(1, 400), tempfile::tempdir().unwrap());
+    let (sealed, own) = (chain.sign_range(1..=100), chain.sign_variant(50));
+    let (seal, history) =
+        (chain.seal_certificates(&sealed), History::open(&directory, &chain.anchor).unwrap());
+    history.insert(&[own.clone(), chain.sign_height(101)]).unwrap();
+    let count_blocks = || fs::metadata(directory.path().join("certificates-v1-305.bin")).unwrap().blocks();
+    for _ in 0..2 {
+        adopt_seal(&history, &seal, &sealed);
+        history.sync().unwrap();
+        assert_eq!(history.read_certificate(50).unwrap(), Some(own.clone()));
+        let chunk = seal.find_chunk(50).unwrap();
+        assert_eq!(chunk.read_bytes(&history).unwrap(), Some(encode_certificates(&sealed)));
+        let block_count = count_blocks();
+        history.prune_heights(1..=100).unwrap();
+        history.reread_missing_records().unwrap();
+        assert_eq!(history.get_ranges(), [101..=101]);
+        assert!(count_blocks() <= block_count / 4, "{} of {block_count} blocks remain", count_blocks());
+        assert_eq!(history.find_damaged_heights().unwrap(), []);
+    }
+}
+
+#[test]
+fn scrub_reports_a_corrupt_seal_and_one_that_has_lost_its_variants() {
+    for name in ["seals/seal-0", "variants/variants-1"] {
+        let (chain, directory) = (TestChain::new(1, 4), tempfile::tempdir().unwrap());
+        let (sealed, history) =
+            (chain.sign_range(1..=100), History::open(&directory, &chain.anchor).unwrap());
+        history.insert(&[chain.sign_variant(50)]).unwrap();
+        adopt_seal(&history, &chain.seal_certificates(&sealed), &sealed);
+        drop(history);
+        let (history, mut scrubber) =
+            (History::open(&directory, &chain.anchor).unwrap(), Scrubber::default());
+        let mut run_scrub = || (0..4).for_each(|_| _ = scrubber.scrub_records(&history).unwrap());
+        run_scrub();
+        assert_eq!(history.get_sealed_segments(), RangeInclusiveSet::from_iter([0..=0]));
+        let mut bytes = fs::read(directory.path().join(name)).unwrap();
+        bytes[20] ^= 1;
+        fs::write(directory.path().join(name), bytes).unwrap();
+        run_scrub();
+        assert_eq!(history.take_lost_seals(), RangeInclusiveSet::from_iter([0..=0]), "{name}");
+        assert!(history.get_sealed_segments().is_empty());
+        assert_eq!(history.get_ranges(), [1..=100]);
+    }
+}
