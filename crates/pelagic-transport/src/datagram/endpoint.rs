@@ -14,11 +14,12 @@ use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
+use super::compression::{CompressedMessage, Compressor};
 use super::control::Control;
 use super::link::Link;
 use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
-use super::packet::{PacketCodec, Rejection, SessionId, read_session_id};
+use super::packet::{MAX_PLAINTEXT_SIZE, PacketCodec, Rejection, SessionId, read_session_id};
 use super::path::{COMPARISON_INTERVAL, Medium, Path};
 use super::responsiveness::Responsiveness;
 use super::sweep::Sweep;
@@ -77,6 +78,7 @@ pub(super) struct Endpoint {
     suspect_until: Instant,
     /// From when this validator may report a silent peer.
     next_report_at: Instant,
+    compressor: Compressor,
     pacer: Pacer,
     loss_detector: LossDetector,
     overloaded_until: Instant,
@@ -98,6 +100,7 @@ impl Endpoint {
             sweep: Sweep::new(now),
             suspect_until: now,
             next_report_at: now,
+            compressor: Compressor::default(),
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -129,6 +132,7 @@ impl Endpoint {
             StreamEvent::Opened { session_id, cipher, address } => {
                 let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
                 entry.insert(peer);
+                self.compressor.reset_peer(peer);
                 self.responsiveness.record_connection(peer, true);
                 let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
@@ -147,6 +151,7 @@ impl Endpoint {
                     && !entry.get_mut().close_session(session_id)
                 {
                     let link = entry.remove();
+                    self.compressor.reset_peer(peer);
                     for session_id in link.iterate_session_ids() {
                         self.session_peers.remove(&session_id);
                     }
@@ -166,21 +171,35 @@ impl Endpoint {
         let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
         let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
         let link = self.links.get_mut(&peer).expect("each session has a link");
-        let payloads = link.decode_datagram(now, session_id, datagram, &mut self.loss_detector)?;
-        if payloads.iter().any(|payload| Control::decode(payload).is_none()) {
+        let mut buffer = [0; MAX_PLAINTEXT_SIZE];
+        let messages =
+            link.decode_datagram(now, session_id, datagram, &mut buffer, &mut self.loss_detector)?;
+        if messages.clone().any(|message| Control::decode(message).is_none()) {
             link.path.record_reply();
         }
-        for payload in payloads {
-            match Control::decode(&payload) {
+        for message in messages {
+            match Control::decode(message) {
                 Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
-                None => self.output.inputs.push(TransportEvent::Message {
-                    peer,
-                    lane: Lane::Certification,
-                    payload,
-                }),
+                None => self.compressor.handle_message(now, peer, message),
             }
         }
+        self.drain_compressor();
         Ok(())
+    }
+
+    fn drain_compressor(&mut self) {
+        let create_event =
+            |(peer, payload)| TransportEvent::Message { peer, lane: Lane::Certification, payload };
+        self.output.inputs.extend(self.compressor.delivered.drain(..).map(create_event));
+        for (peer, message) in std::mem::take(&mut self.compressor.replies) {
+            self.queue_datagram(peer, message);
+        }
+    }
+
+    fn queue_datagram(&mut self, peer: PeerId, message: Arc<[u8]>) {
+        if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
+            self.unflushed_peers.push(peer);
+        }
     }
 
     fn handle_control(&mut self, now: Instant, peer: PeerId, medium: Medium, control: Control) {
@@ -258,8 +277,8 @@ impl Endpoint {
         let message = control.encode().into();
         if medium == Medium::Stream {
             self.output.stream_messages.push((vec![peer], message));
-        } else if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
-            self.unflushed_peers.push(peer);
+        } else {
+            self.queue_datagram(peer, message);
         }
     }
 
@@ -283,8 +302,11 @@ impl Endpoint {
         delivery: Delivery,
     ) {
         self.conditions.has_loss = self.loss_detector.has_recent_loss(now);
-        let needs_stream =
-            |recipient: &(usize, PeerId)| self.route_message(now, *recipient, &payload, delivery);
+        let compressed = self.compressor.compress_message(now, &payload);
+        self.drain_compressor();
+        let needs_stream = |recipient: &(usize, PeerId)| {
+            self.route_message(now, *recipient, &payload, compressed.as_ref(), delivery)
+        };
         let recipients: Vec<PeerId> =
             recipients.into_iter().enumerate().filter(needs_stream).map(|(_, peer)| peer).collect();
         if !recipients.is_empty() {
@@ -298,6 +320,7 @@ impl Endpoint {
         now: Instant,
         (index, peer): (usize, PeerId),
         payload: &Arc<[u8]>,
+        compressed: Option<&CompressedMessage>,
         delivery: Delivery,
     ) -> bool {
         let Some(link) = self.links.get_mut(&peer) else { return true };
@@ -315,8 +338,12 @@ impl Endpoint {
         if datagram_count > 0 && delivery.copied_recipient_count > 0 {
             link.path.record_signature(now);
         }
-        if datagram_count > 0 && link.queue_message(payload.clone(), datagram_count > 1) {
-            self.unflushed_peers.push(peer);
+        if datagram_count > 0 {
+            for message in self.compressor.select_payloads(peer, payload, compressed) {
+                if link.queue_message(message.clone(), datagram_count > 1) {
+                    self.unflushed_peers.push(peer);
+                }
+            }
         }
         if requests_fallback {
             self.send_control(peer, Medium::Stream, Control::Fallback);
@@ -346,6 +373,7 @@ impl Endpoint {
         else {
             return;
         };
+        self.compressor.drop_expired(now);
         for peer in self.responsiveness.poll_timeouts(now) {
             self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
         }

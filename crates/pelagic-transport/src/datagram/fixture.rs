@@ -4,6 +4,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use pelagic_crypto::x25519::X25519SecretKey;
+use pelagic_types::delivery::MAX_DATAGRAM_MESSAGE_SIZE;
 use pelagic_types::identifiers::PeerId;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
@@ -12,10 +13,13 @@ use super::control::Control;
 use super::endpoint::{Endpoint, StreamEvent};
 use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, SessionId};
 use crate::TransportEvent;
+use crate::limits::RECORD_COST;
 use crate::session::noise::{KeyPair, start_handshake};
 
 /// What each endpoint calls the other.
 pub(super) const PEER: PeerId = PeerId([1; 32]);
+/// Of a request for a fragment, with its header.
+const REQUEST_SIZE: usize = 19;
 
 /// Returns both sides of a new session.
 pub(super) fn run_handshake() -> [Arc<StatelessTransportState>; 2] {
@@ -63,12 +67,16 @@ pub fn check_datagram(input: &[u8]) {
     }
     let is_sample = |delivered: &mut TransportEvent| matches!(delivered, TransportEvent::RoundTrips(_));
     assert!(endpoint.output.inputs.extract_if(.., is_sample).count() <= 1);
+    // Only a compressed message is expanded, and only a request has a longer reply. Their tags are 0xe0 to 0xe3.
+    let has_frame = input.iter().any(|byte| (0xe0..=0xe3).contains(byte));
     for delivered in &endpoint.output.inputs {
-        assert!(
-            matches!(delivered, TransportEvent::Message { payload, .. } if input.windows(payload.len()).any(|part| part == payload))
-        );
+        let TransportEvent::Message { payload, .. } = delivered else { panic!("an input is a message") };
+        let is_verbatim = input.windows(payload.len()).any(|part| part == payload);
+        assert!(is_verbatim || has_frame && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE);
     }
-    // The answers, and the endpoint's own probe.
+    // The answers, and the endpoint's own probe. The rate limit charges each request more than its reply.
     let replies = endpoint.poll_datagrams(now);
-    assert!(replies.len() <= 2 && replies.iter().all(|reply| reply.bytes.len() <= MAX_DATAGRAM_SIZE));
+    let reply_size: usize = replies.iter().map(|reply| reply.bytes.len()).sum();
+    assert!(replies.len() <= 2 || has_frame && reply_size <= input.len() / REQUEST_SIZE * RECORD_COST);
+    assert!(replies.iter().all(|reply| reply.bytes.len() <= MAX_DATAGRAM_SIZE));
 }

@@ -8,12 +8,14 @@ use tokio::time::Instant;
 
 use super::loss::LossDetector;
 use super::pacer::Datagram;
-use super::packet::{PacketCodec, Rejection, SessionId};
+use super::packet::{MAX_PLAINTEXT_SIZE, Messages, PacketCodec, Rejection, SessionId};
 use super::path::Path;
 use crate::limits::{RECORD_COST, RateLimiter, get_limits};
 
 /// One per direction. After simultaneous dials, the two sides briefly disagree on which one remains.
 const MAX_SESSION_COUNT: usize = 2;
+/// The capacity that the queue keeps between flushes, so that a step allocates nothing.
+const RETAINED_MESSAGE_COUNT: usize = 4;
 
 struct Session {
     codec: PacketCodec,
@@ -86,21 +88,22 @@ impl Link {
     }
 
     /// Returns the messages of `datagram`, within the same rate limit as the stream's.
-    pub(super) fn decode_datagram(
+    pub(super) fn decode_datagram<'a>(
         &mut self,
         now: Instant,
         session_id: SessionId,
         datagram: &[u8],
+        buffer: &'a mut [u8; MAX_PLAINTEXT_SIZE],
         loss_detector: &mut LossDetector,
-    ) -> Result<Vec<Vec<u8>>, Rejection> {
+    ) -> Result<Messages<'a>, Rejection> {
         let rate = get_limits(Lane::Certification).rate;
         if !self.rate_limiter.compute_delay(now, rate).is_zero() {
             return Err(Rejection::Throttled);
         }
         let codec = &mut self.find_session(session_id).ok_or(Rejection::Invalid)?.codec;
-        let messages = codec.decode_datagram(datagram)?;
+        let messages = codec.decode_datagram(datagram, buffer)?;
         loss_detector.record_datagram(now, codec.get_gap_change());
-        self.rate_limiter.charge_cost(now, rate, datagram.len() + messages.len() * RECORD_COST);
+        self.rate_limiter.charge_cost(now, rate, datagram.len() + messages.clone().count() * RECORD_COST);
         Ok(messages)
     }
 
@@ -112,13 +115,15 @@ impl Link {
 
     /// Packs the queued messages. Those that are sent twice share no datagram with the others.
     pub(super) fn flush_messages(&mut self, datagrams: &mut Vec<Datagram>) {
-        let unflushed = std::mem::take(&mut self.unflushed);
-        let Some(Session { codec, address: Some(address), .. }) = self.sessions.last_mut() else { return };
-        for needs_copy in [false, true] {
-            let messages = unflushed.iter().filter(|entry| entry.1 == needs_copy).map(|entry| &*entry.0);
-            codec.encode_messages(messages, |bytes| {
-                datagrams.push(Datagram { address: *address, bytes, needs_copy })
-            });
+        if let Some(Session { codec, address: Some(address), .. }) = self.sessions.last_mut() {
+            for needs_copy in [false, true] {
+                let entries = self.unflushed.iter().filter(|entry| entry.1 == needs_copy);
+                codec.encode_messages(entries.map(|entry| &*entry.0), |bytes| {
+                    datagrams.push(Datagram { address: *address, bytes, needs_copy })
+                });
+            }
         }
+        self.unflushed.clear();
+        self.unflushed.shrink_to(RETAINED_MESSAGE_COUNT);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The protocol thread owns all of this state. Only this file and [`socket`] do I/O.
 
+mod compression;
 mod control;
 mod endpoint;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -105,6 +106,10 @@ impl Datagrams {
 
     /// Waits until [`Self::receive_inputs`] has work. It is cancellation-safe.
     pub(super) async fn wait_for_input(&mut self) {
+        // An outgoing signature releases the messages that awaited its subject.
+        if !self.endpoint.output.inputs.is_empty() {
+            return;
+        }
         let wait_for_socket = async {
             if let Some(paused_until) = self.paused_until {
                 return sleep_until(paused_until).await;

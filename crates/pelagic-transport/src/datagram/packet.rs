@@ -13,7 +13,7 @@ use snow::StatelessTransportState;
 /// With its headers, such a datagram fits the 1,280 bytes that every IPv6 path and common tunnel carries.
 pub(super) const MAX_DATAGRAM_SIZE: usize = 1200;
 const HEADER_SIZE: usize = 16;
-const MAX_PLAINTEXT_SIZE: usize = MAX_DATAGRAM_SIZE - HEADER_SIZE - TAG_SIZE;
+pub(super) const MAX_PLAINTEXT_SIZE: usize = MAX_DATAGRAM_SIZE - HEADER_SIZE - TAG_SIZE;
 const MESSAGE_HEADER_SIZE: usize = 2;
 const _: () = assert!(MESSAGE_HEADER_SIZE + MAX_DATAGRAM_MESSAGE_SIZE == MAX_PLAINTEXT_SIZE);
 const FIRST_NONCE: u64 = 1 << 63;
@@ -98,18 +98,18 @@ impl PacketCodec {
         messages: impl IntoIterator<Item = &'a [u8]>,
         mut emit: impl FnMut(Vec<u8>),
     ) {
-        let mut plaintext = Vec::new();
+        let (mut plaintext, mut size) = ([0; MAX_PLAINTEXT_SIZE], 0);
         for message in messages {
-            if plaintext.len() + MESSAGE_HEADER_SIZE + message.len() > MAX_PLAINTEXT_SIZE {
-                emit(self.encrypt_datagram(&plaintext));
-                plaintext.clear();
+            if size + MESSAGE_HEADER_SIZE + message.len() > MAX_PLAINTEXT_SIZE {
+                emit(self.encrypt_datagram(&plaintext[..std::mem::take(&mut size)]));
             }
-            plaintext.reserve(MESSAGE_HEADER_SIZE + message.len());
-            plaintext.extend_from_slice(&(message.len() as u16).to_be_bytes());
-            plaintext.extend_from_slice(message);
+            for part in [&(message.len() as u16).to_be_bytes(), message] {
+                plaintext[size..size + part.len()].copy_from_slice(part);
+                size += part.len();
+            }
         }
-        if !plaintext.is_empty() {
-            emit(self.encrypt_datagram(&plaintext));
+        if size > 0 {
+            emit(self.encrypt_datagram(&plaintext[..size]));
         }
     }
 
@@ -124,25 +124,38 @@ impl PacketCodec {
         datagram
     }
 
-    /// Returns the messages of `datagram`. A duplicate costs no decryption, and a forgery changes no state.
-    pub(super) fn decode_datagram(&mut self, datagram: &[u8]) -> Result<Vec<Vec<u8>>, Rejection> {
+    /// Decrypts `datagram` into `buffer`. A duplicate costs no decryption, and a forgery changes no state.
+    pub(super) fn decode_datagram<'a>(
+        &mut self,
+        datagram: &[u8],
+        buffer: &'a mut [u8; MAX_PLAINTEXT_SIZE],
+    ) -> Result<Messages<'a>, Rejection> {
         let body = datagram.strip_prefix(&self.session_id.to_be_bytes()).ok_or(Rejection::Invalid)?;
         let (nonce, ciphertext) = body.split_first_chunk().ok_or(Rejection::Invalid)?;
         let nonce = u64::from_be_bytes(*nonce);
         if !self.window.is_new(nonce) {
             return Err(Rejection::Duplicate);
         }
-        let mut buffer = [0; MAX_PLAINTEXT_SIZE];
-        let size =
-            self.cipher.read_message(nonce, ciphertext, &mut buffer).map_err(|_| Rejection::Invalid)?;
+        let size = self.cipher.read_message(nonce, ciphertext, buffer).map_err(|_| Rejection::Invalid)?;
         self.gap_change = self.window.record_nonce(nonce);
-        let (mut remainder, mut messages) = (&buffer[..size], Vec::new());
-        while let Some((header, body)) = remainder.split_first_chunk()
-            && let Some((message @ [_, ..], next)) = body.split_at_checked(u16::from_be_bytes(*header).into())
-        {
-            messages.push(message.to_vec());
-            remainder = next;
-        }
-        if remainder.is_empty() && !messages.is_empty() { Ok(messages) } else { Err(Rejection::Invalid) }
+        let mut remainder = Messages(&buffer[..size]);
+        let is_valid = remainder.by_ref().count() > 0 && remainder.0.is_empty();
+        is_valid.then_some(Messages(&buffer[..size])).ok_or(Rejection::Invalid)
+    }
+}
+
+/// The messages of a plaintext.
+#[derive(Clone)]
+pub(super) struct Messages<'a>(&'a [u8]);
+
+impl<'a> Iterator for Messages<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (header, body) = self.0.split_first_chunk()?;
+        let size = usize::from(u16::from_be_bytes(*header));
+        let (message, remainder) = body.split_at_checked(size).filter(|_| size > 0)?;
+        self.0 = remainder;
+        Some(message)
     }
 }

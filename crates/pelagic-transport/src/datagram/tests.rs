@@ -10,7 +10,7 @@ use super::control::Control;
 use super::endpoint::{Endpoint, StreamEvent};
 use super::fixture::{PEER, check_datagram, open_session, run_handshake};
 use super::pacer::{Datagram, Pacer};
-use super::packet::{MAX_DATAGRAM_SIZE, PacketCodec, Rejection};
+use super::packet::{MAX_DATAGRAM_SIZE, MAX_PLAINTEXT_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
 use crate::TransportEvent;
 
@@ -112,6 +112,10 @@ fn create_codecs() -> [PacketCodec; 2] {
     run_handshake().map(|cipher| PacketCodec::new(0, cipher))
 }
 
+fn decode_datagram(codec: &mut PacketCodec, datagram: &[u8]) -> Result<Vec<Vec<u8>>, Rejection> {
+    Ok(codec.decode_datagram(datagram, &mut [0; MAX_PLAINTEXT_SIZE])?.map(<[u8]>::to_vec).collect())
+}
+
 #[test]
 fn packs_messages_up_to_the_size_limit() {
     let [mut sender, mut recipient] = create_codecs();
@@ -122,7 +126,9 @@ fn packs_messages_up_to_the_size_limit() {
         datagrams.iter().map(Vec::len).collect::<Vec<_>>(),
         [MAX_DATAGRAM_SIZE, MAX_DATAGRAM_SIZE, 35]
     );
-    assert!(datagrams.iter().flat_map(|datagram| recipient.decode_datagram(datagram).unwrap()).eq(messages));
+    assert!(
+        datagrams.iter().flat_map(|datagram| decode_datagram(&mut recipient, datagram).unwrap()).eq(messages)
+    );
 }
 
 #[test]
@@ -141,7 +147,7 @@ fn accepts_each_nonce_once_and_only_within_the_window() {
         (72, false),
     ] {
         let expected = if is_new { Ok(vec![vec![7]]) } else { Err(Rejection::Duplicate) };
-        assert_eq!(recipient.decode_datagram(&datagrams[index]), expected, "{index}");
+        assert_eq!(decode_datagram(&mut recipient, &datagrams[index]), expected, "{index}");
     }
 }
 
@@ -154,16 +160,19 @@ fn rejects_forgeries_reflections_and_stream_records_without_moving_the_window() 
         let mut altered = datagram.clone();
         altered[index] ^= 1;
         for forgery in [&altered, &datagram[..index]] {
-            assert_eq!(recipient.decode_datagram(forgery), Err(Rejection::Invalid));
+            assert_eq!(decode_datagram(&mut recipient, forgery), Err(Rejection::Invalid));
         }
     }
-    assert_eq!(sender.decode_datagram(&datagram), Err(Rejection::Invalid));
+    assert_eq!(decode_datagram(&mut sender, &datagram), Err(Rejection::Invalid));
     let mut record = [0; 35];
     ciphers[0].write_message(0, &[0, 1, 7], &mut record[16..]).unwrap();
-    assert_eq!(recipient.decode_datagram(&record), Err(Rejection::Duplicate));
-    assert_eq!(recipient.decode_datagram(&datagram), Ok(vec![vec![7]]));
+    assert_eq!(decode_datagram(&mut recipient, &record), Err(Rejection::Duplicate));
+    assert_eq!(decode_datagram(&mut recipient, &datagram), Ok(vec![vec![7]]));
     for plaintext in [&[][..], &[0], &[0, 0], &[0, 2, 7], &[0, 1, 7, 0], &[0, 1, 7].repeat(390)] {
-        assert_eq!(recipient.decode_datagram(&sender.encrypt_datagram(plaintext)), Err(Rejection::Invalid));
+        assert_eq!(
+            decode_datagram(&mut recipient, &sender.encrypt_datagram(plaintext)),
+            Err(Rejection::Invalid)
+        );
     }
 }
 
