@@ -9,6 +9,8 @@ use crate::duplicates::DuplicateProof;
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub(crate) enum Control {
+    /// The sender has noticed a lost datagram. Only a collector receives enough of them to notice a low rate.
+    Loss = 0xf9,
     /// On a stream: asks for a proof for the process `instance_id`, which has the recipient's identity (T12).
     Challenge { instance_id: u64 } = 0xfa,
     /// On a stream: the answer to a challenge, or such an answer that the sender passes on.
@@ -30,6 +32,6 @@ impl Control {
 
     /// Returns `None` for a message of the protocol.
     pub(crate) fn decode(message: &[u8]) -> Option<Self> {
-        matches!(message, [0xfa..=0xff, ..]).then(|| borsh::from_slice(message).ok()).flatten()
+        matches!(message, [0xf0..=0xff, ..]).then(|| borsh::from_slice(message).ok()).flatten()
     }
 }

@@ -213,6 +213,7 @@ impl Endpoint {
                     self.probe_suspect(now, suspect);
                 }
             }
+            Control::Loss => self.loss_detector.record_report(now),
             Control::Fallback => link.path.start_fallback(now),
             Control::Probe { .. } if medium == Medium::Datagram && now < self.overloaded_until => {}
             Control::Probe { sent_at_us } => {
@@ -339,7 +340,11 @@ impl Endpoint {
             link.path.record_signature(now);
         }
         if datagram_count > 0 {
-            for message in self.compressor.select_payloads(peer, payload, compressed) {
+            let loss_report = self.loss_detector.needs_report(now, link.loss_reported_at).then(|| {
+                link.loss_reported_at = Some(now);
+                Control::Loss.encode().into()
+            });
+            for message in self.compressor.select_payloads(peer, payload, compressed).chain(&loss_report) {
                 if link.queue_message(message.clone(), datagram_count > 1) {
                     self.unflushed_peers.push(peer);
                 }

@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub(super) is_suspected: bool,
     /// From when this peer's next report of a silent one is heeded.
     pub(super) next_report_at: Instant,
+    /// When it was last sent a [`super::Control::Loss`].
+    pub(super) loss_reported_at: Option<Instant>,
     /// Closed ones first, and then by age. The last one sends.
     sessions: Vec<Session>,
     rate_limiter: RateLimiter,
@@ -47,6 +49,7 @@ impl Link {
             swept_at: None,
             is_suspected: false,
             next_report_at: now,
+            loss_reported_at: None,
             sessions: Vec::new(),
             rate_limiter: RateLimiter::new(now),
             unflushed: Vec::new(),

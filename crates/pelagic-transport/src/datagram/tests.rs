@@ -349,6 +349,21 @@ fn further_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_r
 }
 
 #[test]
+fn loss_that_a_collector_notices_makes_its_members_send_copies_until_it_ends() {
+    let (mut pair, delivery) = (Pair::connect(), Delivery { copied_recipient_count: 0, ..SIGNATURE });
+    for is_blocked in [true, false] {
+        pair.is_blocked[0] = is_blocked;
+        assert_eq!(pair.send_message(0, delivery), (1, 0));
+    }
+    for expected in [(2, 0), (1, 0)] {
+        pair.advance_time(SECOND);
+        pair.send_message(1, OUTCOME);
+        assert_eq!(pair.send_message(0, delivery), expected);
+        pair.advance_time(60 * SECOND);
+    }
+}
+
+#[test]
 fn throttles_a_peer_by_its_number_of_messages() {
     let ([own, remote], now) = (run_handshake(), Instant::now());
     let (mut endpoint, mut sender) = (Endpoint::new(now), PacketCodec::new(0, remote));

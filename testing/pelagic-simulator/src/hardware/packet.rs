@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_protocol::Lane;
+use pelagic_protocol::types::bytes::encode_value;
+use pelagic_protocol::types::message::{AgreementMessage, Message};
 
 use super::stream::Segment;
 
@@ -14,6 +16,8 @@ pub(super) const SEGMENT_HEADER_SIZE: usize = 52;
 const DATAGRAM_HEADER_SIZE: usize = 60;
 const MAX_DATAGRAM_CONTENT_SIZE: usize = 1168;
 const MESSAGE_HEADER_SIZE: usize = 2;
+/// A digest of the transport's compression, with its copy and the next literal's header.
+const REFERENCE_SIZE: usize = 20;
 const PROBE_SIZE: usize = 11;
 
 pub(crate) struct Packet {
@@ -41,13 +45,25 @@ impl Packet {
     }
 }
 
+/// A signature names its subject and its share key by a digest. Outcomes count whole, as for a member that has not signed.
+fn compute_message_size(message: &[u8]) -> usize {
+    let mut size = MESSAGE_HEADER_SIZE + message.len();
+    if let Ok(Message::Agreement(message)) = Message::decode(message)
+        && let AgreementMessage::Signature { subject, signature, .. } = *message
+    {
+        size -= encode_value(&subject).len().saturating_sub(REFERENCE_SIZE);
+        size -= signature.share_key.map_or(0, |key| key.0.len() - REFERENCE_SIZE);
+    }
+    size
+}
+
 fn compute_content_size(messages: &[Arc<[u8]>]) -> usize {
-    messages.iter().map(|message| MESSAGE_HEADER_SIZE + message.len()).sum()
+    messages.iter().map(|message| compute_message_size(message)).sum()
 }
 
 /// Appends `message` to the last of `datagrams`, or to a new one if it does not fit.
 pub(super) fn pack_message(datagrams: &mut Vec<Vec<Arc<[u8]>>>, message: Arc<[u8]>) {
-    let size = MESSAGE_HEADER_SIZE + message.len();
+    let size = compute_message_size(&message);
     match datagrams.last_mut() {
         Some(last) if compute_content_size(last) + size <= MAX_DATAGRAM_CONTENT_SIZE => last.push(message),
         _ => datagrams.push(vec![message]),
