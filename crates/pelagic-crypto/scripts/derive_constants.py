@@ -6,8 +6,11 @@ The inputs are the curve parameter z and, from RFC 9380 section 8.8.1, the isoge
 """
 
 from collections.abc import Iterator
+from fractions import Fraction
 from functools import reduce
 from itertools import count, zip_longest
+from itertools import product as iterate_tuples
+from operator import mul
 
 Z = -0xD201000000010000
 R = Z**4 - Z**2 + 1
@@ -149,6 +152,30 @@ def derive_isogeny() -> tuple[Polynomial, Polynomial, Polynomial]:
     )
 
 
+def shorten_vector(vector: list[int], basis: list[list[int]]) -> list[int]:
+    """Subtracts the nearest multiple of each vector of `basis` from `vector`."""
+    for other in basis:
+        factor = round(Fraction(sum(map(mul, vector, other)), sum(map(mul, other, other))))
+        vector = [entry - factor * term for entry, term in zip(vector, other, strict=True)]
+    return vector
+
+
+def derive_witness_exponent() -> list[int]:
+    """Returns four short, nonnegative base-p digits of the exponent in `src/pairing/witness.rs`."""
+    order = (P**4 - P**2 + 1) // R
+    digits = [pow((Z - P) * (P**2 + 1), -1, order), 0, 0, 0]
+    # The lattice of the digit vectors that represent zero.
+    basis = [[order, 0, 0, 0], [-P, 1, 0, 0], [0, -P, 1, 0], [0, 0, -P, 1]]
+    for _ in range(20_000):
+        basis = [*basis[1:], shorten_vector(basis[0], basis[1:])]
+        digits = shorten_vector(digits, basis)
+    candidates = (
+        [digit + sum(map(mul, factors, column)) for digit, *column in zip(digits, *basis, strict=True)]
+        for factors in iterate_tuples(range(-2, 3), repeat=4)
+    )
+    return min((candidate for candidate in candidates if min(candidate) >= 0), key=max)
+
+
 def print_constant(name: str, description: str, values: list[int]) -> None:
     """Prints one constant, or an array of them."""
     items = [f'Constant::from_hex("{value % P:096x}")' for value in values]
@@ -177,11 +204,10 @@ def main() -> None:
     print_constant(
         "FROBENIUS", "c0 and c1 of w^(k (p - 1)) for k in 0..6.", [c for f in frobenius for c in f]
     )
-    exponent = pow(Z - P, -1, (P**6 + 1) // R)
     print_constant(
         "WITNESS_EXPONENT",
-        "Ascending base-p digits of -1 / (p - z) modulo (p^6 + 1) / r.",
-        [exponent // P**index for index in range(6)],
+        "Ascending base-p digits of -1 / ((p - z) (p^2 + 1)) modulo (p^4 - p^2 + 1) / r.",
+        derive_witness_exponent(),
     )
     print_constant("ONE_THIRD", "The inverse of 3.", [pow(3, -1, P)])
     print_constant("ISOGENOUS_A", "A' of the isogenous curve.", [ISOGENOUS_A])

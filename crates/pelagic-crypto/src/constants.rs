@@ -94,25 +94,19 @@ pub(crate) static FROBENIUS: [Constant; 12] = [
     ),
 ];
 
-/// Ascending base-p digits of -1 / (p - z) modulo (p^6 + 1) / r.
-pub(crate) static WITNESS_EXPONENT: [Constant; 6] = [
+/// Ascending base-p digits of -1 / ((p - z) (p^2 + 1)) modulo (p^4 - p^2 + 1) / r.
+pub(crate) static WITNESS_EXPONENT: [Constant; 4] = [
     Constant::from_hex(
-        "0008625c2f253d3a32f316fec32359bf1210cfd1004619cb3dfb051eeb4bfa099b3376c4f5840ac762305d650d53c56e",
+        "00000000000000001ec4a782c565b42bc9cabc98a7407e3c6cac8e90ffeb94687a151cefb0c19d14d94e5945c53f4b96",
     ),
     Constant::from_hex(
-        "0a271ba11718248342df52115c3a767c5eca659527035ae07010761182137996e3b3d0a47605ce4a42eb3ec36e7b0b9b",
+        "0000000000000000042dc0d38835028b87bf847a4a0bdc79d1bf877ad69b36d80608d7dc6385c72b393e47b8447f5fb9",
     ),
     Constant::from_hex(
-        "0e690e7108013c15027870438dee329a931826217abd9c9c784b500fb3f7367204701d4b86b5294960f7eca776014234",
+        "000000000000000000e7aa92e7b02af22abaad536da37f10ff75660a4961d56e304028edf58e1372839bcb695da5550c",
     ),
     Constant::from_hex(
-        "0a271ba1171824833305c0deb6fbfec4286060771c45b11b0732b1128131b26227aed8acd28fc19ece7a4fdab00a6014",
-    ),
-    Constant::from_hex(
-        "0160231fbc1c0b8da9f78569a925026fe21df71bdcf9e3a86907749120eebc478bdc97333532832c15c7b9ece8acfcc6",
-    ),
-    Constant::from_hex(
-        "00000000000000000000000000000000000000000000000000000000000000000378b2b348dddb53ae8f111696e4d47a",
+        "00000000000000000c3e4f0ed5315418873f0a1f76404bea4619fcac0ce8f399f2d83478d115a267531d31cb4d4e9462",
     ),
 ];
 

@@ -1,6 +1,6 @@
 //! Run-time selection of the instruction set, so that one binary runs on every processor.
 
-use core::sync::atomic::{AtomicU8, Ordering};
+use core::sync::atomic::{AtomicI8, Ordering};
 
 /// The extensions that backends may use. Each level includes the previous ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,7 +18,8 @@ impl InstructionSet {
     pub const ALL: [Self; 3] = [Self::Portable, Self::Avx2, Self::Ifma];
 }
 
-static LIMIT: AtomicU8 = AtomicU8::new(InstructionSet::Ifma as u8);
+/// The [`InstructionSet`] that operations use, or -1 before the detection. Assembly code reads it too.
+pub(crate) static SELECTED_LEVEL: AtomicI8 = AtomicI8::new(-1);
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
@@ -42,12 +43,18 @@ pub fn detect_instruction_set() -> InstructionSet {
 /// Returns the level that operations use. The processor always supports it.
 #[inline]
 pub fn get_instruction_set() -> InstructionSet {
-    detect_instruction_set().min(InstructionSet::ALL[usize::from(LIMIT.load(Ordering::Relaxed))])
+    let level = SELECTED_LEVEL.load(Ordering::Relaxed);
+    InstructionSet::ALL.get(level as usize).copied().unwrap_or_else(|| {
+        let detected = detect_instruction_set();
+        // A concurrent `limit_instruction_set` takes precedence.
+        _ = SELECTED_LEVEL.compare_exchange(level, detected as i8, Ordering::Relaxed, Ordering::Relaxed);
+        detected
+    })
 }
 
 /// Caps the level for the whole process, to test or measure a slower backend. Results do not change.
 pub fn limit_instruction_set(limit: InstructionSet) {
-    LIMIT.store(limit as u8, Ordering::Relaxed);
+    SELECTED_LEVEL.store(detect_instruction_set().min(limit) as i8, Ordering::Relaxed);
 }
 
 /// Proof that the processor supports [`InstructionSet::Ifma`]. The AVX-512 field types are private to their

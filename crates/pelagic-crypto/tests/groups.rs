@@ -188,3 +188,32 @@ fn clearing_the_cofactor_removes_small_order_components() {
         assert_eq!((G1Projective::GENERATOR + small).clear_cofactor(), expected);
     });
 }
+
+/// Lengths on both sides of the thresholds of the affine formulas, with each exceptional case at a pair's distance.
+#[test]
+fn sums_of_affine_points_match_repeated_addition() {
+    macro_rules! check_sums {
+        ($affine:ty, $projective:ty) => {
+            let multiples = std::iter::successors(Some(<$projective>::GENERATOR), |point| {
+                Some(point.double() + <$projective>::GENERATOR)
+            });
+            let distinct_points = <$projective>::normalize_batch(&multiples.take(600).collect::<Vec<_>>());
+            for length in (0..40).chain([79, 80, 255, 256, 267, 512, 599]) {
+                let first = distinct_points[0];
+                for replacement in [None, Some(first), Some(-first), Some(<$affine>::IDENTITY)] {
+                    let mut points = distinct_points[..length].to_vec();
+                    if let Some((point, replacement)) = points.get_mut(length.div_ceil(2)).zip(replacement) {
+                        *point = replacement;
+                    }
+                    let sum = <$projective>::sum_affine_vartime(&points.iter().collect::<Vec<_>>());
+                    assert_eq!(sum, points.into_iter().sum(), "length {length}, replacement {replacement:?}");
+                    assert_ne!(sum, sum + first, "length {length}: the sum is not a point");
+                }
+            }
+        };
+    }
+    run_with_each_backend(|| {
+        check_sums!(G1Affine, G1Projective);
+        check_sums!(G2Affine, G2Projective);
+    });
+}

@@ -11,6 +11,7 @@ mod hints;
 mod multi_scalar;
 mod schedule;
 mod secret;
+mod summation;
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -28,6 +29,7 @@ pub(crate) use multi_scalar::add_along_chord;
 use multi_scalar::{MAX_SCHEDULED_POINTS, build_schedule, run_schedule};
 pub(crate) use multi_scalar::{sum_products, sum_subgroup_products};
 pub use secret::{decrypt_points, encrypt_small_integers, multiply_points_secret, sum_products_secret};
+pub(crate) use summation::sum_points;
 
 use crate::curve::Projective;
 use crate::field::Fp;

@@ -31,8 +31,11 @@ const PREFETCH_DISTANCE: usize = 2;
 const SLOTS_PER_POINT: usize = 2;
 
 /// The coordinate field of G1 or G2.
-pub(crate) trait GroupField: Field<Mask = Choice> {
+pub(crate) trait GroupField: Field<Mask = Choice> + Eq {
     type Vector<L: BaseLanes>: Lanes<Element = Self>;
+
+    /// The degree over the base field.
+    const DEGREE: usize = size_of::<Self>() / size_of::<Fp>();
 
     /// Returns the argument of [`Projective::apply_endomorphism`].
     fn get_cube_root() -> Self;
@@ -212,7 +215,11 @@ fn expand_input<L: Lanes>(point: &Affine<L>, cube_root: &L) -> [Affine<L>; SLOTS
 #[inline(always)]
 fn apply_signs<L: Lanes>(y: &L, operands: [Operand; MAX_WIDTH]) -> L {
     let bits = compute_mask_bits(&operands[..L::WIDTH], |operand| operand.is_negated());
-    if bits == 0 { *y } else { L::select(L::decode_mask(bits), &y.negate(), y) }
+    match bits {
+        0 => *y,
+        _ if L::WIDTH == 1 => y.negate(),
+        _ => L::select(L::decode_mask(bits), &y.negate(), y),
+    }
 }
 
 /// Returns the bit sums of `schedule`, given the point in each slot.
@@ -353,8 +360,8 @@ fn get_vector<L: Lanes>(additions: &[Addition], index: usize) -> &[Addition] {
 #[inline(always)]
 pub(crate) fn add_along_chord<F: Field>(left_x: &F, left_y: &F, right_x: &F, slope: &F) -> Affine<F> {
     // Subtracting before the reduction keeps the magnitudes at 1 over any number of rounds.
-    let x = slope.square_and_add(&left_x.add(right_x).negate());
-    Affine { x, y: slope.multiply_and_add(&left_x.subtract(&x), &left_y.negate()) }
+    let x = slope.square_and_subtract(&left_x.add(right_x));
+    Affine { x, y: slope.multiply_and_subtract(&left_x.subtract(&x), left_y) }
 }
 
 /// Runs `schedule` with the complete formulas, at twice the cost, and returns its bit sums.

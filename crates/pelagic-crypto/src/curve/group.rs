@@ -128,16 +128,9 @@ macro_rules! implement_group {
                 points.iter().zip(inverses.iter().copied()).map(normalize).collect()
             }
 
-            /// Returns the sum of `points`. Execution time depends on which of them are the identity.
+            /// Returns the sum of `points`. Execution time depends on them.
             pub fn sum_affine_vartime(points: &[&Affine<$coordinate>]) -> Self {
-                dispatch_backend!(F, |points: &[&Affine<$coordinate>]| -> Projective<$coordinate> {
-                    let mut sum = Projective::<$lifted>::IDENTITY;
-                    for point in points.iter().filter(|point| point.y != <$coordinate>::ZERO) {
-                        let (x, y) = (lift_coordinate::<F>(&point.x), lift_coordinate::<F>(&point.y));
-                        sum = sum.add_affine_unchecked(&Affine { x, y });
-                    }
-                    <Projective<$coordinate>>::from_backend::<F>(&sum)
-                })
+                $crate::batch::sum_points(points)
             }
 
             fn scale_to_affine(&self, z_inverse: &$coordinate) -> Affine<$coordinate> {

@@ -21,6 +21,19 @@ impl<F: Field> Jacobian<F> {
         Self { x: point.x, y: point.y, z: point.to_projective().z }
     }
 
+    /// Returns `2^count * point` for any curve point, in constant time. Doubling has no exceptional case.
+    #[inline(always)]
+    pub fn double_repeatedly(point: &Projective<F>, count: u32) -> Projective<F> {
+        let Projective { x, y, z } = point;
+        let mut multiple = Self { x: x.multiply(z), y: y.multiply(&z.square()), z: *z };
+        for _ in 0..count {
+            multiple.double();
+        }
+        let Projective { x, y, z } = multiple.to_projective();
+        // The identity became (0, 0, 0).
+        Projective { x, y: F::select(z.is_zero(), &F::ONE, &y), z }
+    }
+
     /// Converts to homogeneous coordinates. A zero `z` stays zero.
     #[inline(always)]
     pub fn to_projective(self) -> Projective<F> {
@@ -70,9 +83,9 @@ impl<F: Field> Jacobian<F> {
     #[inline(always)]
     fn double(&mut self) {
         let (xx, two_yy) = (self.x.square(), self.y.square().double());
-        let (slope, four_yy) = (xx.double().add(&xx), two_yy.double());
+        let (slope, four_yy) = (xx.double_lazy().add_lazy(&xx), two_yy.double_lazy());
         let (slope_squared, scaled_x) = (slope.square(), self.x.multiply(&four_yy));
-        self.z = self.y.double().multiply(&self.z);
+        self.z = self.y.double_lazy().multiply(&self.z);
         self.x = slope_squared.subtract(&scaled_x.double());
         self.y = F::add_two_products([(&four_yy, &two_yy.negate()), (&slope, &scaled_x.subtract(&self.x))]);
     }

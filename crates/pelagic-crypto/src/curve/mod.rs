@@ -9,6 +9,7 @@ pub(crate) mod jacobian;
 pub(crate) mod multiplication;
 
 pub use encoding::PointError;
+use jacobian::Jacobian;
 use zeroize::DefaultIsZeroes;
 
 use crate::constants::{G1_CUBE_ROOT, PSI};
@@ -16,6 +17,9 @@ use crate::field::{BaseField, Field, Fp2, evaluate_products};
 
 /// |z|, where z is the negative parameter that generates BLS12-381.
 pub const CURVE_PARAMETER: u64 = 0xd201_0000_0001_0000;
+
+/// The fewest consecutive doublings for which Jacobian coordinates save more than the two conversions cost.
+const MIN_JACOBIAN_DOUBLING_COUNT: u32 = 6;
 
 /// A point in affine coordinates. (0, 0), which is on neither curve, stands for the identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -108,6 +112,9 @@ impl<F: Field> Projective<F> {
         F::run_outlined(
             #[inline(always)]
             || {
+                if F::PREFERS_FUSED_PRODUCTS && count >= MIN_JACOBIAN_DOUBLING_COUNT {
+                    return Jacobian::double_repeatedly(self, count);
+                }
                 let mut point = *self;
                 for _ in 0..count {
                     let Self { x, y, z } = &point;

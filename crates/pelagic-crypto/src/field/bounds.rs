@@ -47,6 +47,7 @@ impl Field for Bounded {
 
     const ZERO: Self = Self::new(Fp::ZERO, 0);
     const ONE: Self = Self::new(Fp::ONE, 1);
+    const PREFERS_FUSED_PRODUCTS: bool = true;
 
     fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
         body()
@@ -103,6 +104,17 @@ impl Field for Bounded {
             assert!(magnitude <= 1 << 13 && weight <= 15, "F2: magnitude {magnitude}, weight {weight}");
             Self::new(value, 1)
         })
+    }
+
+    fn multiply(&self, other: &Self) -> Self {
+        Self::add_two_products([(self, other), (&Self::ZERO, &Self::ZERO)])
+    }
+
+    fn add_two_products(terms: [(&Self, &Self); 2]) -> Self {
+        let nonzero_terms = terms.iter().filter(|(left, _)| left.magnitude > 0);
+        let weight: u32 = nonzero_terms.map(|(left, right)| left.weight * right.weight).sum();
+        assert!(weight <= 9, "F2: weight {weight} in a fused product");
+        Self::reduce([Self::sum_products(terms)])[0]
     }
 
     fn select(mask: Choice, if_true: &Self, if_false: &Self) -> Self {

@@ -4,13 +4,14 @@ use core::fmt;
 
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
+#[cfg(target_arch = "x86_64")]
+use super::adx as kernels;
 use super::inversion::invert_limbs;
+#[cfg(not(target_arch = "x86_64"))]
+use super::wide as kernels;
 use super::wide::{self, Limbs, MODULUS, WideLimbs};
 use super::{Backend, BaseField, Field, compute_inverse_square_roots, dispatch_backend};
-use crate::limbs::{
-    add_limbs, add_modular, compute_power_of_two, decode_limbs, encode_limbs, subtract_limbs,
-    subtract_modular,
-};
+use crate::limbs::{add_limbs, compute_power_of_two, decode_limbs, encode_limbs, subtract_limbs};
 
 const RADIX_SQUARED: Limbs = compute_power_of_two(768, &MODULUS);
 const RADIX_CUBED: Limbs = wide::multiply_montgomery(&RADIX_SQUARED, &RADIX_SQUARED);
@@ -88,77 +89,44 @@ impl Fp {
     }
 }
 
-#[allow(unsafe_code)]
-#[inline(never)]
-fn multiply_wide(left: &Limbs, right: &Limbs) -> WideLimbs {
-    #[cfg(target_arch = "x86_64")]
-    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
-        // SAFETY: the CPU supports ADX and BMI2.
-        return unsafe { super::adx::multiply_wide(left, right) };
-    }
-    let mut product = [0; 12];
-    wide::accumulate_product(&mut product, left, right);
-    product
-}
-
-#[allow(unsafe_code)]
-#[inline(never)]
-fn accumulate_product(sum: &mut WideLimbs, left: &Limbs, right: &Limbs) {
-    #[cfg(target_arch = "x86_64")]
-    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
-        // SAFETY: the CPU supports ADX and BMI2.
-        return unsafe { super::adx::accumulate_product(sum, left, right) };
-    }
-    wide::accumulate_product(sum, left, right);
-}
-
-/// By F2, `sum / 2^384` is at most 15 p^2 / 2^384 + p < 2.6 p.
-#[allow(unsafe_code)]
-#[inline(never)]
-fn reduce_sum(sum: &WideLimbs) -> Limbs {
-    #[cfg(target_arch = "x86_64")]
-    if crate::cpu::get_instruction_set() >= crate::cpu::InstructionSet::Avx2 {
-        // SAFETY: the CPU supports ADX and BMI2.
-        return unsafe { super::adx::reduce_sum(sum) };
-    }
-    wide::reduce_sum(sum)
-}
-
 impl Field for Fp {
     type Wide = WideLimbs;
     type Mask = Choice;
 
     const ZERO: Self = Self([0; 6]);
     const ONE: Self = Self::from_u64(1);
+    const PREFERS_FUSED_PRODUCTS: bool = true;
 
     #[inline(never)]
     fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
         body()
     }
 
-    #[inline]
+    #[inline(always)]
     fn add(&self, other: &Self) -> Self {
-        Self(add_modular(&self.0, &other.0, &MODULUS))
+        Self(kernels::add(&self.0, &other.0))
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_lazy(&self, other: &Self) -> Self {
         Self(add_limbs(&self.0, &other.0).0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn subtract(&self, other: &Self) -> Self {
-        Self(subtract_modular(&self.0, &other.0, &MODULUS))
+        Self(kernels::subtract(&self.0, &other.0))
     }
 
     #[inline(always)]
     fn multiply_wide(&self, other: &Self) -> WideLimbs {
-        multiply_wide(&self.0, &other.0)
+        let mut product = [0; 12];
+        kernels::store_product(&mut product, &self.0, &other.0);
+        product
     }
 
     #[inline(always)]
     fn accumulate_product(sum: &mut WideLimbs, left: &Self, right: &Self) {
-        accumulate_product(sum, &left.0, &right.0);
+        kernels::accumulate_product(sum, &left.0, &right.0);
     }
 
     #[inline]
@@ -166,13 +134,47 @@ impl Field for Fp {
         wide::add_to_upper_half(sum, &term.0);
     }
 
+    /// By F2, each sum divided by 2^384 is at most 15 p^2 / 2^384 + p < 2.6 p.
     #[inline(always)]
     fn reduce<const N: usize>(sums: [WideLimbs; N]) -> [Self; N] {
-        core::array::from_fn(|index| Self(reduce_sum(&sums[index])))
+        core::array::from_fn(|index| Self(kernels::reduce_sum(&sums[index])))
     }
 
+    #[inline(always)]
     fn multiply(&self, other: &Self) -> Self {
-        Self(reduce_sum(&self.multiply_wide(other)))
+        Self(kernels::multiply(&self.0, &other.0))
+    }
+
+    #[inline(always)]
+    fn square(&self) -> Self {
+        Self(kernels::square_repeatedly(&self.0, 1))
+    }
+
+    #[inline(always)]
+    fn add_two_products([(a, b), (c, d)]: [(&Self, &Self); 2]) -> Self {
+        Self(kernels::add_two_products(&a.0, &b.0, &c.0, &d.0))
+    }
+
+    #[inline(always)]
+    fn multiply_and_subtract(&self, other: &Self, term: &Self) -> Self {
+        self.multiply(other).subtract(term)
+    }
+
+    #[inline(always)]
+    fn square_and_subtract(&self, term: &Self) -> Self {
+        self.square().subtract(term)
+    }
+
+    #[inline(always)]
+    fn square_repeatedly<const N: usize>(values: &mut [Self; N], count: u8) {
+        assert!(count > 0, "count must be positive");
+        *values =
+            core::array::from_fn(|index| Self(kernels::square_repeatedly(&values[index].0, count.into())));
+    }
+
+    #[inline(always)]
+    fn multiply_elementwise<const N: usize>(left: &[Self; N], right: &[Self; N]) -> [Self; N] {
+        core::array::from_fn(|index| left[index].multiply(&right[index]))
     }
 
     #[inline]
@@ -190,6 +192,39 @@ impl Field for Fp {
     #[inline(never)]
     fn invert(&self) -> Self {
         Self(invert_limbs::<381>(&self.0, &MODULUS)).multiply(&Self(RADIX_CUBED))
+    }
+}
+
+/// An unreduced sum of products in two's complement, for formulas that subtract products. Operations work in
+/// place, because a copy costs more than an addition.
+#[derive(Clone, Copy)]
+pub(crate) struct SignedSum(WideLimbs);
+
+impl SignedSum {
+    pub const ZERO: Self = Self([0; 12]);
+
+    /// Replaces `self` with `left * right`. The operands may be lazy sums of weight up to 9.
+    #[inline(always)]
+    pub fn set_product(&mut self, left: &Fp, right: &Fp) {
+        kernels::store_product(&mut self.0, &left.0, &right.0);
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, term: &Self) -> &mut Self {
+        kernels::add_wide(&mut self.0, &term.0);
+        self
+    }
+
+    #[inline(always)]
+    pub fn subtract(&mut self, term: &Self) -> &mut Self {
+        kernels::subtract_wide(&mut self.0, &term.0);
+        self
+    }
+
+    /// Reduces a sum between -38 p^2 and 38 p^2. Intermediate sums may exceed that. An address depends on `self`.
+    #[inline(always)]
+    pub fn reduce_vartime(&self) -> Fp {
+        Fp(kernels::reduce_signed_sum_vartime(&self.0))
     }
 }
 

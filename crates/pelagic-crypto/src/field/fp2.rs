@@ -1,6 +1,8 @@
 //! The quadratic extension Fp[i] / (i^2 + 1).
 
-use super::{BaseField, Constant, Field, Fp, compute_inverse_square_roots, dispatch_backend};
+use super::{
+    BaseField, Constant, Field, Fp, compute_inverse_square_roots, dispatch_backend, evaluate_products,
+};
 
 /// The element `c0 + c1 * i`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,6 +53,12 @@ impl<F: BaseField> Fp2<F> {
 }
 
 impl Fp2 {
+    /// Returns `self * factor`.
+    #[inline(always)]
+    pub(crate) fn scale(&self, factor: &Fp) -> Self {
+        Self { c0: self.c0.multiply(factor), c1: self.c1.multiply(factor) }
+    }
+
     /// Returns a square root, if one exists. Execution time depends on `self`.
     pub fn compute_square_root_vartime(&self) -> Option<Self> {
         let square = self;
@@ -69,6 +77,7 @@ impl<F: BaseField> Field for Fp2<F> {
 
     const ZERO: Self = Self { c0: F::ZERO, c1: F::ZERO };
     const ONE: Self = Self { c0: F::ONE, c1: F::ZERO };
+    const PREFERS_FUSED_PRODUCTS: bool = F::PREFERS_FUSED_PRODUCTS;
 
     #[inline(always)]
     fn run_outlined<R>(body: impl FnOnce() -> R) -> R {
@@ -134,6 +143,30 @@ impl<F: BaseField> Field for Fp2<F> {
         let mut elements = [Self::ZERO; N];
         F::reduce_pairs(&sums, &mut elements);
         elements
+    }
+
+    #[inline(always)]
+    fn multiply(&self, other: &Self) -> Self {
+        F::run_outlined(
+            #[inline(always)]
+            || {
+                let (Self { c0: a, c1: b }, Self { c0: c, c1: d }) = (self, other);
+                let [c0, c1] = evaluate_products![F; [a, c, &b.negate(), d], [a, d, b, c]];
+                Self { c0, c1 }
+            },
+        )
+    }
+
+    #[inline(always)]
+    fn square(&self) -> Self {
+        F::run_outlined(
+            #[inline(always)]
+            || {
+                let Self { c0: a, c1: b } = self;
+                let [c0, c1] = evaluate_products![F; [&a.add_lazy(b), &a.subtract(b)], [&a.double_lazy(), b]];
+                Self { c0, c1 }
+            },
+        )
     }
 
     #[inline(always)]

@@ -8,7 +8,8 @@
 //! - F1: a constant or the result of a reduction has magnitude 1. Addition and subtraction add
 //!   magnitudes, negation keeps them, and `multiply_small::<K>` multiplies them by `K`.
 //! - F2: over the base field products in one sum, the products of the operands' magnitudes add up to at most
-//!   2^13, and the products of their weights to at most 15. Only `add_lazy` gives a weight other than 1.
+//!   2^13, and the products of their weights to at most 15, or 9 in `multiply`, `square`,
+//!   `add_two_products` and `evaluate_products`. Only `add_lazy` gives a weight other than 1.
 //! - F3: a value carried around a loop passes through a reduction in each iteration.
 //! - F4: a value is a sum of at most eight constants, reductions and results of `multiply_small`.
 //!
@@ -35,6 +36,7 @@ mod wide;
 use core::ops::{BitAnd, BitOr, BitXor, Not};
 
 pub use fp::Fp;
+pub(crate) use fp::SignedSum;
 pub use fp2::Fp2;
 use subtle::Choice;
 
@@ -180,6 +182,18 @@ pub trait Field: Copy {
         let mut sum = self.square_wide();
         Self::accumulate_element(&mut sum, term);
         Self::reduce([sum])[0]
+    }
+
+    /// Returns `self * other - term`, with magnitude 1.
+    #[inline(always)]
+    fn multiply_and_subtract(&self, other: &Self, term: &Self) -> Self {
+        self.multiply_and_add(other, &term.negate())
+    }
+
+    /// Returns `self * self - term`, with magnitude 1.
+    #[inline(always)]
+    fn square_and_subtract(&self, term: &Self) -> Self {
+        self.square_and_add(&term.negate())
     }
 
     /// Squares each of `values` `count` times. `count` must be positive.

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use num_bigint::BigUint;
 
-use super::{Backend, Field, Fp, Fp2, wide};
+use super::{Backend, Field, Fp, Fp2, SignedSum, wide};
 use crate::random::RandomGenerator;
 
 fn to_integer(limbs: &[u64]) -> BigUint {
@@ -65,6 +65,16 @@ fn compare_with_integers<F: Backend>() {
                 F::reduce([longest, longest, longest, longest, longest, largest])[5],
                 largest_value,
             );
+            let (x3, y3) = (x.double_lazy().add_lazy(&x), y.double_lazy().add_lazy(&y));
+            let (x4, y4) = (x3.add_lazy(&x), y3.add_lazy(&y));
+            assert_congruent(x3.multiply(&y3), &a * &b * 9u8);
+            assert_congruent(x3.square(), &a * &a * 9u8);
+            assert_congruent(F::add_two_products([(&x4, &y), (&y4, &x)]), &a * &b * 8u8);
+            assert_congruent(F::add_two_products([(&x3, &y.double_lazy()), (&y, &x3)]), &a * &b * 9u8);
+            let mut powers = [x3, y];
+            F::square_repeatedly(&mut powers, 3);
+            assert_congruent(powers[0], (&a * 3u8).pow(8));
+            assert_congruent(powers[1], b.pow(8));
             let mut reduced = [Fp2::ZERO];
             let heaviest = F::sum_products([
                 (&x.double_lazy().double_lazy(), &y.double_lazy().add_lazy(&y)),
@@ -114,6 +124,45 @@ fn portable_sums_match_selected_instructions() {
         }
         assert_eq!(sum, Fp::sum_products([(&pair[0], &pair[1]); 15]));
         assert_eq!(&wide::reduce_sum(&sum), Fp::reduce([sum])[0].get_montgomery_limbs());
+    }
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn assembly_matches_portable_functions() {
+    use super::adx;
+    for elements in generate_elements().windows(4) {
+        let [a, b, c, d] = [0, 1, 2, 3].map(|index| elements[index].get_montgomery_limbs());
+        assert_eq!(adx::add(a, c), wide::add(a, c));
+        assert_eq!(adx::subtract(a, c), wide::subtract(a, c));
+        assert_eq!(adx::multiply(a, c), wide::multiply(a, c));
+        assert_eq!(adx::square_repeatedly(a, 2), wide::square_repeatedly(a, 2));
+        assert_eq!(adx::add_two_products(a, b, c, d), wide::add_two_products(a, b, c, d));
+        let [mut actual, mut expected, term] = [Fp::multiply_wide(&elements[1], &elements[3]); 3];
+        adx::store_product(&mut actual, a, c);
+        wide::store_product(&mut expected, a, c);
+        adx::subtract_wide(&mut actual, &term);
+        wide::subtract_wide(&mut expected, &term);
+        assert_eq!(actual, expected);
+        assert_eq!(adx::reduce_signed_sum_vartime(&actual), wide::reduce_signed_sum_vartime(&expected));
+        adx::add_wide(&mut actual, &term);
+        wide::add_wide(&mut expected, &term);
+        assert_eq!(actual, expected);
+    }
+}
+
+#[test]
+fn signed_sums_reduce_over_their_whole_range() {
+    let largest = Fp::from_montgomery_limbs_unchecked(to_limbs(&(to_integer(&Fp::MODULUS) - 1u8)));
+    for element in generate_elements().iter().chain([&largest]) {
+        let [mut term, mut positive, mut negative] = [SignedSum::ZERO; 3];
+        term.set_product(element, &largest);
+        let mut expected = Fp::ZERO;
+        for _ in 0..38 {
+            expected = expected.add(&element.multiply(&largest));
+            assert_eq!(positive.add(&term).reduce_vartime(), expected);
+            assert_eq!(negative.subtract(&term).reduce_vartime(), expected.negate());
+        }
     }
 }
 

@@ -3,9 +3,12 @@
 //! Each coefficient of a product is one sum of products, so an operation costs twelve reductions.
 //! Operations work in place because an element occupies up to 1,536 bytes.
 
+use core::any::Any;
+
+use super::karatsuba;
 use crate::constants::{FROBENIUS, ONE_THIRD};
 use crate::curve::CURVE_PARAMETER;
-use crate::field::{BaseField, Field, Fp2};
+use crate::field::{Backend, BaseField, Field, Fp, Fp2};
 
 /// The coefficients of w^0 to w^5.
 #[derive(Clone, Copy)]
@@ -14,8 +17,21 @@ pub(super) struct Fp12<F>(pub [Fp2<F>; 6]);
 /// An unreduced element of Fp2.
 type Wide<F> = <Fp2<F> as Field>::Wide;
 
-impl<F: BaseField> Fp12<F> {
+/// Returns `value` as the type that [`karatsuba`] takes, if the backend is [`Fp`]. The compiler
+/// decides that.
+#[inline(always)]
+pub(super) fn downcast_to_limbs<T: Any, U: Any>(value: &T) -> Option<&U> {
+    (value as &dyn Any).downcast_ref()
+}
+
+impl<F: Backend> Fp12<F> {
     pub const ONE: Self = Self([Fp2::ONE, Fp2::ZERO, Fp2::ZERO, Fp2::ZERO, Fp2::ZERO, Fp2::ZERO]);
+
+    /// Like [`downcast_to_limbs`].
+    #[inline(always)]
+    pub fn downcast_to_limbs(&mut self) -> Option<&mut Fp12<Fp>> {
+        (self as &mut dyn Any).downcast_mut()
+    }
 
     /// Returns the coefficients of w^3 to w^5, times w^6.
     #[inline(always)]
@@ -25,6 +41,10 @@ impl<F: BaseField> Fp12<F> {
 
     #[inline(always)]
     pub fn multiply(&mut self, other: &Self) -> &mut Self {
+        if let Some((product, factor)) = self.downcast_to_limbs().zip(downcast_to_limbs(other)) {
+            karatsuba::multiply(product, factor);
+            return self;
+        }
         F::run_outlined(
             #[inline(always)]
             || {
@@ -47,6 +67,10 @@ impl<F: BaseField> Fp12<F> {
 
     #[inline(always)]
     pub fn square(&mut self) -> &mut Self {
+        if let Some(value) = self.downcast_to_limbs() {
+            karatsuba::square(value);
+            return self;
+        }
         F::run_outlined(
             #[inline(always)]
             || {
@@ -131,7 +155,10 @@ impl<F: BaseField> Fp12<F> {
     /// Maps 3 f to 3 f^2 for f in the cyclotomic subgroup (Granger and Scott, ePrint 2009/565).
     /// Carrying the factor 3 removes it from the formulas.
     #[inline(always)]
-    fn square_tripled(&mut self) {
+    pub fn square_tripled(&mut self) {
+        if let Some(value) = self.downcast_to_limbs() {
+            return karatsuba::square_tripled(value);
+        }
         let [a0, a1, a2, a3, a4, a5] = &self.0;
         let mut sums = [add_doubled_element(sum_twisted_squares(a0, a3), &a0.negate()); 6];
         sums[1] = add_doubled_element(sum_doubled_products([(a2, &a5.multiply_by_twist())]), a1);
@@ -142,21 +169,33 @@ impl<F: BaseField> Fp12<F> {
         F::reduce_pairs(&sums, &mut self.0);
     }
 
+    /// Converts to the form that [`Self::square_tripled`] takes.
+    #[inline(always)]
+    pub fn triple(&mut self) -> &mut Self {
+        self.scale(&[Fp2::ONE.multiply_small::<3>(); 6])
+    }
+
+    /// Inverts [`Self::triple`].
+    #[inline(always)]
+    pub fn divide_by_three(&mut self) -> &mut Self {
+        self.scale(&[Fp2 { c0: F::from_constant(&ONE_THIRD), c1: F::ZERO }; 6])
+    }
+
     /// Raises an element of the cyclotomic subgroup to the power z.
     #[inline(always)]
-    fn raise_to_parameter(&mut self) -> &mut Self {
+    pub fn raise_to_parameter(&mut self) -> &mut Self {
         F::run_outlined(
             #[inline(always)]
             || {
                 let base = *self;
-                self.scale(&[Fp2::ONE.multiply_small::<3>(); 6]);
+                self.triple();
                 for bit in (0..63).rev() {
                     self.square_tripled();
                     if CURVE_PARAMETER >> bit & 1 == 1 {
                         self.multiply(&base);
                     }
                 }
-                self.scale(&[Fp2 { c0: F::from_constant(&ONE_THIRD), c1: F::ZERO }; 6]).conjugate();
+                self.divide_by_three().conjugate();
             },
         );
         self
@@ -177,14 +216,27 @@ impl<F: BaseField> Fp12<F> {
         a1.is_zero() & a3.is_zero() & a5.is_zero() & !(a0.is_zero() & a2.is_zero() & a4.is_zero())
     }
 
+    /// Raises to (p^6 - 1) (p^2 + 1), the easy part of the final exponentiation. Zero stays zero.
+    #[inline(always)]
+    pub fn map_to_cyclotomic_subgroup(&mut self) -> &mut Self {
+        // The inverse comes from the norm to Fp6.
+        let mut norm = *self;
+        norm.multiply(self.conjugate());
+        self.square().multiply(norm.invert_in_fp6()).multiply_by_second_frobenius()
+    }
+
+    /// Raises to p^2 + 1.
+    #[inline(always)]
+    pub fn multiply_by_second_frobenius(&mut self) -> &mut Self {
+        let mut image = *self;
+        self.multiply(image.apply_frobenius(2))
+    }
+
     /// Tests whether `self`^((p^12 - 1) / r) is one.
     #[inline(always)]
     pub fn is_one_after_final_exponentiation(mut self) -> F::Mask {
-        // The easy part raises to (p^6 - 1) (p^2 + 1). The inverse comes from the norm to Fp6.
-        let mut norm = self;
-        norm.multiply(self.conjugate());
-        let mut other = *self.square().multiply(norm.invert_in_fp6());
-        let mut base = *self.multiply(other.apply_frobenius(2));
+        let mut base = *self.map_to_cyclotomic_subgroup();
+        let mut other;
 
         // Three times the hard part is (z - 1)^2 (z + p) (z^2 + p^2 - 1) + 3 (ePrint 2020/875).
         for _ in 0..2 {
@@ -194,11 +246,14 @@ impl<F: BaseField> Fp12<F> {
         other = self;
         other = *self.raise_to_parameter().multiply(other.apply_frobenius(1));
         self.raise_to_parameter().raise_to_parameter().multiply(other.conjugate());
-        self.multiply(other.conjugate().apply_frobenius(2)).multiply(&base).multiply(base.square());
+        self.multiply(other.conjugate().apply_frobenius(2)).multiply(&base).multiply(base.square()).is_one()
+    }
 
+    #[inline(always)]
+    pub fn is_one(&self) -> F::Mask {
         let mut is_one = self.0[0].is_equal(&Fp2::ONE);
         for coefficient in &self.0[1..] {
-            is_one = is_one & coefficient.is_zero();
+            is_one &= coefficient.is_zero();
         }
         is_one
     }

@@ -3,20 +3,21 @@
 //! All inputs are public: execution time may depend on them.
 
 mod fp12;
+mod karatsuba;
 mod witness;
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
-use core::any::Any;
+use core::any::{Any, TypeId};
 use core::fmt;
 
-use fp12::Fp12;
+use fp12::{Fp12, downcast_to_limbs};
 use once_cell::race::OnceBox;
 pub(crate) use witness::Witness;
 
 use crate::cpu::prefetch_value;
 use crate::curve::{CURVE_PARAMETER, Projective, multiply_by_3b};
-use crate::field::{Backend, BaseField, Field, Fp2, dispatch_backend, invert_batch};
+use crate::field::{Backend, Field, Fp, Fp2, dispatch_backend, evaluate_products, invert_batch};
 use crate::g1::G1Projective;
 use crate::g2::G2Affine;
 
@@ -113,6 +114,10 @@ fn run_miller_loop<F: Backend>(
             for (g1_point, g2_point) in unprepared_pairs.iter().filter(|pair| !pair.1.is_identity()) {
                 generators.push((g1_point.lift_to_backend::<F>(), LineGenerator::<F>::new(g2_point)));
             }
+            if TypeId::of::<F>() == TypeId::of::<Fp>() {
+                let table_points = tables.iter_mut().map(|pair| &mut pair.0);
+                divide_by_y(table_points.chain(generators.iter_mut().map(|pair| &mut pair.0)).collect());
+            }
             let mut product = *witness.unwrap_or(&Fp12::ONE);
             for (index, step) in iterate_steps().enumerate() {
                 if step == Step::Doubling {
@@ -137,6 +142,15 @@ fn run_miller_loop<F: Backend>(
     )
 }
 
+/// Scales each of `points` so that its y is one. No point of odd order has a zero y, not even the identity.
+fn divide_by_y<F: Field>(points: Vec<&mut Projective<F>>) {
+    let mut inverses: Vec<F> = points.iter().map(|point| point.y).collect();
+    invert_batch(&mut inverses);
+    for (point, inverse) in points.into_iter().zip(&inverses) {
+        *point = Projective { x: point.x.multiply(inverse), y: F::ONE, z: point.z.multiply(inverse) };
+    }
+}
+
 /// The line whose value at the G1 point (x : y : z) is `z_factor z + x_factor x w^2 + y_factor y w^3`,
 /// up to a factor that the final exponentiation removes.
 struct Line<F> {
@@ -151,13 +165,24 @@ struct PreparedLine<F> {
     z_factor: Fp2<F>,
 }
 
-impl<F: BaseField> Line<F> {
-    /// Multiplies `product` by the line's value at `point`.
+impl<F: Backend> Line<F> {
+    /// Multiplies `product` by the line's value at `point`, whose y must be one with 64-bit limbs.
     #[inline(always)]
     fn multiply_value(&self, point: &Projective<F>, product: &mut Fp12<F>) {
         F::run_outlined(
             #[inline(always)]
             || {
+                if let Some(product) = product.downcast_to_limbs()
+                    && let Some(Line { x_factor, y_factor, z_factor }) = downcast_to_limbs(self)
+                    && let Some(Projective { x, z, .. }) = downcast_to_limbs(point)
+                {
+                    return karatsuba::multiply_by_line(
+                        product,
+                        &z_factor.scale(z),
+                        &x_factor.scale(x),
+                        y_factor,
+                    );
+                }
                 let [l0, l2, l3] = Fp2::reduce([
                     self.z_factor.scale_wide(&point.z),
                     self.x_factor.scale_wide(&point.x),
@@ -174,13 +199,23 @@ impl<F: BaseField> Line<F> {
     }
 }
 
-impl<F: BaseField> PreparedLine<F> {
-    /// Multiplies `product` by the line's value at `point`.
+impl<F: Backend> PreparedLine<F> {
+    /// Multiplies `product` by the line's value at `point`, whose y must be one with 64-bit limbs.
     #[inline(always)]
     fn multiply_value(&self, point: &Projective<F>, product: &mut Fp12<F>) {
         F::run_outlined(
             #[inline(always)]
             || {
+                if let Some(product) = product.downcast_to_limbs()
+                    && let Some(PreparedLine { x_factor, z_factor }) = downcast_to_limbs(self)
+                    && let Some(Projective { x, z, .. }) = downcast_to_limbs(point)
+                {
+                    return karatsuba::multiply_by_monic_line(
+                        product,
+                        &z_factor.scale(z),
+                        &x_factor.scale(x),
+                    );
+                }
                 let [l0, l2] =
                     Fp2::reduce([self.z_factor.scale_wide(&point.z), self.x_factor.scale_wide(&point.x)]);
                 product.multiply_by_line(
@@ -215,13 +250,7 @@ impl<F: Backend> LineGenerator<F> {
             || {
                 let Projective { x, y, z } = &self.multiple;
                 if step == Step::Doubling {
-                    let [zz, yy, xx, xy, yz] = Fp2::reduce([
-                        z.square_wide(),
-                        y.square_wide(),
-                        x.square_wide(),
-                        x.multiply_wide(y),
-                        y.multiply_wide(z),
-                    ]);
+                    let [zz, yy, xx, xy, yz] = evaluate_products![Fp2<F>; [z], [y], [x], [x, y], [y, z]];
                     let bzz = multiply_by_3b(&zz);
                     self.multiple = Projective::finish_doubling(&xy, &yy, &yz, &bzz);
                     Line {

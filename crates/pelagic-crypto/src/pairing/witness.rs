@@ -1,9 +1,10 @@
 //! Witnesses that replace the final exponentiation (after Novakovic and Eagen, ePrint 2024/640).
 //!
-//! A witness for the Miller value f is a c for which f c^(p - z) is a nonzero element of Fp6.
-//! - Soundness: r divides p - z, so the final exponentiation maps c^(p - z) and Fp6 to one, and therefore f.
-//! - Completeness: modulo Fp6, the values that it maps to one form a group of order (p^6 + 1) / r. That order
-//!   is coprime to p - z, so c is a power of f.
+//! A witness for the Miller value f is a c for which (f c^(p - z))^(p^2 + 1) is a nonzero element of Fp6. Then the easy
+//! part E of the final exponentiation, the power (p^6 - 1) (p^2 + 1), maps f c^(p - z) to one.
+//! - Soundness: r divides p - z, so the whole final exponentiation maps c^(p - z) to one, and therefore f.
+//! - Completeness: if it maps f to one, the order of E(f) divides h = (p^4 - p^2 + 1) / r, which is coprime to
+//!   (p - z) (p^2 + 1). So a power t of E(f) has E(f) t^((p - z) (p^2 + 1)) = 1. With c = 1 + 1 / t, c^(p^6 - 1) is t.
 //!
 //! c matters only modulo Fp6, so it is scaled to 1 + c1 w + c3 w^3 + c5 w^5.
 
@@ -16,9 +17,9 @@ use crate::field::{Backend, Field, Fp, Fp2};
 use crate::g1::G1Projective;
 use crate::g2::G2Affine;
 
-const WINDOW_BITS: usize = 5;
+const WINDOW_BITS: usize = 6;
 const TABLE_SIZE: usize = 1 << (WINDOW_BITS - 2);
-const DIGIT_COUNT: usize = 382;
+const DIGIT_COUNT: usize = 319;
 
 /// The real and imaginary parts of c1, c3 and c5.
 pub(crate) struct Witness(pub [Fp; 6]);
@@ -32,11 +33,14 @@ impl Witness {
         prepared_pairs: &[(G1Projective, &PreparedG2)],
         unprepared_pairs: &[(G1Projective, G2Affine)],
     ) -> Option<Self> {
-        let value = run_miller_loop::<F>(prepared_pairs, unprepared_pairs, None);
-        let mut root = raise_to_witness_exponent(&value);
-        if !bool::from(run_miller_loop(&[], &[], Some(&root)).multiply(&value).is_unit_of_fp6()) {
+        let mut value = run_miller_loop::<F>(prepared_pairs, unprepared_pairs, None);
+        let mut root = raise_to_witness_exponent(value.map_to_cyclotomic_subgroup());
+        let (mut power, mut image) = (root, root);
+        power.raise_to_parameter().conjugate().multiply(image.apply_frobenius(1));
+        if !bool::from(power.multiply_by_second_frobenius().multiply(&value).is_one()) {
             return None;
         }
+        root.conjugate().0[0] = root.0[0].add(&Fp2::ONE);
         let mut even_part = root;
         [even_part.0[1], even_part.0[3], even_part.0[5]] = [Fp2::ZERO; 3];
         let [_, c1, _, c3, _, c5] = &root.multiply(even_part.invert_in_fp6()).0;
@@ -54,19 +58,22 @@ impl Witness {
         for (index, [real, imaginary]) in self.0.as_chunks().0.iter().enumerate() {
             root.0[2 * index + 1] = Fp2 { c0: F::from_fp(real), c1: F::from_fp(imaginary) };
         }
-        run_miller_loop(prepared_pairs, unprepared_pairs, Some(&root)).is_unit_of_fp6().into()
+        run_miller_loop(prepared_pairs, unprepared_pairs, Some(&root))
+            .multiply_by_second_frobenius()
+            .is_unit_of_fp6()
+            .into()
     }
 }
 
-/// Returns `value`^(-1 / (p - z)) modulo Fp6, where conjugation inverts. The Frobenius map supplies one base
-/// per base-p digit of the exponent, and the six exponentiations share their squarings.
+/// Returns t for `value` = E(f). The Frobenius map supplies one base per base-p digit of the exponent, and the four
+/// exponentiations share their squarings. Conjugation inverts.
 #[inline(always)]
 fn raise_to_witness_exponent<F: Backend>(value: &Fp12<F>) -> Fp12<F> {
     let mut square = *value;
     square.square();
-    let mut odd_powers = Vec::with_capacity(6 * TABLE_SIZE);
+    let mut odd_powers = Vec::with_capacity(WITNESS_EXPONENT.len() * TABLE_SIZE);
     odd_powers.push(*value);
-    for index in 1..6 * TABLE_SIZE {
+    for index in 1..WITNESS_EXPONENT.len() * TABLE_SIZE {
         if index < TABLE_SIZE {
             odd_powers.push_mut(odd_powers[index - 1]).multiply(&square);
         } else {
@@ -76,8 +83,9 @@ fn raise_to_witness_exponent<F: Backend>(value: &Fp12<F>) -> Fp12<F> {
     let digit_rows =
         WITNESS_EXPONENT.each_ref().map(|digit| recode_exponent(&digit.value.to_canonical_limbs()));
     let mut power = Fp12::ONE;
+    power.triple();
     for position in (0..DIGIT_COUNT).rev() {
-        power.square();
+        power.square_tripled();
         for (digits, table) in digit_rows.iter().zip(odd_powers.chunks(TABLE_SIZE)) {
             let factor = &table[usize::from(digits[position].unsigned_abs() / 2)];
             match digits[position] {
@@ -87,10 +95,10 @@ fn raise_to_witness_exponent<F: Backend>(value: &Fp12<F>) -> Fp12<F> {
             };
         }
     }
-    power
+    *power.divide_by_three()
 }
 
-/// Returns the windowed non-adjacent form of the 381-bit `exponent`, least significant digit first.
+/// Returns the windowed non-adjacent form of the 318-bit `exponent`, least significant digit first.
 fn recode_exponent(exponent: &[u64; 6]) -> [i8; DIGIT_COUNT] {
     let get_bit =
         |position: usize| exponent.get(position / 64).map_or(0, |limb| (limb >> (position % 64)) as i8 & 1);

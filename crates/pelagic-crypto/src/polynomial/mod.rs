@@ -174,10 +174,29 @@ fn multiply_by_distances(
         // SAFETY: the processor has AVX-512F, AVX-512DQ and IFMA.
         return unsafe { ifma::multiply_by_distances(coefficients, indices, absent_indices, distance_bits) };
     }
-    for group in absent_indices.chunks(64 / distance_bits) {
-        for (coefficient, index) in coefficients.iter_mut().zip(indices) {
-            let word = group.iter().map(|&absent_index| u64::from(index.abs_diff(absent_index))).product();
-            *coefficient = coefficient.multiply_by_fraction(word);
+    match distance_bits {
+        ..=9 => multiply_by_distance_groups::<7>(coefficients, indices, absent_indices),
+        10 => multiply_by_distance_groups::<6>(coefficients, indices, absent_indices),
+        _ => multiply_by_distance_groups::<3>(coefficients, indices, absent_indices),
+    }
+}
+
+/// See [`multiply_by_distances`]. A product of `GROUP_SIZE` distances must be below 2^63.
+fn multiply_by_distance_groups<const GROUP_SIZE: usize>(
+    coefficients: &mut [Scalar],
+    indices: &[u16],
+    absent_indices: &[u16],
+) {
+    #[inline(always)]
+    fn multiply_by_group(coefficients: &mut [Scalar], indices: &[u16], group: &[u16]) {
+        for (coefficient, &index) in coefficients.iter_mut().zip(indices) {
+            let word: i64 =
+                group.iter().map(|&absent_index| i64::from(index) - i64::from(absent_index)).product();
+            *coefficient = coefficient.multiply_by_fraction(word.unsigned_abs());
         }
     }
+    // A constant length unrolls the product.
+    let (groups, remainder) = absent_indices.as_chunks::<GROUP_SIZE>();
+    groups.iter().for_each(|group| multiply_by_group(coefficients, indices, group));
+    multiply_by_group(coefficients, indices, remainder);
 }
