@@ -46,7 +46,7 @@ impl ConnectionLimits {
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the resulting limit.
-pub(crate) fn raise_file_limit() -> usize {
+pub fn raise_file_limit() -> usize {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");

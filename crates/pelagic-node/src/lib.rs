@@ -25,6 +25,7 @@ mod telemetry;
 pub use accepted_config::AcceptedConfig;
 pub use api::client::describe_evidence;
 pub use config::NodeConfig;
+pub use descriptors::raise_file_limit;
 pub use error::NodeError;
 pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;

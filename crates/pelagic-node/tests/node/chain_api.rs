@@ -83,6 +83,23 @@ fn acknowledges_a_block_only_once_it_is_durable() {
 }
 
 #[test]
+fn one_commit_acknowledges_concurrent_blocks() {
+    let network = Network::create();
+    let member = &network.members[0];
+    let node = ScriptedNode::start(&member.config);
+    node.lock_script().block_sequence = 1;
+    std::thread::scope(|scope| {
+        let requests = Vec::from_iter((1..=32).map(|height| {
+            let body = serde_json::to_string(&Block { height, ..BLOCK }).unwrap();
+            scope.spawn(|| member.call_chain_api("POST", "/v1/blocks", body))
+        }));
+        wait_until(|| node.lock_script().blocks.len() == requests.len());
+        node.write_journal(1, &[b"blocks"], false);
+        requests.into_iter().for_each(|request| assert_eq!(request.join().unwrap().0, 200));
+    });
+}
+
+#[test]
 fn lists_the_unfinalized_blocks() {
     let network = Network::create();
     let member = &network.members[0];
