@@ -26,6 +26,7 @@ mod process;
 mod regions;
 mod rosters;
 mod scheduler;
+pub mod short_rounds;
 mod simulation;
 mod steps;
 mod upgrades;

@@ -13,7 +13,8 @@ use clap::{Args, Parser, Subcommand, ValueEnum};
 use pelagic_protocol::Config;
 use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
 use pelagic_simulator::overload::Overload;
-use pelagic_simulator::{Attack, Outcome, Parameters, Scenario, Statistics, run_seed};
+use pelagic_simulator::short_rounds::Condition;
+use pelagic_simulator::{Attack, Link, Outcome, Parameters, Scenario, Statistics, run_seed};
 
 /// Runs seeded simulations of the Pelagic protocol, and prints each failing seed with its cause.
 ///
@@ -57,6 +58,33 @@ enum Command {
     Latency(LatencyArguments),
     /// Prints what happens when links or processors are overloaded, in virtual time.
     Overload(OverloadArguments),
+    /// Prints the latency and throughput at a round interval in three regions, in virtual time, with the hardware's costs.
+    Throughput(ThroughputArguments),
+}
+
+#[derive(Args)]
+struct ThroughputArguments {
+    /// The conditions, which run one after another.
+    #[arg(required = true)]
+    conditions: Vec<Condition>,
+    /// The committee size.
+    #[arg(long, default_value_t = 49, value_parser = clap::value_parser!(u16).range(4..=1000))]
+    validators: u16,
+    /// The chain's slot duration.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    round_interval_ms: u64,
+    /// For how long each condition lasts.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=3600))]
+    seconds: u64,
+    /// Limits each host's link.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
+    link_kbit_s: Option<u64>,
+    /// Prints every event.
+    #[arg(long)]
+    trace: bool,
+    /// Determines every random choice.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
 }
 
 #[derive(Args)]
@@ -140,6 +168,23 @@ fn print_overloads(arguments: &OverloadArguments) {
     }
 }
 
+fn print_throughputs(arguments: &ThroughputArguments) {
+    let &ThroughputArguments { validators, round_interval_ms, seed, .. } = arguments;
+    let mut parameters = Parameters::new_with_round_interval(seed, validators.into(), round_interval_ms);
+    parameters.is_tracing = arguments.trace;
+    if let Some(rate) = arguments.link_kbit_s {
+        parameters.get_hardware().link = Link::new(rate * 1000);
+    }
+    println!("| condition | p50 / p99 / maximum, ms | heights/s | the backlog is final after |");
+    println!("| --- | --- | --- | --- |");
+    for (condition, value) in
+        arguments.conditions.iter().zip(arguments.conditions.iter().filter_map(Condition::to_possible_value))
+    {
+        let report = condition.measure_throughput(parameters.clone(), Duration::from_secs(arguments.seconds));
+        println!("| `{}` | {report} |", value.get_name());
+    }
+}
+
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
 }
@@ -150,6 +195,7 @@ fn main() -> ExitCode {
         None => return search_seeds(&arguments),
         Some(Command::Latency(arguments)) => print_latencies(arguments),
         Some(Command::Overload(arguments)) => print_overloads(arguments),
+        Some(Command::Throughput(arguments)) => print_throughputs(arguments),
         Some(Command::Explore) => {
             match CONFIGURATIONS.into_iter().map(explore_states).sum::<Result<usize, _>>() {
                 Ok(state_count) => println!("{state_count} states passed"),
