@@ -9,6 +9,7 @@ use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::config::Config;
 use pelagic_types::entry::{Activation, Entry, Open, OpenHeader, OpenVersion, ReceiverKey};
 use pelagic_types::hasher::Hasher;
+use pelagic_types::height_limits::HeightLimits;
 use pelagic_types::identifiers::ControlLogId;
 use pelagic_types::object::{Object, ObjectId};
 use pelagic_types::record::Record;
@@ -102,7 +103,7 @@ impl Fixture {
     }
 
     pub fn create_ledger(&self) -> Ledger {
-        let mut ledger = Ledger::new(self.genesis.schedule, Config::default().limits, &[]);
+        let mut ledger = Ledger::new(self.genesis.schedule, HeightLimits::default(), &[]);
         ledger.set_anchor(
             TrustAnchor::new("test".into(), PublicKey::from_secret(&self.group_secret), 1, 100).unwrap(),
         );

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use crate::height_limits::{HeightLimits, count_rounds};
+
 /// The protocol's delays and limits. Members may use different values, but heights are fastest if they agree.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Config {
     /// The bounds on memory and on batch sizes.
     pub limits: Limits,
+    /// Replaces [`HeightLimits::new`] in tests. S15 needs the same value in every process of a chain.
+    pub height_limits: Option<HeightLimits>,
     /// The longest round trip between correct members, without queueing. [`Self::new`] derives delays from it.
     pub max_round_trip: Duration,
     /// The longest normal pause between two blocks, if that exceeds a round.
@@ -20,8 +24,6 @@ pub struct Config {
     pub hedging_delay: Duration,
     /// The smallest committee for which a collector computes verification hints.
     pub min_hinted_committee_size: u16,
-    /// How many heights above the final one are voted on; fewer under overload.
-    pub pipeline_depth: u64,
 
     /// The time from a position's start to its first retry.
     pub retry_delay: Duration,
@@ -85,6 +87,7 @@ impl Config {
         let scale_round_trip = |percent: u32| max_round_trip * percent / 100;
         Self {
             limits: Limits::default(),
+            height_limits: None,
             max_round_trip,
             max_block_interval: Duration::ZERO,
 
@@ -92,7 +95,6 @@ impl Config {
             backup_count: 8,
             hedging_delay: scale_round_trip(48),
             min_hinted_committee_size: 64,
-            pipeline_depth: 16,
 
             retry_delay: scale_round_trip(320),
             min_retry_interval: scale_round_trip(200),
@@ -134,6 +136,8 @@ pub struct FeedTiming {
     pub max_vote_delay: Duration,
     /// From how many heights between its last block and the next height a chain node is distant.
     pub max_distance: u64,
+    /// By how many heights a node may trail the committee.
+    pub max_lag_height_count: u64,
 }
 
 impl FeedTiming {
@@ -142,12 +146,14 @@ impl FeedTiming {
 
     pub fn new(config: &Config, round_interval: Duration) -> Self {
         let max_block_interval = config.max_block_interval.max(round_interval);
+        let max_lag_height_count = count_rounds(Duration::from_secs(8), round_interval).max(16);
         Self {
             max_block_interval,
+            max_lag_height_count,
             timeout: Self::MIN_TIMEOUT.max(round_interval * 10),
             max_vote_delay: max_block_interval.max(config.max_round_trip * 4).max(Duration::from_secs(1)),
             // Other chain nodes may submit a whole batch before this one does.
-            max_distance: 16 + max_block_interval.div_duration_f64(round_interval) as u64,
+            max_distance: max_lag_height_count + max_block_interval.div_duration_f64(round_interval) as u64,
         }
     }
 }
@@ -155,23 +161,14 @@ impl FeedTiming {
 /// The bounds on memory and on batch sizes. Each is at least 1, and the simulator draws each from its seed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Limits {
-    /// For how many heights above the final one messages are accepted.
-    pub window_size: u64,
     /// How many blocks one height holds.
     pub max_blocks_per_height: usize,
-    /// How many heights hold blocks.
-    pub max_pending_heights: usize,
     /// How many tips of orphaned branches are remembered.
     pub max_orphans: usize,
-    /// How many final certificates stay in memory.
-    pub max_recent_certificates: usize,
     /// The journal is compacted after a random number of appended bytes, from this to twice this.
     pub min_compaction_size: usize,
     /// Signing requests are refused while this many messages await the disk.
     pub max_withheld_messages: usize,
-    /// How many of a peer's messages wait for the control log or the final height to catch up. A reconnection repeats
-    /// an outcome and a signature for each height of the pipeline.
-    pub max_deferred_messages: usize,
     /// How many final certificates one request asks for, and one response holds.
     pub history_batch_size: u16,
     /// Larger batches of final certificates are verified in the background.
@@ -199,14 +196,10 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            window_size: 32,
             max_blocks_per_height: 16,
-            max_pending_heights: 4096,
             max_orphans: 256,
-            max_recent_certificates: 64,
             min_compaction_size: 32 << 10,
             max_withheld_messages: 2048,
-            max_deferred_messages: 32,
             history_batch_size: 512,
             inline_history_batch_size: 4,
             verification_batch_size: 64,

@@ -21,6 +21,7 @@ pub mod evidence;
 pub mod genesis;
 pub mod genesis_seal;
 pub mod hasher;
+pub mod height_limits;
 pub mod identifiers;
 pub mod identity;
 pub mod legacy_identity;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use pelagic_dishonest::{Behavior, list_behaviors};
-use pelagic_protocol::{Config, Limits};
+use pelagic_protocol::{Config, HeightLimits, Limits};
 
 use crate::disk_faults::DiskLoss;
 use crate::hardware::Hardware;
@@ -116,16 +116,22 @@ fn draw_limit<T: From<u16>>(rng: &mut Rng, minimum: u16, maximum: u16, default: 
 /// A run has about 40 heights, and reaches few of the default limits.
 fn draw_config(rng: &mut Rng) -> Config {
     let (config, limits) = (Config::default(), Limits::default());
+    let mut heights = Parameters::new_fault_free(0).derive_height_limits();
+    // Each seed depends on the order of these draws.
+    heights.window_size = draw_limit(rng, 1, 4, heights.window_size);
+    let max_blocks_per_height = draw_limit(rng, 2, 4, limits.max_blocks_per_height);
+    heights.max_pending_heights = draw_limit(rng, 1, 8, heights.max_pending_heights);
+    let max_orphans = draw_limit(rng, 1, 3, limits.max_orphans);
+    heights.max_recent_certificates = draw_limit(rng, 1, 4, heights.max_recent_certificates);
+    let min_compaction_size = choose_item(rng, &[1, 100, 300, 1000, 4000, limits.min_compaction_size]);
+    let max_withheld_messages = draw_limit(rng, 1, 8, limits.max_withheld_messages);
+    heights.max_deferred_messages = draw_limit(rng, 1, 2, heights.max_deferred_messages);
     Config {
         limits: Limits {
-            window_size: draw_limit(rng, 1, 4, limits.window_size),
-            max_blocks_per_height: draw_limit(rng, 2, 4, limits.max_blocks_per_height),
-            max_pending_heights: draw_limit(rng, 1, 8, limits.max_pending_heights),
-            max_orphans: draw_limit(rng, 1, 3, limits.max_orphans),
-            max_recent_certificates: draw_limit(rng, 1, 4, limits.max_recent_certificates),
-            min_compaction_size: choose_item(rng, &[1, 100, 300, 1000, 4000, limits.min_compaction_size]),
-            max_withheld_messages: draw_limit(rng, 1, 8, limits.max_withheld_messages),
-            max_deferred_messages: draw_limit(rng, 1, 2, limits.max_deferred_messages),
+            max_blocks_per_height,
+            max_orphans,
+            min_compaction_size,
+            max_withheld_messages,
             history_batch_size: draw_limit(rng, 1, 8, limits.history_batch_size),
             inline_history_batch_size: draw_limit(rng, 1, 2, limits.inline_history_batch_size),
             verification_batch_size: draw_limit(rng, 1, 3, limits.verification_batch_size),
@@ -141,13 +147,29 @@ fn draw_config(rng: &mut Rng) -> Config {
         // With the default counts, every member of a small committee would collect.
         collector_count: choose_item(rng, &[1, 2, 3, 10]),
         backup_count: choose_item(rng, &[2, 8]),
-        pipeline_depth: draw_limit(rng, 1, 3, config.pipeline_depth),
+        height_limits: Some(HeightLimits {
+            pipeline_depth: draw_limit(rng, 1, 3, heights.pipeline_depth),
+            ..heights
+        }),
         retry_fan_out: draw_limit(rng, 1, 2, config.retry_fan_out),
         ..config
     }
 }
 
 impl Parameters {
+    /// Returns the limits that the validators use.
+    pub fn derive_height_limits(&self) -> HeightLimits {
+        self.config.height_limits.unwrap_or_else(|| {
+            let round_interval = Duration::from_millis(self.round_interval_ms);
+            HeightLimits::new(
+                round_interval,
+                self.epoch_length,
+                self.committee_size as u16,
+                self.config.max_round_trip,
+            )
+        })
+    }
+
     /// Returns the round trip between two nodes without queues. Random delays count with their mean.
     pub(crate) fn get_round_trip(&self, sender: usize, recipient: usize) -> Duration {
         match self.regional_loss_probability {

@@ -103,7 +103,7 @@ impl ChainFeed {
         missing_height: Option<u64>,
         has_final_height: bool,
     ) -> Option<FeedFault> {
-        let FeedTiming { max_block_interval, timeout, max_vote_delay, max_distance } = self.timing;
+        let FeedTiming { max_block_interval, timeout, max_vote_delay, max_distance, .. } = self.timing;
         let idle_duration = now.saturating_sub(self.changed_at);
         let missed_duration = self.missed_interval.map_or(Duration::ZERO, |(start, end)| end - start);
         if let Some((height, false)) = self.final_submission {

@@ -93,7 +93,7 @@ pub(crate) fn restore_replica(
     convert_records(&mut records);
     erase_legacy_keys(store)?;
     let intact_ranges = trim_corrupt_ends(&history_ranges, store)?;
-    let mut ledger = Ledger::new(schedule, context.config.limits, &intact_ranges);
+    let mut ledger = Ledger::new(schedule, context.height_limits, &intact_ranges);
     let mut oldest_log = ControlLogId::GENESIS;
     if let Some(anchor) = anchor {
         check_anchor(&genesis, &anchor)?;

@@ -86,8 +86,8 @@ impl Readiness {
             final_height: replica.get_ledger().get_final_height(),
             recovered_height,
             was_carry_over_due,
-            pipeline_depth: context.config.pipeline_depth,
-            window_size: context.config.limits.window_size,
+            pipeline_depth: context.height_limits.pipeline_depth,
+            window_size: context.height_limits.window_size,
         });
         let ControlState { signer, ledger, .. } = replica.borrow_control_state();
         if self.settlement.get_phase().has_settled_locks() && ledger.get_highest_missing().is_none() {

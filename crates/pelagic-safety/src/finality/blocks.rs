@@ -222,8 +222,9 @@ impl Blocks {
         locks: &[Value],
     ) -> Result<Option<Block>, BlockError> {
         let height = Height(block.height);
-        if self.by_height.len() >= self.limits.max_pending_heights && !ledger.is_in_window(height) {
-            return Err(BlockError::BacklogFull { limit: self.limits.max_pending_heights });
+        let limit = ledger.get_limits().max_pending_heights;
+        if self.by_height.len() >= limit && !ledger.is_in_window(height) {
+            return Err(BlockError::BacklogFull { limit });
         }
         let siblings = self.get_blocks(height);
         if siblings.len() < self.limits.max_blocks_per_height {

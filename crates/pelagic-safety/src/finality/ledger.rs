@@ -9,9 +9,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
-use pelagic_types::config::Limits;
 use pelagic_types::genesis::Schedule;
 use pelagic_types::hasher::Hasher;
+use pelagic_types::height_limits::HeightLimits;
 use pelagic_types::identifiers::{ControlLogId, Height, Position};
 use pelagic_types::message::Hint;
 use pelagic_types::misbehavior::Misbehavior;
@@ -35,7 +35,7 @@ pub enum OutcomeStatus {
 
 pub struct Ledger {
     schedule: Schedule,
-    limits: Limits,
+    limits: HeightLimits,
     anchor: Option<Arc<TrustAnchor>>,
     final_height: Height,
     /// The highest earlier value of `final_height`, which a hole in the newest epoch lowers.
@@ -59,7 +59,7 @@ pub struct Ledger {
 
 impl Ledger {
     /// Sets the final height to the end of the unbroken run that starts the newest epoch of `stored_ranges`.
-    pub fn new(schedule: Schedule, limits: Limits, stored_ranges: &[RangeInclusive<u64>]) -> Self {
+    pub fn new(schedule: Schedule, limits: HeightLimits, stored_ranges: &[RangeInclusive<u64>]) -> Self {
         let newest_epoch = schedule.compute_epoch(stored_ranges.last().map_or(0, |range| *range.end()));
         let epoch_start = schedule.compute_first_height(newest_epoch);
         let first_run = stored_ranges.iter().find(|range| range.contains(&epoch_start));
@@ -132,6 +132,10 @@ impl Ledger {
     /// Returns the highest height with a certificate, final or not.
     pub fn get_highest_certified_height(&self) -> Height {
         self.certified.keys().next_back().copied().unwrap_or_default().max(self.get_highest_final_height())
+    }
+
+    pub fn get_limits(&self) -> &HeightLimits {
+        &self.limits
     }
 
     pub fn is_in_window(&self, height: Height) -> bool {
@@ -382,8 +386,6 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_types::config::Config;
-
     use super::*;
     use crate::test_support::Fixture;
 
@@ -403,7 +405,7 @@ mod tests {
     fn filled_hole_needs_none_of_the_stored_heights_above_it() {
         let fixture = Fixture::new(4);
         let create_ledger = |ranges: &[RangeInclusive<u64>]| {
-            let mut ledger = Ledger::new(fixture.genesis.schedule, Config::default().limits, ranges);
+            let mut ledger = Ledger::new(fixture.genesis.schedule, HeightLimits::default(), ranges);
             ledger.restore_final(FinalCertificate::from_verified_unchecked(
                 fixture.create_final(90).into_inner(),
             ));

@@ -98,10 +98,10 @@ fn burst_of_forks_causes_no_vote_beyond_the_pipeline() {
     });
     submit_forks(&mut simulation, &blocks, 1);
     while simulation.get_final_height() == Some(1) {
-        assert!(voted_height.get() <= 1 + simulation.parameters.config.pipeline_depth);
+        assert!(voted_height.get() <= 1 + simulation.parameters.derive_height_limits().pipeline_depth);
         simulation.advance_time(Duration::from_millis(1));
     }
-    assert!(voted_height.get() > simulation.parameters.config.pipeline_depth);
+    assert!(voted_height.get() > simulation.parameters.derive_height_limits().pipeline_depth);
 }
 
 fn assert_timely_burst(branch_length: u8) {

@@ -224,7 +224,10 @@ fn lock_on_a_withheld_vote_quorum_delays_the_restoration() {
 fn lock_above_the_reported_vote_quorums_delays_the_restoration() {
     const MAX_REPORTED_QUORUMS: u64 = 18;
     let mut parameters = create_parameters(400);
-    parameters.config.pipeline_depth = MAX_REPORTED_QUORUMS + 1;
+    parameters.config.height_limits = Some(pelagic_protocol::HeightLimits {
+        pipeline_depth: MAX_REPORTED_QUORUMS + 1,
+        ..parameters.derive_height_limits()
+    });
     let mut simulation = Simulation::new(parameters);
     stop_chain_at(&mut simulation, FORK_HEIGHT - 1);
     simulation.set_message_filter(is_vote_or_quorum);

@@ -97,7 +97,9 @@ pub fn wait_until_repaired(simulation: &mut Simulation, index: usize) {
 #[track_caller]
 pub fn wait_until_restored(simulation: &mut Simulation, index: usize) {
     wait_until_repaired(simulation, index);
-    let max_height = simulation.get_final_height().unwrap() + simulation.parameters.config.pipeline_depth + 1;
+    let max_height = simulation.get_final_height().unwrap()
+        + simulation.parameters.derive_height_limits().pipeline_depth
+        + 1;
     simulation.parameters.max_backlog = 1;
     simulation.run_until(TIMEOUT, |simulation| {
         is_ready(simulation, index) || simulation.get_final_height() > Some(max_height)

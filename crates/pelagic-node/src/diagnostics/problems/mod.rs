@@ -18,8 +18,6 @@ use crate::runtime::peer_checks::AnnouncementCounts;
 use crate::runtime::upgrade::UpgradeProblems;
 use crate::telemetry::warnings::Problem;
 
-/// By how many heights this node may trail the committee.
-const MAX_LAG_HEIGHT_COUNT: u64 = 16;
 const BACKFILLING: &str = "backfilling";
 pub(super) const BEHIND: &str = "behind";
 const CATCHING_UP: &str = "catching_up";

@@ -2,7 +2,7 @@
 
 use pelagic_protocol::{State, StatusReport};
 
-use super::{MAX_LAG_HEIGHT_COUNT, Observations};
+use super::Observations;
 
 impl Observations {
     pub(super) fn describe_reachability(&self, criterion: &str) -> String {
@@ -50,7 +50,7 @@ impl Observations {
 
     pub(super) fn check_lag(&self) -> Option<String> {
         let height_count = self.status.diagnostics.lag_height_count;
-        (height_count > MAX_LAG_HEIGHT_COUNT)
+        (height_count > self.timing.max_lag_height_count)
             .then(|| format!("this node is {height_count} heights behind the committee"))
     }
 }

@@ -25,7 +25,7 @@ pub(super) fn find_extended_candidate(
     candidates: &[Value],
 ) -> Option<Value> {
     let has_child = |value: &Value| !list_children(replica, height + 1, &[*value]).is_empty();
-    let max_length = context.config.limits.window_size;
+    let max_length = context.height_limits.window_size;
     let extended = candidates.iter().copied().filter(|value| candidates.len() > 1 && has_child(value));
     extended.min_by_key(|value| {
         Reverse(replica.get_blocks().measure_branch(height, vec![value.hash], max_length))

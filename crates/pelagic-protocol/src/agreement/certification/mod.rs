@@ -37,12 +37,6 @@ use crate::timer::Timer;
 
 /// An endorsement quorum, a vote quorum and the proof of a view.
 const MAX_ATTACHED_OUTCOMES: usize = 3;
-/// How many higher heights join a retry.
-const JOINING_HEIGHT_COUNT: u64 = 2;
-/// Finality stops lagging when at most this many heights are pending, and no queue remains (C9).
-const STEADY_DEPTH: u64 = 2;
-/// It starts to lag with more than this many, which at 500 ms a round is P6's limit.
-const LAG_DEPTH: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Certifier {
@@ -87,7 +81,7 @@ impl Certifier {
         let position = message.get_position();
         if is_premature(replica, &message) {
             let messages = self.deferred.entry(sender).or_default();
-            messages.truncate(context.config.limits.max_deferred_messages - 1);
+            messages.truncate(context.height_limits.max_deferred_messages - 1);
             messages.push_front(message.clone());
         }
         // A message above the window is handled now as well, since its certificates show what to fetch.
@@ -190,7 +184,7 @@ impl Certifier {
         let mut positions = Vec::from_iter(self.positions.keys().copied());
         // Jitter within `max_round_trip` can count as an overload, but closes no connection.
         if self.is_lagging && compute_queueing_delay(context) > context.config.max_round_trip {
-            let max_height = self.final_height + 1 + JOINING_HEIGHT_COUNT;
+            let max_height = self.final_height + 1 + context.height_limits.steady_depth;
             positions
                 .retain(|position| !matches!(position, Position::Height(height) if *height > max_height));
         }
@@ -292,7 +286,8 @@ impl Certifier {
     /// Applies C9.
     fn advance_heights(&mut self, context: &mut Context, replica: &mut Replica) {
         let final_height = replica.get_ledger().get_final_height();
-        let max_pending_count = if self.is_lagging { STEADY_DEPTH } else { LAG_DEPTH };
+        let limits = context.height_limits;
+        let max_pending_count = if self.is_lagging { limits.steady_depth } else { limits.lag_depth };
         let has_backlog = replica.get_blocks().has_branch(final_height + 1, max_pending_count + 1);
         // A long route counts as a queue in a lag (C10), and must not prolong it.
         context.set_lagging(has_backlog);
@@ -300,20 +295,20 @@ impl Certifier {
         context.set_lagging(self.is_lagging);
         let overtaken_heights = self.list_overtaken_heights(replica);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
-        let pipeline_depth =
-            if is_first_height && self.is_lagging { 1 } else { context.config.pipeline_depth };
+        let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { limits.pipeline_depth };
         let mut parent = replica.get_ledger().find_certified_value(final_height);
         let (mut is_parent_signable, mut has_switched_branch, mut is_joint_retry) = (true, false, false);
         let mut has_failed_ancestor = false;
         // The blocks of one height on the other branches of forks that have no quorum.
         let mut siblings = Vec::new();
         self.delayed_heights.retain(|height| *height > final_height);
-        for depth in 1..=context.config.limits.window_size {
+        for depth in 1..=limits.window_size {
             let height = final_height + depth;
             let certified = replica.get_ledger().find_certified_value(height);
             let parent_hash = match parent.map(|parent| parent.hash).or(certified.map(|value| value.parent)) {
                 _ if height.0 == replica.get_schedule().first_height => Hash::ZERO,
                 Some(hash) => hash,
+                None if height > replica.get_ledger().get_highest_certified_height() => break,
                 None => continue,
             };
             let id = InstanceId::Block { height, parent: parent_hash };
@@ -343,7 +338,7 @@ impl Certifier {
                 if state.poll_overtaken(context, overtaken_heights.contains(&height)) || is_joint_retry {
                     state.restore_targets(context, replica, collector, &instance);
                 }
-                let is_retry = has_expired || is_joint_retry && depth <= 1 + JOINING_HEIGHT_COUNT;
+                let is_retry = has_expired || is_joint_retry && depth <= 1 + limits.steady_depth;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
                 is_joint_retry |= has_expired && !is_overloaded(context);
             }
@@ -356,7 +351,7 @@ impl Certifier {
             has_failed_ancestor =
                 certified.is_none() && (has_failed_ancestor || state.rules.get_view() > View(1));
             // Each further `pipeline_depth` heights of a burst of forks would otherwise add `vote_timeout` again.
-            let delayed_height = height + context.config.pipeline_depth;
+            let delayed_height = height + limits.pipeline_depth;
             if state.rules.get_view() > View(0)
                 && !replica.get_blocks().get_blocks(delayed_height).is_empty()
                 && !is_overloaded(context)
