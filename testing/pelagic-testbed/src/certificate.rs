@@ -78,6 +78,11 @@ impl Certificate {
     pub fn has_signer(&self, index: usize) -> bool {
         self.signer_bitmap.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
+
+    /// Returns the bytes that it was parsed from.
+    pub fn encode(&self) -> Vec<u8> {
+        [&self.body[..], &self.signature, &self.receipt].concat()
+    }
 }
 
 /// Returns the digest and the receipt digest of a certificate's `body`.

@@ -32,8 +32,6 @@ pub struct LinkFaults {
     pub blocked_recipients: BTreeSet<PeerId>,
     /// Messages to and from these peers are delayed.
     pub delays_ms: BTreeMap<PeerId, u64>,
-    /// Messages to these peers are delayed further.
-    pub send_delays_ms: BTreeMap<PeerId, u64>,
 }
 
 impl LinkFaults {
@@ -44,15 +42,11 @@ impl LinkFaults {
         Ok(fs::rename(temporary_path, directory.join(LINK_FAULTS_FILE))?)
     }
 
-    /// Returns the sample that a probe would give if these faults applied to it. `send_delays_ms` are symmetric.
+    /// Returns the sample that a probe would give if these faults applied to it.
     fn adjust_round_trip(&self, (peer, round_trip): (PeerId, Duration)) -> Option<(PeerId, Duration)> {
-        let delay = self.get_delay(&peer) + self.get_send_delay(&peer);
+        let delay = self.get_delay(&peer);
         let is_blocked = self.blocked_senders.contains(&peer) || self.blocked_recipients.contains(&peer);
         (!is_blocked).then_some((peer, round_trip + 2 * delay))
-    }
-
-    fn get_send_delay(&self, peer: &PeerId) -> Duration {
-        Duration::from_millis(self.send_delays_ms.get(peer).copied().unwrap_or(0))
     }
 
     fn get_delay(&self, peer: &PeerId) -> Duration {
@@ -154,8 +148,7 @@ impl StateMachine for FaultyLinks {
             };
             let mut groups = BTreeMap::<Duration, Vec<PeerId>>::new();
             for peer in recipients.into_iter().filter(|peer| !self.faults.blocked_recipients.contains(peer)) {
-                let send_delay = self.faults.get_send_delay(&peer);
-                groups.entry(self.faults.get_delay(&peer) + send_delay).or_default().push(peer);
+                groups.entry(self.faults.get_delay(&peer)).or_default().push(peer);
             }
             for (delay, recipients) in groups {
                 let effect = Effect::Send { recipients, lane, payload: Arc::clone(&payload) };

@@ -13,13 +13,13 @@ use pelagic_testbed::{
     checker::{check_history, count_durable_copies, history::History, latency::Outage, plot::plot_latency},
     disk::damage::remove_directory,
     faulty_node::run_faulty_node,
+    network::enter_namespace,
     record::read_records,
     runner::{
         PartOptions,
         layout::Layout,
         provision::{provision_with_program, renew_joiners},
         record_census, run_part,
-        shaper::enter_namespace,
     },
     scenario::Scenario,
 };
@@ -77,9 +77,10 @@ enum Command {
         /// This host's address in the hosts file.
         #[arg(long)]
         host: String,
-        /// When round 0 is due, in Unix seconds. Leave time for the genesis ceremony before it.
+        /// When round 0 is due, in Unix seconds. By default, the first host starts the chain when the genesis
+        /// ceremony has ended.
         #[arg(long)]
-        start_time: u64,
+        start_time: Option<u64>,
         #[command(flatten)]
         directories: PartDirectories,
         #[command(flatten)]
@@ -205,7 +206,8 @@ fn run_command(command: Command) -> Result<bool> {
                 hosts: read_text_file(&hosts)?.to_string(),
                 base_port: options.base_port,
                 address: host.to_lowercase(),
-                chain_start_ms: Some(start_time * 1000),
+                is_distributed: true,
+                chain_start_ms: start_time.map(|seconds| seconds * 1000),
                 directory: directories.directory,
                 output_directory: directories.output_directory,
                 program: options.program.resolve_path()?,
@@ -245,7 +247,7 @@ fn run_scenarios(
     let program = options.program.resolve_path()?;
     let scenarios: Vec<Scenario> =
         paths.iter().map(|path| options.load_scenario(path)).collect::<Result<_>>()?;
-    if scenarios.iter().any(Scenario::has_packet_faults) {
+    if scenarios.iter().any(|scenario| scenario.has_packet_faults() || scenario.network.is_some()) {
         enter_namespace()?;
     }
     let mut failures = Vec::new();
@@ -273,6 +275,7 @@ fn run_scenarios(
             base_port: options.base_port,
             scenario,
             address: address.to_owned(),
+            is_distributed: false,
             chain_start_ms: None,
             directory: host_directory.clone(),
             output_directory: output_directory.clone(),

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     disk::{census::Census, damage::list_files},
+    network::emulator::EmulationReport,
     scenario::{Action, Scenario},
 };
 
@@ -35,6 +36,12 @@ pub struct Entry {
 pub enum Event {
     /// The part of `host` started. `committee_roots[k]` is the hex root of the committee after `k` handoffs.
     Started { host: usize, scenario: Box<Scenario>, committee_roots: Vec<String> },
+    /// The region of each member index.
+    MemberRegions(Vec<usize>),
+    /// Every member without a fault had its share, `elapsed_ms` after the first host started its validators.
+    GenesisEnded { elapsed_ms: u64 },
+    /// What the emulator of the regions did during the run.
+    Emulation(EmulationReport),
     /// Round 0 is due at `start_ms`.
     ChainStarted { start_ms: u64 },
     /// Bytes that a server returned as a certificate. Responses refer to them by their order in the file.
@@ -106,6 +113,9 @@ pub struct Anchor {
 pub struct Response {
     /// The client's name, unique in its file.
     pub client: String,
+    /// The client's region, if the run has regions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<usize>,
     /// The server's name.
     pub server: String,
     /// When the request was sent, in Unix milliseconds.

@@ -10,6 +10,8 @@ use pelagic_dishonest::Behavior;
 use pelagic_protocol::Phase;
 use serde::{Deserialize, Serialize};
 
+use crate::topology::{NetworkSettings, Topology};
+
 /// The built-in fault target that names every member index.
 pub const TARGET_ALL: &str = "all";
 /// The built-in fault target that names the leader at the time of the fault.
@@ -40,9 +42,8 @@ pub struct Scenario {
     /// Named sets of member indices. A joiner belongs to the groups of the index that it takes.
     #[serde(default)]
     pub groups: BTreeMap<String, Group>,
-    /// Constant delays between groups.
-    #[serde(default)]
-    pub links: Vec<Link>,
+    /// The regions. A run on one machine emulates them.
+    pub network: Option<NetworkSettings>,
     /// Groups that run altered protocol code.
     #[serde(default)]
     pub dishonest: Vec<DishonestGroup>,
@@ -62,6 +63,8 @@ pub struct CommitteeSettings {
     pub validators: usize,
     /// Heights per epoch.
     pub epoch_length: u64,
+    /// Overrides the length of a ceremony's windows.
+    pub phase_window_ms: Option<u64>,
     /// The number of rosters that the chain submits, one per epoch.
     pub handoffs: usize,
     /// Members replaced by each roster.
@@ -70,7 +73,13 @@ pub struct CommitteeSettings {
 
 impl Default for CommitteeSettings {
     fn default() -> Self {
-        Self { validators: 400, epoch_length: 43_200, handoffs: 0, churn: Count::Relative("10%".to_owned()) }
+        Self {
+            validators: 400,
+            epoch_length: 43_200,
+            phase_window_ms: None,
+            handoffs: 0,
+            churn: Count::Relative("10%".to_owned()),
+        }
     }
 }
 
@@ -132,7 +141,7 @@ pub struct ClientSettings {
     pub readers: usize,
     /// The pause between the requests of one poller or reader.
     pub request_interval_ms: u64,
-    /// Relay processes of a run on one machine. A hosts file sets them per host instead.
+    /// Relay processes of a run on one machine, per region. A hosts file sets them per host instead.
     pub relays: usize,
 }
 
@@ -166,18 +175,10 @@ pub struct Group {
     pub step: usize,
     /// Replaces `first` and `step`: the collectors of as many consecutive heights from this one as fit.
     pub collectors_from_height: Option<u64>,
+    /// Replaces `first` and `step`: the lowest member indices of these regions.
+    pub regions: Option<Vec<usize>>,
     /// Replaces `first` and `step`: the `count` indices themselves.
     pub indices: Option<Vec<usize>>,
-}
-
-/// One `[[links]]` entry.
-#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
-#[serde(deny_unknown_fields)]
-pub struct Link {
-    /// Two groups, or one twice for the messages inside it.
-    pub between: [String; 2],
-    /// Each direction gets half of this delay.
-    pub round_trip_ms: u64,
 }
 
 /// A target whose members are selected when its fault starts.
@@ -316,12 +317,12 @@ impl Action {
         matches!(self, Self::LimitLink { .. } | Self::PacketLoss { .. })
     }
 
-    /// Returns whether the action needs the `LD_PRELOAD` library.
+    /// Returns whether the action needs the `LD_PRELOAD` library for disk and clock faults.
     pub fn needs_shim(&self) -> bool {
         match self {
             Self::Kill { disk } => *disk == DiskDamage::PowerLoss,
             Self::Pause | Self::Snapshot => false,
-            _ => !self.is_link_fault(),
+            _ => !self.is_link_fault() && !self.is_packet_fault(),
         }
     }
 }
@@ -364,6 +365,8 @@ pub struct Expectations {
     pub handoffs: Option<usize>,
     /// A group whose every member must be disqualified as a dealer in some ceremony.
     pub disqualified: Option<String>,
+    /// The time within which the genesis ceremony must end.
+    pub genesis_ms: u64,
     /// The limit on the p99 latency of every 30-second window.
     pub latency_ms: u64,
     /// The limit on the p99 of the whole run.
@@ -381,6 +384,7 @@ impl Default for Expectations {
         Self {
             handoffs: None,
             disqualified: None,
+            genesis_ms: 300_000,
             latency_ms: 2_000,
             overall_latency_ms: None,
             recovery_ms: 15_000,
@@ -413,6 +417,7 @@ impl Scenario {
             "feed.burst_rounds exceeds feed.burst_every_rounds"
         );
         self.resolve_count(&self.committee.churn).context("committee.churn")?;
+        self.network.iter().try_for_each(NetworkSettings::validate).context("network")?;
         for (name, group) in &self.groups {
             let count = self.resolve_count(&group.count).with_context(|| format!("groups.{name}.count"))?;
             let mut indices = self.get_indices(name);
@@ -455,7 +460,6 @@ impl Scenario {
         let dishonest_groups = self.dishonest.iter().map(|entry| &entry.group);
         for name in fault_targets
             .chain(dishonest_groups)
-            .chain(self.links.iter().flat_map(|link| &link.between))
             .chain(&self.feed.late_group)
             .chain(&self.feed.fork_group)
             .chain(&self.expect.disqualified)
@@ -483,30 +487,19 @@ impl Scenario {
         fault.count.as_ref().map_or(0, |count| self.resolve_count(count).expect("the scenario is valid"))
     }
 
-    /// Returns the delay that `links` add to messages from member `index`, by the recipient's index.
-    pub fn compute_link_delays_ms(&self, index: usize) -> BTreeMap<usize, u64> {
-        let mut delays_ms = BTreeMap::new();
-        for Link { between: [first, second], round_trip_ms } in &self.links {
-            for (source, destination) in [(first, second), (second, first)] {
-                if self.get_indices(source).contains(&index) {
-                    delays_ms.extend(
-                        self.get_indices(destination).into_iter().map(|peer| (peer, round_trip_ms / 2)),
-                    );
-                }
-            }
-        }
-        delays_ms
+    /// Returns the regions, if the scenario has any.
+    pub fn get_topology(&self) -> Option<Topology> {
+        self.network.as_ref().map(NetworkSettings::get_topology)
     }
 
-    /// Returns whether the run needs a network namespace.
+    /// Returns whether a fault needs the shaper.
     pub fn has_packet_faults(&self) -> bool {
         self.faults.iter().any(|fault| fault.action.is_packet_fault())
     }
 
-    /// Returns whether a link or a fault alters the messages of member `index`.
+    /// Returns whether a fault alters the messages of member `index`.
     pub fn has_altered_links(&self, index: usize) -> bool {
         self.iterate_faults(index).any(|fault| fault.action.is_link_fault())
-            || !self.compute_link_delays_ms(index).is_empty()
     }
 
     /// Returns the member indices of the group `name`. A built-in target can be any index, so it names all.

@@ -148,7 +148,15 @@ impl Model {
             };
             self.add_event(
                 time_ms,
-                Event::Response(Response { client, server, sent_ms, request, status, certificates }),
+                Event::Response(Response {
+                    client,
+                    region: None,
+                    server,
+                    sent_ms,
+                    request,
+                    status,
+                    certificates,
+                }),
             );
         }
         let census =

@@ -4,6 +4,7 @@
 //! They ignore the latency verdict, which depends on the machine.
 
 use std::{
+    collections::BTreeSet,
     fs,
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
@@ -14,11 +15,13 @@ use std::{
 };
 
 use pelagic_testbed::{
+    checker::{floor::compute_floor_ms, history::History, latency::LatencyReport},
     disk::{
         damage::list_files,
         shim::{Shim, ShimFaults},
     },
-    record::get_time_ms,
+    preload::build_command_prefix,
+    record::read_records,
     scenario::Scenario,
 };
 use tempfile::TempDir;
@@ -122,7 +125,6 @@ test_scenarios! {
     forks,
     handoff_crash_points,
     handoff_kills,
-    latency_matrix,
     oversized_chunks,
     partitions,
     power_loss,
@@ -147,22 +149,13 @@ fn every_scenario_is_tested_and_valid_at_full_size() {
             "busy-links" | "fork-backlog-burst" => (10, 500),
             "long-round-trip" | "slow-handoff" => (31, 500),
             "blocked-datagrams" => (40, 500),
-            "thousand-validators" => (1000, 500),
+            "small-committee" | "leader-power-loss" | "long-outage" => (49, 100),
+            "short-rounds-handoff" => (400, 100),
+            "thousand-validators" => (1000, 200),
             _ => (400, 500),
         };
         assert_eq!((scenario.committee.validators, scenario.feed.round_interval_ms), expected, "{path:?}");
     }
-}
-
-#[test]
-fn links_delay_each_direction_by_half_of_the_round_trip() {
-    let mut scenario = Scenario::load(&locate_scenario("latency_matrix")).unwrap();
-    scenario.committee.validators = 4;
-    let delays_ms = [0, 1, 2].map(|index| Vec::from_iter(scenario.compute_link_delays_ms(index)));
-    assert_eq!(
-        delays_ms,
-        [&[(1, 40), (2, 80)][..], &[(0, 40), (2, 110), (3, 40)], &[(0, 80), (1, 110), (3, 80)]]
-    );
 }
 
 #[test]
@@ -174,7 +167,9 @@ fn rejects_invalid_targets() {
         ),
         ("faults = [{ target = 'all', count = 1, action.kind = 'pause' }]", "faults.count needs the target"),
         ("faults = [{ target = 'busiest', count = 401, action.kind = 'pause' }]", "401 is outside 1..=400"),
-        ("links = [{ between = ['all', 'b'], round_trip_ms = 1 }]", "group \"b\" is not defined"),
+        ("network = { topology = 'three_regions', loss_percent = 100 }", "loss_percent 100 is outside"),
+        ("network.topology = { weights = [], round_trips_ms = [] }", "weights [] must be 1 to 8 values"),
+        ("network.topology = { weights = [1, 1], round_trips_ms = [[0, 9], [9, 0]] }", "must have 2 rows"),
         (
             "faults = [{ target = 'all', action = { kind = 'packet_loss', percent = 101 } }]",
             "percent 101 is outside",
@@ -187,7 +182,7 @@ fn rejects_invalid_targets() {
     ] {
         let scenario: Scenario =
             toml::from_str(&format!("description = ''\nseed = 1\nrounds = 1\n{table}")).unwrap();
-        let message = scenario.validate().unwrap_err().to_string();
+        let message = format!("{:#}", scenario.validate().unwrap_err());
         assert!(message.contains(expected), "{message}");
     }
 }
@@ -226,7 +221,8 @@ fn run_does_not_end_during_an_erasure() {
     let shim = Shim::install(&root.join("shim"), &key_prefix).unwrap();
     let (loopback, _guard) = reserve_loopback();
     let mut command = create_command(&directory, &format_run_arguments(loopback));
-    command.envs(shim.build_command_prefix("").iter().filter_map(|word| word.split_once('=')));
+    command
+        .envs(build_command_prefix(&[shim.build_preload("")]).iter().filter_map(|word| word.split_once('=')));
     let mut runner = command.stdout(Stdio::piped()).spawn().unwrap();
     while !root.join("test/host/anchor.json").exists() && runner.try_wait().unwrap().is_none() {
         thread::sleep(Duration::from_millis(100));
@@ -322,6 +318,48 @@ fn limited_links_with_high_loss_drain_a_long_burst() {
     );
 }
 
+/// The emulator can only add delay, so a lower bound holds on any machine.
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn emulated_regions_delay_every_height_by_at_least_its_floor() {
+    let directory = create_directory(&read_scenario("regions/jitter-handoff"));
+    let (passed, report) = run_command(&directory, &format_run_arguments(1));
+    assert!(passed && report.contains("emulator: ") && !report.contains("; 0 lost"), "{report}");
+    assert_floor_holds(&directory);
+}
+
+#[test]
+#[ignore = "needs network namespaces, and ip, tc and nft on the PATH"]
+fn emulated_regions_delay_streams_on_limited_links() {
+    let directory = create_directory(
+        r#"description = "no datagram arrives"
+        seed = 1
+        rounds = 20
+        network.topology = "three_regions"
+        faults = [
+            { target = "all", action = { kind = "packet_loss", percent = 100, only_datagrams = true } },
+            { target = "all", action = { kind = "limit_link", rate_kbit_s = 100000, queue_kib = 256 } },
+        ]"#,
+    );
+    let (passed, report) = run_command(&directory, &format_run_arguments(1));
+    assert!(passed && report.contains("limited links: ") && !report.contains(" 0 KB received"), "{report}");
+    assert_floor_holds(&directory);
+}
+
+fn assert_floor_holds(directory: &TempDir) {
+    let history = History::merge(read_records(directory.path()).unwrap()).unwrap();
+    let samples = LatencyReport::measure(&history, &[]).samples;
+    assert_eq!(BTreeSet::from_iter(samples.iter().filter_map(|sample| sample.region)), [0, 1, 2].into());
+    for sample in samples {
+        let floor_ms = compute_floor_ms(&history, &sample, Duration::ZERO).unwrap();
+        assert!(
+            floor_ms >= 120 && sample.latency_ms >= floor_ms,
+            "{} ms, floor {floor_ms}",
+            sample.latency_ms
+        );
+    }
+}
+
 #[test]
 fn named_binary_provisions_the_run() {
     let directory = create_directory("description = 'provisioned'\nseed = 1\nrounds = 10\n");
@@ -354,9 +392,8 @@ fn a_scenario_runs_as_separate_parts() {
     // A part that restarts finds this file.
     fs::create_dir(directory.path().join(&third)).unwrap();
     fs::write(directory.path().join(&third).join("handoff-count.json"), "0").unwrap();
-    let start_time = get_time_ms() / 1000 + 15;
     let parts = [&first, &second, &third].map(|host| {
-        let options = format!("--host {host} --start-time {start_time} --directory {host} {SCALE}");
+        let options = format!("--host {host} --directory {host} {SCALE}");
         let arguments = format!("part test.toml --hosts hosts.txt --output-directory records {options}");
         create_command(&directory, &arguments).spawn().unwrap()
     });

@@ -7,6 +7,7 @@ use std::{
     process::{Command, Output},
 };
 
+use pelagic_testbed::preload::build_command_prefix;
 use pelagic_testbed::{
     disk::shim::{Shim, ShimFaults},
     record::get_time_ms,
@@ -31,7 +32,7 @@ impl Fixture {
     }
 
     fn run_script(&self, script: &str) -> Output {
-        let prefix = self.shim.build_command_prefix("/journal");
+        let prefix = build_command_prefix(&[self.shim.build_preload("/journal")]);
         let mut command = Command::new(&prefix[0]);
         command
             .args(&prefix[1..])

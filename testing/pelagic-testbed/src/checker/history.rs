@@ -24,6 +24,8 @@ pub struct History {
     pub schedule: Schedule,
     /// The hex root of the committee after each number of handoffs.
     pub committee_roots: Vec<String>,
+    /// The region of each member index; empty if the run had no regions.
+    pub member_regions: Vec<usize>,
     /// When round 0 was due.
     pub chain_start_ms: u64,
     /// Each server's trust anchor, in the order of retrieval. Never empty.
@@ -96,6 +98,7 @@ impl History {
             schedule: Schedule::new(&scenario),
             scenario,
             committee_roots,
+            member_regions: Vec::new(),
             chain_start_ms,
             anchors: Vec::new(),
             certificates: Vec::new(),
@@ -213,6 +216,7 @@ impl History {
                     });
                     file_certificates.push(*index);
                 }
+                Event::MemberRegions(regions) => self.member_regions = regions,
                 Event::Anchor { server, anchor } => self.anchors.push((server, anchor)),
                 Event::Response(mut response) => {
                     let returned_count = response.certificates.len();

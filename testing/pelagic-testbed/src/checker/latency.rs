@@ -10,6 +10,8 @@ use std::{
     str::FromStr,
 };
 
+use serde::{Deserialize, Serialize};
+
 use super::{Verdict, history::History};
 use crate::{record::Request, scenario::Expectations};
 
@@ -48,6 +50,10 @@ impl FromStr for Outage {
 pub struct Sample {
     /// The subscriber's host.
     pub host: usize,
+    /// The subscriber's region, if the run has regions.
+    pub region: Option<usize>,
+    /// The height.
+    pub height: u64,
     /// The block's release, in milliseconds from the start of the chain.
     pub release_ms: u64,
     /// The time from release to receipt.
@@ -56,8 +62,8 @@ pub struct Sample {
     pub in_outage: bool,
 }
 
-/// Nearest-rank percentiles of a set of samples, in milliseconds.
-#[derive(Clone, Copy, Default)]
+/// Nearest-rank percentiles of a set of samples. They print as milliseconds.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 #[allow(missing_docs)]
 pub struct Percentiles {
     pub p50: u64,
@@ -66,7 +72,8 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    pub(super) fn compute(mut latencies: Vec<u64>) -> Self {
+    /// Computes the percentiles of `latencies`, which are all 0 if it is empty.
+    pub fn compute(mut latencies: Vec<u64>) -> Self {
         latencies.sort_unstable();
         let get_percentile = |percent: usize| {
             latencies.get((latencies.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(0)
@@ -140,6 +147,8 @@ impl LatencyReport {
             let release_ms = release_ms - history.chain_start_ms;
             samples.push(Sample {
                 host: observation.host,
+                region: response.region,
+                height: certificate.height,
                 release_ms,
                 latency_ms,
                 in_outage: outage.is_some(),

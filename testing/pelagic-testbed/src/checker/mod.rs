@@ -4,6 +4,7 @@
 
 mod durability;
 mod expectations;
+pub mod floor;
 pub mod history;
 pub mod latency;
 mod liveness;

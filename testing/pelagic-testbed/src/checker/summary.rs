@@ -3,17 +3,25 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::{Duration, Instant},
 };
 
 use itertools::Itertools;
+use pelagic_certificate::TrustAnchor;
 use pelagic_devnet::benchmark::metrics::STEPS;
 
 use super::{
+    floor::compute_floor_ms,
     history::History,
     latency::{LatencyReport, Percentiles},
 };
-use crate::record::{Event, Metrics};
+use crate::{
+    certificate::Certificate,
+    network::emulator::EmulationReport,
+    record::{Event, Metrics},
+};
 
+const MAX_TIMED_CERTIFICATES: usize = 200;
 const MIB: f64 = 1024.0 * 1024.0;
 
 /// Two successive samples of one process.
@@ -31,6 +39,7 @@ pub fn summarize_run(history: &History, latency: &LatencyReport) -> Vec<String> 
     lines.extend(
         (0..history.scenario.faults.len()).filter_map(|fault| describe_fault(history, latency, fault)),
     );
+    lines.extend(describe_verification(history));
     if !intervals.is_empty() {
         lines.extend([describe_steps(&intervals), describe_resources(history, &intervals)]);
     }
@@ -45,6 +54,7 @@ pub fn summarize_run(history: &History, latency: &LatencyReport) -> Vec<String> 
     });
     lines.extend(describe_durations("returning member active with a share", share_delays));
     lines.extend(describe_links(history));
+    lines.extend(history.other_events.iter().filter_map(describe_setup));
     lines
 }
 
@@ -71,7 +81,7 @@ fn describe_latency(history: &History, latency: &LatencyReport) -> String {
     format!(
         "from round {}: {}; worst window p99 {} ms; {} of {last_height} heights missing",
         scenario.warm_up_rounds,
-        describe_samples(latency, |release_ms| release_ms >= warm_up_ms),
+        describe_samples(history, latency, |release_ms| release_ms >= warm_up_ms),
         latency.get_worst_p99(),
         latency.missing_height_count,
     )
@@ -92,18 +102,60 @@ fn describe_fault(history: &History, latency: &LatencyReport, fault: usize) -> O
         format!(
             "during fault {fault} ({} members): {}",
             indices.len(),
-            describe_samples(latency, is_affected)
+            describe_samples(history, latency, is_affected)
         )
     })
 }
 
-fn describe_samples(latency: &LatencyReport, is_selected: impl Fn(u64) -> bool) -> String {
+/// Describes the samples whose release time `is_selected` accepts, and their floor.
+fn describe_samples(history: &History, latency: &LatencyReport, is_selected: impl Fn(u64) -> bool) -> String {
     let samples = latency.samples.iter().filter(|sample| !sample.in_outage && is_selected(sample.release_ms));
-    let latencies = samples.map(|sample| sample.latency_ms).collect_vec();
-    if latencies.is_empty() {
-        "no certificate".to_owned()
-    } else {
-        Percentiles::compute(latencies).to_string()
+    let samples = samples.collect_vec();
+    if samples.is_empty() {
+        return "no certificate".to_owned();
+    }
+    let mut text = Percentiles::compute(samples.iter().map(|sample| sample.latency_ms).collect()).to_string();
+    let floors_ms =
+        samples.iter().filter_map(|sample| compute_floor_ms(history, sample, Duration::ZERO)).collect_vec();
+    if !floors_ms.is_empty() {
+        let Percentiles { p50, p99, .. } = Percentiles::compute(floors_ms);
+        let by_region = samples.iter().map(|sample| (sample.region, sample.latency_ms)).into_group_map();
+        let by_region = by_region.into_iter().sorted().map(|(_, latencies)| Percentiles::compute(latencies));
+        let regions = by_region.map(|region| format!("{} / {}", region.p50, region.p99)).join(", ");
+        text += &format!("; floor {p50} / {p99}; by region {regions}");
+    }
+    text
+}
+
+/// Times the client library's verification of each distinct certificate, on this machine.
+fn describe_verification(history: &History) -> Option<String> {
+    let anchor = TrustAnchor::parse(&serde_json::to_vec(history.get_anchor()).ok()?).ok()?;
+    let measure_verification = |certificate: &Certificate| {
+        let (encoded, start) = (certificate.encode(), Instant::now());
+        pelagic_certificate::Certificate::decode(&encoded).ok()?.verify_final(&anchor).ok()?;
+        Some(start.elapsed().as_micros() as u64)
+    };
+    let certificates = history.certificates.iter().take(MAX_TIMED_CERTIFICATES);
+    let durations_us = certificates.map(measure_verification).collect::<Option<_>>()?;
+    let Percentiles { p50, maximum, .. } = Percentiles::compute(durations_us);
+    Some(format!("a client's verification adds p50 {p50} µs, maximum {maximum} µs"))
+}
+
+fn describe_setup(event: &Event) -> Option<String> {
+    match event {
+        Event::GenesisEnded { elapsed_ms } => Some(format!("genesis: {elapsed_ms} ms")),
+        Event::Emulation(EmulationReport {
+            packet_count,
+            peak_packet_rate,
+            lost_count,
+            overflow_count,
+            error_us,
+        }) => Some(format!(
+            "emulator: {packet_count} packets, at most {peak_packet_rate} per second; {lost_count} lost, \
+                 {overflow_count} overflowed; error p50 {} µs, p99 {} µs, maximum {} µs",
+            error_us.p50, error_us.p99, error_us.maximum
+        )),
+        _ => None,
     }
 }
 

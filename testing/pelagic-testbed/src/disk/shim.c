@@ -1,14 +1,12 @@
-/* LD_PRELOAD library that injects disk and wall-clock faults into one process, and marks its connections.
+/* LD_PRELOAD library that injects disk and wall-clock faults into one process.
  *
  * PELAGIC_SHIM_DATA     absolute path prefix of the files that faults apply to
  * PELAGIC_SHIM_CONTROL  file that holds a `struct control`; the runner rewrites it at any time
  * PELAGIC_SHIM_CRASH_EXEMPT  colon-separated path prefixes whose syncs are not crash points
  * PELAGIC_SHIM_UNDO     log of overwritten bytes, from which the runner emulates a power loss
- * PELAGIC_SHIM_SOURCE   optional IPv4 source address of outgoing connections, which a shaper matches
  *
  * `shim.rs` and `power_loss.rs` mirror the two structure layouts. */
 #define _GNU_SOURCE
-#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -223,14 +221,4 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (result == 0 && control && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE))
         time->tv_sec += control->clock_offset_s;
     return result;
-}
-
-int connect(int fd, const struct sockaddr *address, socklen_t size) {
-    const char *source = getenv("PELAGIC_SHIM_SOURCE");
-    if (source && address->sa_family == AF_INET) {
-        struct sockaddr_in local = {.sin_family = AF_INET, .sin_addr.s_addr = inet_addr(source)};
-        if (bind(fd, (struct sockaddr *)&local, sizeof local) != 0)
-            return -1;
-    }
-    return (int)syscall(SYS_connect, fd, address, size);
 }

@@ -6,6 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use crate::preload::Preload;
+
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 const EIO: i64 = 5;
 const ENOSPC: i64 = 28;
@@ -44,17 +46,16 @@ impl Shim {
         Ok(shim)
     }
 
-    /// Returns the words to put before a command. `crash_exempt` is `PELAGIC_SHIM_CRASH_EXEMPT`.
-    pub fn build_command_prefix(&self, crash_exempt: &str) -> Vec<String> {
+    /// Returns the library and its variables. `crash_exempt` is `PELAGIC_SHIM_CRASH_EXEMPT`.
+    pub fn build_preload(&self, crash_exempt: &str) -> Preload {
         let directory = self.directory.display();
-        vec![
-            "env".to_owned(),
-            format!("LD_PRELOAD={directory}/shim.so"),
+        let variables = vec![
             format!("PELAGIC_SHIM_CONTROL={directory}/control"),
             format!("PELAGIC_SHIM_UNDO={directory}/undo"),
             format!("PELAGIC_SHIM_DATA={}", self.data_directory.display()),
             format!("PELAGIC_SHIM_CRASH_EXEMPT={crash_exempt}"),
-        ]
+        ];
+        Preload { path: self.directory.join("shim.so"), variables }
     }
 
     /// Applies `faults` to the running process and to later ones.

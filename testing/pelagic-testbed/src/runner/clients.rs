@@ -11,10 +11,11 @@ use tokio::{
 };
 
 use super::{
-    context::{Context, REQUEST_TIMEOUT, RETRY_INTERVAL},
+    context::{Context, REQUEST_TIMEOUT, RETRY_INTERVAL, build_http_client},
     layout::{Consumer, Server},
 };
 use crate::{
+    network::Source,
     record::{Event, Request, Response, get_time_ms},
     schedule::FIRST_HEIGHT,
 };
@@ -42,11 +43,16 @@ struct RangeJson {
 }
 
 /// A named source of requests.
+#[derive(Clone)]
 pub struct Client {
     /// The part that runs the client.
     pub context: Arc<Context>,
     /// Its name in the record.
     pub name: String,
+    /// Its region, if the run has regions.
+    pub region: Option<usize>,
+    /// Its connection pool.
+    pub http: reqwest::Client,
 }
 
 /// Starts the scenario's clients. Subscribers go to `subscribers` and end at the last height.
@@ -55,10 +61,17 @@ pub fn spawn_clients(
     consumer: &Consumer,
     subscribers: &mut JoinSet<()>,
     others: &mut JoinSet<()>,
-) {
+) -> Result<()> {
     let settings = &context.scenario.clients;
-    let create_client =
-        |role, number| Client { context: Arc::clone(context), name: format!("{role}-{number}") };
+    let emulated_region = consumer.region.filter(|_| context.layout.is_emulated);
+    let http = build_http_client(emulated_region.map(Source::Region))?;
+    let suffix = emulated_region.map(|region| format!("-of-region-{region}")).unwrap_or_default();
+    let create_client = |role, number| Client {
+        context: Arc::clone(context),
+        name: format!("{role}-{number}{suffix}"),
+        region: consumer.region,
+        http: http.clone(),
+    };
     for number in 0..settings.subscribers {
         subscribers
             .spawn(create_client("subscriber", number).follow_streams(consumer.clone(), number % 4 == 0));
@@ -73,14 +86,14 @@ pub fn spawn_clients(
     for number in 0..settings.readers {
         others.spawn(create_client("reader", number).read_history());
     }
+    Ok(())
 }
 
 impl Client {
     /// Sends `request`, records the response, and returns the heights in it.
     pub async fn send_request(&self, server: &Server, request: Request) -> Result<Vec<u64>> {
         let sent_ms = get_time_ms();
-        let response =
-            self.context.http.get(format_url(server, request)).timeout(REQUEST_TIMEOUT).send().await?;
+        let response = self.http.get(format_url(server, request)).timeout(REQUEST_TIMEOUT).send().await?;
         let status = response.status().as_u16();
         let body = response.bytes().await?;
         let certificates = match request {
@@ -111,6 +124,7 @@ impl Client {
         let (client, server) = (self.name.clone(), server.name.clone());
         recorder.record_event(Event::Response(Response {
             client,
+            region: self.region,
             server,
             sent_ms,
             request,
@@ -141,6 +155,7 @@ impl Client {
                     &|server| consumer.follows_server(server),
                     &|server| context.is_server_staying(server),
                     &|server| !server.is_fault_target || (!prefers_relay && has_only_targets),
+                    &|server| server.region == consumer.region,
                     &|server| server.validator.is_none() == prefers_relay,
                 ],
             );
@@ -152,8 +167,7 @@ impl Client {
 
     async fn follow_stream(&self, server: &Server, next_height: &mut u64) -> Result<()> {
         let sent_ms = get_time_ms();
-        let request =
-            self.context.http.get(format_url(server, Request::Stream { next_height: *next_height }));
+        let request = self.http.get(format_url(server, Request::Stream { next_height: *next_height }));
         let mut response = timeout(STREAM_TIMEOUT, request.send()).await??.error_for_status()?;
         let mut buffer = Vec::new();
         while *next_height <= self.context.schedule.get_last_height()
@@ -185,8 +199,7 @@ impl Client {
             let is_staying = |server: &Server| context.is_server_staying(server);
             let server =
                 context.select_server(generate_random(), &[&is_staying, &|server| server.is_fault_target]);
-            let client =
-                Client { context: Arc::clone(context), name: format!("{}@{}", self.name, server.name) };
+            let client = Client { name: format!("{}@{}", self.name, server.name), ..self.clone() };
             self.wait_interval().await;
             while is_staying(server) {
                 let heights = client.send_request(server, Request::Latest { min_height: 0 }).await;

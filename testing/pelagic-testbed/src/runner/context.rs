@@ -11,6 +11,7 @@ use super::{
     status::Status,
 };
 use crate::{
+    network::Source,
     record::{Recorder, get_time_ms},
     scenario::Scenario,
     schedule::{Schedule, derive_random},
@@ -61,6 +62,11 @@ impl Context {
     /// Returns the highest certificate that this part has seen.
     pub fn get_progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    /// Returns whether this part's host is the first of the hosts file.
+    pub fn is_first_host(&self) -> bool {
+        self.layout.addresses[0] == self.address
     }
 
     /// Returns the due time of `round`, once the start of the chain is known.
@@ -114,6 +120,12 @@ impl Context {
         let response = self.http.get(url).timeout(REQUEST_TIMEOUT).send().await?.error_for_status()?;
         Ok(serde_json::from_slice(&response.bytes().await?)?)
     }
+}
+
+/// Returns a connection pool, which connects from the address of `source` if there is one.
+pub fn build_http_client(source: Option<Source>) -> Result<reqwest::Client> {
+    let address = source.map(|source| source.get_address().into());
+    Ok(reqwest::Client::builder().no_proxy().pool_max_idle_per_host(4).local_address(address).build()?)
 }
 
 /// Sleeps until the Unix time `time_ms`.

@@ -21,7 +21,12 @@ const RANGE_LIMIT: u64 = 1_000;
 /// Waits until `server` has the last height, its share and all history, and records a failure if it
 /// still lacks one at `deadline_ms`. Then records its trust anchor and, if `reads_history`, every height.
 pub async fn verify_server(context: Arc<Context>, server: Server, reads_history: bool, deadline_ms: u64) {
-    let client = Client { context: Arc::clone(&context), name: format!("final@{}", server.name) };
+    let client = Client {
+        context: Arc::clone(&context),
+        name: format!("final@{}", server.name),
+        region: None,
+        http: context.http.clone(),
+    };
     let mut next_height = if reads_history { FIRST_HEIGHT } else { context.schedule.get_last_height() };
     let mut has_share = None;
     while let Err(reason) = check_server(&client, &server, &mut next_height, &mut has_share).await {

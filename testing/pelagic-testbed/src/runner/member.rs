@@ -14,7 +14,7 @@ use pelagic_devnet::{
     process::{ChildProcess, Signal},
 };
 
-use super::{context::Context, shaper::get_source_address};
+use super::context::Context;
 use crate::{
     disk::{
         damage::{copy_directory, corrupt_file, remove_directory},
@@ -22,6 +22,8 @@ use crate::{
         shim::{Shim, ShimFaults},
     },
     faulty_node::LinkFaults,
+    network::Source,
+    preload::build_command_prefix,
     record::{Event, get_time_ms},
     scenario::{Action, DiskDamage},
     schedule::derive_random,
@@ -73,16 +75,14 @@ impl Member {
         } else {
             entry.command[0] = program.to_string_lossy().into_owned();
         }
-        let mut shim = None;
-        let has_packet_faults = actions.iter().any(Action::is_packet_fault);
-        if actions.iter().any(Action::needs_shim) {
-            let shim = shim.insert(Shim::install(&directory.join("shim"), &entry.data_directory)?);
-            let source =
-                has_packet_faults.then(|| format!("PELAGIC_SHIM_SOURCE={}", get_source_address(index)));
-            entry
-                .command
-                .splice(..0, shim.build_command_prefix(CRASH_EXEMPT_PATHS).into_iter().chain(source));
+        let shim = (actions.iter().any(Action::needs_shim))
+            .then(|| Shim::install(&directory.join("shim"), &entry.data_directory))
+            .transpose()?;
+        let mut preloads = Vec::from_iter(shim.as_ref().map(|shim| shim.build_preload(CRASH_EXEMPT_PATHS)));
+        if context.layout.is_emulated || actions.iter().any(Action::is_packet_fault) {
+            preloads.push(Source::Member(index).install_library(&directory)?);
         }
+        entry.command.splice(..0, build_command_prefix(&preloads));
         Ok(Self {
             validator,
             index,

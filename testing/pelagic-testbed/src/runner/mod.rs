@@ -1,19 +1,19 @@
 //! Runs one host's part of a scenario.
 //!
 //! Each part derives rosters, blocks and fault times from the scenario and the common start time, and
-//! learns the rest from the client API. Parts exchange only the targets that the first host selects. A part
+//! learns the rest from the client API. Parts exchange only what the first host decides. A part
 //! can be killed at any time and started again, with or without its directory.
 
 mod clients;
 mod context;
 mod convergence;
+mod coordination;
 mod feed;
 pub mod layout;
 mod member;
 mod metrics;
 mod observer;
 pub mod provision;
-pub mod shaper;
 mod status;
 mod supervisor;
 mod targets;
@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use pelagic_devnet::{deployment::Deployment, process::ChildProcess};
 use pelagic_node::files::{read_json_file, read_text_file, replace_file};
 use tokio::{
@@ -36,22 +36,20 @@ use tokio::{
 };
 
 use self::{
-    context::{Context, Progress, RETRY_INTERVAL},
+    context::{Context, Progress, RETRY_INTERVAL, build_http_client},
     layout::{Layout, Server},
     supervisor::Supervisor,
     targets::TargetResolver,
 };
 use crate::{
     disk::census::Census,
+    network::{self, emulator::Emulator},
     record::{Anchor, Event, Recorder, get_time_ms},
     scenario::Scenario,
     schedule::Schedule,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
-const GENESIS_TIMEOUT: Duration = Duration::from_secs(300);
-/// On one machine, the time from the first trust anchor to round 0, in which the other nodes get theirs.
-const CHAIN_START_DELAY_MS: u64 = 2_000;
 /// How many of a host's newest members must serve the whole history at the end of a run on one machine.
 const FULL_HISTORY_SERVERS: usize = 8;
 /// On one machine, how long erasures may continue after the members have converged. The last height can start them.
@@ -69,7 +67,9 @@ pub struct PartOptions {
     pub base_port: u16,
     /// This part's host.
     pub address: String,
-    /// When round 0 is due, in Unix milliseconds. `None` starts the chain right after the genesis ceremony.
+    /// Other parts run too, so this one serves them until the scenario's deadline.
+    pub is_distributed: bool,
+    /// When round 0 is due, in Unix milliseconds. `None` starts the chain when the genesis ceremony has ended.
     pub chain_start_ms: Option<u64>,
     /// The directory for keys, logs and data directories.
     pub directory: PathBuf,
@@ -90,16 +90,22 @@ struct Part {
     /// The tasks that run until the part ends.
     tasks: JoinSet<()>,
     saved_handoff_count: u32,
+    emulator: Option<Emulator>,
+    /// When this part started its validators.
+    genesis_start_ms: u64,
+    /// Where the start of the chain is saved, for a restart.
+    chain_start_path: PathBuf,
 }
 
 /// Runs a part to the end of the scenario. Every process that it started has ended on return.
 pub async fn run_part(options: PartOptions) -> Result<()> {
-    let is_distributed = options.chain_start_ms.is_some();
+    let is_distributed = options.is_distributed;
     let mut part = Part::new(options)?;
     let context = Arc::clone(&part.context);
     let anchor = part.obtain_anchor().await?;
-    let start_ms = *context.chain_start_ms.get_or_init(|| get_time_ms() + CHAIN_START_DELAY_MS);
+    let start_ms = part.obtain_chain_start().await?;
     context.recorder.record_event(Event::ChainStarted { start_ms });
+    part.emulator.iter().for_each(Emulator::reset_probe);
 
     part.relays =
         provision::start_relays(&context, &part.program, &part.directory, &part.directory.join(ANCHOR_FILE))?;
@@ -110,7 +116,7 @@ pub async fn run_part(options: PartOptions) -> Result<()> {
     }
     let mut final_tasks = JoinSet::new();
     for consumer in context.layout.clients.iter().filter(|consumer| consumer.address == context.address) {
-        clients::spawn_clients(&context, consumer, &mut final_tasks, &mut part.tasks);
+        clients::spawn_clients(&context, consumer, &mut final_tasks, &mut part.tasks)?;
     }
 
     let last_height = context.schedule.get_last_height();
@@ -140,6 +146,9 @@ pub async fn run_part(options: PartOptions) -> Result<()> {
 
     part.tasks.shutdown().await;
     final_tasks.shutdown().await;
+    if let Some(emulator) = part.emulator.take() {
+        context.recorder.record_event(Event::Emulation(emulator.stop()?));
+    }
     if let Some(supervisor) = &mut part.supervisor {
         supervisor.stop_members(&anchor.group_public_key)?;
     }
@@ -176,6 +185,7 @@ impl Part {
             hosts,
             base_port,
             address,
+            is_distributed: _,
             chain_start_ms,
             directory,
             output_directory,
@@ -187,7 +197,7 @@ impl Part {
         fs::create_dir_all(&directory)?;
         let directory = directory.canonicalize()?;
         let deployment = Arc::new(provision::provision_host(&scenario, &layout, &address, &directory)?);
-        targets::resolve_groups(&mut scenario, &deployment)?;
+        targets::resolve_groups(&mut scenario, &deployment, &layout.member_regions)?;
         // The groups decide which servers are honest, and which are fault targets.
         let layout = Layout::parse(&hosts, &scenario, base_port)?;
         let committee_roots = provision::compute_committee_roots(&scenario, &deployment)?;
@@ -197,6 +207,15 @@ impl Part {
             scenario: Box::new(scenario.clone()),
             committee_roots: committee_roots.clone(),
         });
+        recorder.record_event(Event::MemberRegions(layout.member_regions.clone()));
+        let chain_start_path = output_directory.join(format!("chain-start-{host}.json"));
+        let saved_start_ms =
+            chain_start_path.exists().then(|| read_text_file(&chain_start_path)).transpose()?;
+        let chain_start_ms = chain_start_ms.or(saved_start_ms.map(|text| text.parse()).transpose()?);
+        network::reset_namespace()?;
+        let emulator = (scenario.network.as_ref().filter(|_| layout.is_emulated))
+            .map(|settings| Emulator::start(settings, layout.map_endpoints(), scenario.seed))
+            .transpose()?;
         let count_path = directory.join(HANDOFF_COUNT_FILE);
         let handoff_count = if count_path.exists() { read_text_file(&count_path)?.parse()? } else { 0 };
         let has_validators = host < layout.plan.hosts.len();
@@ -207,7 +226,7 @@ impl Part {
             address,
             committee_roots,
             recorder,
-            http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(4).build()?,
+            http: build_http_client(None)?,
             chain_start_ms: chain_start_ms.map_or_else(OnceLock::new, OnceLock::from),
             progress: watch::Sender::new(Progress { handoff_count, ..Progress::default() }),
             status: watch::Sender::new(None),
@@ -220,7 +239,8 @@ impl Part {
             tasks.spawn(observer::follow_status(Arc::clone(&context)));
         }
         let resolver = TargetResolver::new(Arc::clone(&context), Arc::clone(&deployment));
-        let (server, server_context) = (Arc::clone(&resolver).serve_selections(), Arc::clone(&context));
+        let server = coordination::serve_queries(Arc::clone(&context), Arc::clone(&resolver));
+        let server_context = Arc::clone(&context);
         tasks.spawn(async move {
             if let Err(error) = server.await {
                 server_context.recorder.record_event(Event::Failure(format!("{error:#}")));
@@ -239,6 +259,9 @@ impl Part {
             relays,
             tasks,
             saved_handoff_count: handoff_count,
+            emulator,
+            genesis_start_ms: get_time_ms(),
+            chain_start_path,
         })
     }
 
@@ -247,7 +270,8 @@ impl Part {
         let context = Arc::clone(&self.context);
         let path = self.directory.join(ANCHOR_FILE);
         if !path.exists() {
-            let fetch = tokio::spawn(timeout(GENESIS_TIMEOUT, fetch_anchor(Arc::clone(&context))));
+            let genesis_timeout = Duration::from_millis(context.scenario.expect.genesis_ms);
+            let fetch = tokio::spawn(timeout(genesis_timeout, fetch_anchor(Arc::clone(&context))));
             // A part that lost its directory must not start validators before it knows the committee.
             let is_late = context.get_due_ms(0).is_some_and(|start_ms| start_ms < get_time_ms());
             if is_late {
@@ -262,7 +286,7 @@ impl Part {
                 self.supervise_until(|_| fetch.is_finished()).await?;
             }
             let Ok((server, anchor)) = fetch.await? else {
-                bail!("no server published a trust anchor within {GENESIS_TIMEOUT:?}");
+                bail!("no server published a trust anchor within {genesis_timeout:?}");
             };
             replace_file(&path, &serde_json::to_vec(&anchor)?)?;
             context.recorder.record_event(Event::Anchor { server, anchor });
@@ -271,6 +295,30 @@ impl Part {
             supervisor.anchor = Some(read_json_file(&path)?);
         }
         Ok(read_json_file(&path)?)
+    }
+
+    /// Returns when round 0 is due. Unless that is given or saved, waits for the end of the genesis, and saves it.
+    async fn obtain_chain_start(&mut self) -> Result<u64> {
+        let context = Arc::clone(&self.context);
+        if let Some(start_ms) = context.chain_start_ms.get() {
+            return Ok(*start_ms);
+        }
+        let faulty_indices = self.supervisor.iter().flat_map(Supervisor::list_faulty_indices).collect();
+        let decision = tokio::spawn(coordination::decide_chain_start(
+            Arc::clone(&context),
+            self.genesis_start_ms,
+            faulty_indices,
+        ));
+        let genesis_ms = context.scenario.expect.genesis_ms;
+        let deadline_ms = self.genesis_start_ms + genesis_ms;
+        self.supervise_until(|_| decision.is_finished() || get_time_ms() > deadline_ms).await?;
+        ensure!(
+            decision.is_finished(),
+            "a member without a fault had no share after expect.genesis_ms {genesis_ms}"
+        );
+        let start_ms = decision.await?;
+        replace_file(&self.chain_start_path, start_ms.to_string().as_bytes())?;
+        Ok(*context.chain_start_ms.get_or_init(|| start_ms))
     }
 
     async fn supervise_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) -> Result<()> {

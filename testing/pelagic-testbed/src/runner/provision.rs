@@ -11,7 +11,10 @@ use super::{
     context::Context,
     layout::{Layout, Server},
 };
-use crate::{disk::damage::copy_directory, scenario::Scenario, schedule::derive_seed};
+use crate::{
+    disk::damage::copy_directory, network::Source, preload::build_command_prefix, scenario::Scenario,
+    schedule::derive_seed,
+};
 
 /// The number of member indices whose validators each relay follows.
 const RELAY_UPSTREAM_INDICES: usize = 4;
@@ -113,7 +116,9 @@ pub(super) fn start_relays(
             let is_new = |server: &Server| !indices.contains(&get_index(server));
             let upstream = context.select_server(
                 generate_random(),
-                &[&is_upstream, &is_new, &|server| !server.is_fault_target],
+                &[&is_upstream, &is_new, &|server| !server.is_fault_target, &|server| {
+                    server.region == relay.region
+                }],
             );
             indices.insert(get_index(upstream));
         }
@@ -127,6 +132,11 @@ pub(super) fn start_relays(
             format!("--data-directory={}", directory.join(&server.name).display()),
         ];
         command.extend(upstream_urls.iter().map(|url| format!("--upstream={url}")));
+        if let Some(region) = relay.region.filter(|_| layout.is_emulated) {
+            let preload = Source::Region(region)
+                .install_library(&directory.join(&server.name).with_extension("preload"))?;
+            command.splice(..0, build_command_prefix(&[preload]));
+        }
         let log_path = directory.join(&server.name).with_extension("log");
         processes.push((server.clone(), ChildProcess::spawn_supervised(&command, &log_path)?));
     }

@@ -15,12 +15,13 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    context::Context, member::Member, observer::measure_share_recovery, shaper::Shaper,
-    targets::TargetResolver, triggers::Trigger,
+    context::Context, member::Member, observer::measure_share_recovery, targets::TargetResolver,
+    triggers::Trigger,
 };
 use crate::{
     disk::{census::Census, secrets::find_forbidden_secrets},
     faulty_node::LinkFaults,
+    network::shaper::Shaper,
     record::{Event, get_time_ms},
     scenario::{Action, Direction, DiskDamage, TARGET_ALL},
 };
@@ -67,7 +68,7 @@ impl Supervisor {
             shaper: context
                 .scenario
                 .has_packet_faults()
-                .then(|| Shaper::new(deployment.get_plan()))
+                .then(|| Shaper::new(deployment.get_plan(), context.layout.is_emulated))
                 .transpose()?,
             members: BTreeMap::new(),
             anchor: None,
@@ -96,6 +97,14 @@ impl Supervisor {
             self.record_secrets();
             self.retire_leavers()
         })
+    }
+
+    /// Returns the member indices that a fault affects at present, other than by its packets.
+    pub fn list_faulty_indices(&self) -> Vec<usize> {
+        let faults = self.context.scenario.faults.iter().zip(&self.triggers);
+        (faults.filter(|(fault, _)| !fault.action.is_packet_fault()))
+            .flat_map(|(_, trigger)| trigger.active_indices.iter().flatten().copied())
+            .collect()
     }
 
     /// Returns whether a leaver without a fault has yet to retire.
@@ -239,7 +248,7 @@ impl Supervisor {
     /// Rewrites the link faults of every validator that one can target.
     fn update_link_faults(&self) -> Result<()> {
         let scenario = &self.context.scenario;
-        if scenario.links.is_empty() && !scenario.faults.iter().any(|fault| fault.action.is_link_fault()) {
+        if !scenario.faults.iter().any(|fault| fault.action.is_link_fault()) {
             return Ok(());
         }
         let plan = self.deployment.get_plan();
@@ -251,10 +260,7 @@ impl Supervisor {
         };
         let peers: Vec<(usize, PeerId)> = (0..self.next_validator).map(get_peer).collect::<Result<_>>()?;
         for member in self.members.values().filter(|member| scenario.has_altered_links(member.index)) {
-            let delays_ms = scenario.compute_link_delays_ms(member.index);
-            let send_delays_ms =
-                peers.iter().filter_map(|(index, peer)| Some((*peer, *delays_ms.get(index)?))).collect();
-            let mut faults = LinkFaults { send_delays_ms, ..LinkFaults::default() };
+            let mut faults = LinkFaults::default();
             for (fault, trigger) in scenario.faults.iter().zip(&self.triggers) {
                 let Some(indices) =
                     trigger.active_indices.as_ref().filter(|indices| indices.contains(&member.index))
@@ -353,6 +359,7 @@ mod tests {
             scenario,
             base_port: 10_000,
             address: "127.0.0.1".into(),
+            is_distributed: false,
             chain_start_ms: None,
             directory: directory.path().join("host"),
             output_directory: directory.path().to_owned(),

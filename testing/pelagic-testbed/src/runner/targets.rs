@@ -1,4 +1,4 @@
-//! Targets that depend on the collector schedule or on the members' load.
+//! Targets that depend on the regions, the collector schedule or the members' load.
 //!
 //! Hosts see different leaders and loads, and the union of their selections could exceed `f`. So the first
 //! host selects the targets of each occurrence once, and the other hosts ask it for the result.
@@ -10,24 +10,20 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use itertools::Itertools;
 use pelagic_devnet::deployment::Deployment;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
-    sync::OnceCell,
-    time::sleep,
-};
+use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
     context::{Context, RETRY_INTERVAL},
+    coordination::{Query, ask_first_host},
     metrics::fetch_metrics,
 };
 use crate::{
     record::get_time_ms,
-    scenario::{Scenario, Selector},
+    scenario::{Group, Scenario, Selector},
     schedule::FIRST_HEIGHT,
 };
 
@@ -45,11 +41,25 @@ fn rank_members(deployment: &Deployment, handoff_count: u32, height: u64) -> Res
     Ok(ranks.into_iter().map(usize::from).collect())
 }
 
-/// Sets the `indices` of every group that has a `collectors_from_height`.
-pub fn resolve_groups(scenario: &mut Scenario, deployment: &Deployment) -> Result<()> {
+/// Sets the `indices` of every group that has `regions` or a `collectors_from_height`.
+pub fn resolve_groups(
+    scenario: &mut Scenario,
+    deployment: &Deployment,
+    member_regions: &[usize],
+) -> Result<()> {
     for (name, mut group) in scenario.groups.clone() {
-        let Some(first_height) = group.collectors_from_height else { continue };
         let count = scenario.get_indices(&name).len();
+        if let Some(regions) = &group.regions {
+            let indices =
+                member_regions.iter().positions(|region| regions.contains(region)).take(count).collect_vec();
+            ensure!(
+                indices.len() == count,
+                "regions {regions:?} of groups.{name} have fewer than {count} members"
+            );
+            scenario.groups.insert(name, Group { indices: Some(indices), ..group });
+            continue;
+        }
+        let Some(first_height) = group.collectors_from_height else { continue };
         let rank_height = |height: u64| {
             let epoch = height.saturating_sub(FIRST_HEIGHT) / scenario.committee.epoch_length;
             rank_members(deployment, epoch.try_into()?, height)
@@ -90,33 +100,13 @@ impl TargetResolver {
         Arc::new(Self { context, deployment, selections: Mutex::default() })
     }
 
-    /// Answers the other hosts. Returns at once if none will ask this one.
-    pub async fn serve_selections(self: Arc<Self>) -> Result<()> {
-        let Context { scenario, layout, .. } = &*self.context;
-        if !self.is_first_host() || scenario.faults.iter().all(|fault| fault.get_selector().is_none()) {
-            return Ok(());
-        }
-        let address = layout.plan.hosts[0].get_listen_address(self.get_port());
-        let listener =
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-        loop {
-            let (mut stream, _) = listener.accept().await?;
-            let resolver = Arc::clone(&self);
-            tokio::spawn(async move {
-                let (fault, occurrence) = (stream.read_u32().await?, stream.read_u32().await?);
-                let selection = resolver.select_once(fault as usize, occurrence as usize).await?;
-                anyhow::Ok(stream.write_all(&serde_json::to_vec(&selection)?).await?)
-            });
-        }
-    }
-
     /// Returns the targets of `occurrence` of the scenario's fault number `fault`. It retries every error.
     pub async fn resolve_targets(self: Arc<Self>, fault: usize, occurrence: usize) -> Selection {
         loop {
-            let result = if self.is_first_host() {
+            let result = if self.context.is_first_host() {
                 self.select_once(fault, occurrence).await
             } else {
-                self.fetch_selection(fault, occurrence).await
+                ask_first_host(&self.context, &Query::Targets { fault, occurrence }).await
             };
             match result {
                 Ok(selection) => return selection,
@@ -125,25 +115,8 @@ impl TargetResolver {
         }
     }
 
-    fn get_port(&self) -> u16 {
-        let plan = &self.context.layout.plan;
-        plan.get_supervisor_port(&plan.hosts[0])
-    }
-
-    fn is_first_host(&self) -> bool {
-        self.context.layout.plan.hosts[0].address == self.context.address
-    }
-
-    async fn fetch_selection(&self, fault: usize, occurrence: usize) -> Result<Selection> {
-        let layout = &self.context.layout;
-        let mut stream = TcpStream::connect(layout.plan.hosts[0].format_address(self.get_port())).await?;
-        stream.write_all([fault as u32, occurrence as u32].map(u32::to_be_bytes).as_flattened()).await?;
-        let mut response = Vec::new();
-        stream.read_to_end(&mut response).await?;
-        Ok(serde_json::from_slice(&response)?)
-    }
-
-    async fn select_once(&self, fault: usize, occurrence: usize) -> Result<Selection> {
+    /// Returns the first host's targets of `occurrence` of the fault number `fault`.
+    pub async fn select_once(&self, fault: usize, occurrence: usize) -> Result<Selection> {
         let cell = Arc::clone(
             self.selections.lock().expect("no holder panics").entry((fault, occurrence)).or_default(),
         );

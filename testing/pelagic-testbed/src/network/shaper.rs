@@ -1,22 +1,14 @@
-//! Rate limits and packet loss between the validators of one machine.
-//!
-//! The run has a private network namespace, in which `tc` and `nft` act on the loopback interface. A validator's
-//! packets are those of its peer port, and those of the source address that the `LD_PRELOAD` library gives its
-//! connections. Clients and the chain are not affected.
+//! Rate limits and packet loss on the links of validators, by `tc` and `nft`.
 
-use std::{
-    collections::BTreeMap, env, fmt::Write as _, fs, net::Ipv4Addr, os::unix::process::CommandExt,
-    process::Command,
-};
+use std::{collections::BTreeMap, fmt::Write as _, process::Command};
 
 use anyhow::{Context as _, Result, ensure};
 use pelagic_devnet::plan::Plan;
 use serde::Deserialize;
 
+use super::{Source, emulator, is_in_namespace, run_command, run_script};
 use crate::{record::Event, scenario::Action};
 
-/// Set in the process that runs inside the namespace.
-const NAMESPACE_VARIABLE: &str = "PELAGIC_TESTBED_NAMESPACE";
 /// A packet waits in its sender's queue on the first device, and then in its recipient's on the second.
 const DEVICES: [Device; 2] = [
     Device { name: "lo", address_field: "src", port_field: "sport" },
@@ -44,33 +36,12 @@ struct QueueStatistics {
     drops: u64,
 }
 
-/// Replaces this process by the same command in a new network namespace, unless it is that command.
-pub fn enter_namespace() -> Result<()> {
-    if env::var_os(NAMESPACE_VARIABLE).is_some() {
-        return Ok(());
-    }
-    const SCRIPT: &str = r#"
-        ip link set lo up mtu 1500 gso_max_segs 1
-        ip link add inbound up type ifb
-        tc qdisc add dev lo ingress
-        tc filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev inbound
-        exec "$@""#;
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--net", "sh", "-ec", SCRIPT, "sh"]).args(env::args_os());
-    Err(command.env(NAMESPACE_VARIABLE, "1").exec()).context("cannot start unshare")
-}
-
-/// Returns the address from which member `index` connects.
-pub(super) fn get_source_address(index: usize) -> Ipv4Addr {
-    Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 1).to_bits() + index as u32)
-}
-
 fn format_class(index: usize) -> String {
     format!("1:{:x}", index + 1)
 }
 
 /// The packet faults of one run.
-pub(super) struct Shaper {
+pub struct Shaper {
     /// The peer ports of the successive validators at each member index.
     ports: BTreeMap<usize, Vec<u16>>,
     /// The member indices that have, or have had, a limited link.
@@ -78,10 +49,10 @@ pub(super) struct Shaper {
 }
 
 impl Shaper {
-    /// Removes the faults of an earlier run.
-    pub fn new(plan: &Plan) -> Result<Self> {
+    /// Creates the queues. If `has_emulator`, the recipients' queues follow the emulator's device.
+    pub fn new(plan: &Plan, has_emulator: bool) -> Result<Self> {
         ensure!(
-            env::var_os(NAMESPACE_VARIABLE).is_some(),
+            is_in_namespace(),
             "limit_link and packet_loss need `pelagic-testbed run`; on several hosts, apply them in the network"
         );
         let mut shaper = Self { ports: BTreeMap::new(), limits: BTreeMap::new() };
@@ -92,12 +63,19 @@ impl Shaper {
                 .or_default()
                 .push(plan.get_ports(validator).peer);
         }
-        // A root of another kind discards the classes.
-        let commands = DEVICES.map(|Device { name, .. }| {
-            format!("qdisc replace dev {name} root pfifo\nqdisc replace dev {name} root handle 1: htb\n")
-        });
-        run_script("tc", "-batch", &commands.concat())?;
-        shaper.set_faults([].into_iter())?;
+        run_script("ip", "-batch", "link add inbound up type ifb\n")?;
+        let mut commands =
+            DEVICES.map(|Device { name, .. }| format!("qdisc add dev {name} root handle 1: htb\n")).concat();
+        for name in ["lo"].into_iter().chain(has_emulator.then_some(emulator::DEVICE_NAME)) {
+            writeln!(commands, "qdisc replace dev {name} ingress")?;
+            // The emulator's filters have priority 1.
+            let action = "action mirred egress redirect dev inbound";
+            writeln!(
+                commands,
+                "filter add dev {name} ingress protocol ip prio 2 u32 match u32 0 0 {action}"
+            )?;
+        }
+        run_script("tc", "-batch", &commands)?;
         Ok(shaper)
     }
 
@@ -114,7 +92,9 @@ impl Shaper {
                 Action::PacketLoss { percent, only_datagrams } => {
                     let protocols = if only_datagrams { "udp" } else { "{ tcp, udp }" };
                     let ports = self.ports[&index].iter().map(|port| format!("th dport {port}"));
-                    for recipient in ports.chain([format!("ip daddr {}", get_source_address(index))]) {
+                    for recipient in
+                        ports.chain([format!("ip daddr {}", Source::Member(index).get_address())])
+                    {
                         let is_lost = format!("numgen random mod 1000001 < {:.0}", percent * 10_000.0);
                         writeln!(
                             rules,
@@ -150,7 +130,8 @@ impl Shaper {
         writeln!(commands, "qdisc replace dev {name} parent {class} bfifo limit {}", queue_kib << 10)?;
         if !self.limits.contains_key(&index) {
             let ports = self.ports[&index].iter().map(|port| format!("{port_field} {port} 0xffff"));
-            for selector in ports.chain([format!("{address_field} {}", get_source_address(index))]) {
+            for selector in ports.chain([format!("{address_field} {}", Source::Member(index).get_address())])
+            {
                 writeln!(
                     commands,
                     "filter add dev {name} parent 1: protocol ip prio 1 u32 match ip {selector} flowid {class}"
@@ -183,20 +164,9 @@ impl Shaper {
     }
 }
 
-fn run_script(program: &str, file_option: &str, script: &str) -> Result<()> {
-    let file = tempfile::NamedTempFile::new()?;
-    fs::write(&file, script)?;
-    run_command(Command::new(program).arg(file_option).arg(file.path())).map(drop)
-}
-
-/// Returns the standard output of `command`.
-fn run_command(command: &mut Command) -> Result<Vec<u8>> {
-    let output =
-        command.output().with_context(|| format!("cannot start {}", command.get_program().display()))?;
-    ensure!(
-        output.status.success(),
-        "{command:?} failed: {}",
-        String::from_utf8_lossy(&output.stderr).trim()
-    );
-    Ok(output.stdout)
+impl Drop for Shaper {
+    fn drop(&mut self) {
+        // After a failure, the next scenario reports that the device exists.
+        drop(run_script("ip", "-batch", "link delete inbound\n"));
+    }
 }
