@@ -11,7 +11,7 @@ mod symmetric;
 use std::process::ExitCode;
 
 use clap::ValueEnum;
-use pelagic_crypto::cpu::detect_instruction_set;
+use pelagic_crypto::cpu::{InstructionSet, get_instruction_set, limit_instruction_set};
 
 use self::runner::Runner;
 
@@ -26,6 +26,12 @@ pub struct Options {
     /// Interleaved rounds per operation. The reshare and encryption groups run half as many, at least 3.
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(3..))]
     rounds: u32,
+    /// The committee size of `ceremony-steps`.
+    #[arg(long, default_value_t = MEMBER_COUNT, value_parser = clap::value_parser!(u16).range(400..=1000))]
+    members: u16,
+    /// Runs all of Pelagic's rows as on a processor without IFMA.
+    #[arg(long)]
+    without_ifma: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -43,9 +49,12 @@ enum Group {
 }
 
 pub fn run_comparison(options: &Options) -> ExitCode {
+    if options.without_ifma {
+        limit_instruction_set(InstructionSet::Avx2);
+    }
     println!(
         "Instruction set: {:?}. n = {MEMBER_COUNT}, q = {QUORUM}, CPU time on one thread.",
-        detect_instruction_set()
+        get_instruction_set()
     );
     println!("The ratio is a contender's median over the first contender's: above 1, Pelagic is faster.");
     let runner = Runner { round_count: options.rounds };
@@ -54,7 +63,7 @@ pub fn run_comparison(options: &Options) -> ExitCode {
         match group {
             Group::Signatures => signatures::compare_signatures(&runner),
             Group::Reshare => reshare::compare_reshare(&slow_runner),
-            Group::CeremonySteps => reshare::measure_ceremony_steps(&runner),
+            Group::CeremonySteps => reshare::measure_ceremony_steps(&runner, options.members),
             Group::Encryption => reshare::measure_encryption(&slow_runner),
             Group::Symmetric => symmetric::compare_symmetric(&runner),
         }

@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
+use pelagic_certificate::compute_quorum;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
 use pelagic_crypto::schnorr::{AuthenticationKey, AuthenticationSecretKey};
@@ -33,13 +34,17 @@ struct Messages {
 }
 
 impl Messages {
-    fn generate(source: Option<(Arc<PublicSharing>, Vec<SecretScalar>)>, rng: &mut RandomGenerator) -> Self {
-        let secret_keys: Vec<_> = (0..MEMBER_COUNT).map(|_| AuthenticationSecretKey::generate(rng)).collect();
-        let decryption_keys: Vec<_> = (0..MEMBER_COUNT).map(|_| DecryptionKey::generate(rng)).collect();
+    fn generate(
+        member_count: u16,
+        source: Option<(Arc<PublicSharing>, Vec<SecretScalar>)>,
+        rng: &mut RandomGenerator,
+    ) -> Self {
+        let secret_keys: Vec<_> = (0..member_count).map(|_| AuthenticationSecretKey::generate(rng)).collect();
+        let decryption_keys: Vec<_> = (0..member_count).map(|_| DecryptionKey::generate(rng)).collect();
         let (source, shares) = source.unzip();
         let mut messages = Self {
             secrets: shares
-                .unwrap_or_else(|| (0..MEMBER_COUNT).map(|_| SecretScalar::generate(rng)).collect()),
+                .unwrap_or_else(|| (0..member_count).map(|_| SecretScalar::generate(rng)).collect()),
             keys: secret_keys.iter().map(AuthenticationSecretKey::derive_public_key).collect(),
             registrations: (decryption_keys.iter().zip(&secret_keys))
                 .map(|(decryption_key, owner)| {
@@ -52,7 +57,7 @@ impl Messages {
             dealings: Vec::new(),
         };
         let ceremony = messages.open_ceremony(rng);
-        messages.dealings = (0..MEMBER_COUNT)
+        messages.dealings = (0..member_count)
             .into_par_iter()
             .map(|dealer| messages.create_dealing(&ceremony, dealer).encode())
             .collect();
@@ -62,14 +67,19 @@ impl Messages {
     /// Completes this ceremony for every member, and returns the messages of a reshare of its result.
     fn generate_successor(&self, rng: &mut RandomGenerator) -> Self {
         let ceremony = self.open_ceremony(rng);
-        let dealings = verify_dealings(&ceremony, &self.dealings[..QUORUM], rng);
+        let member_count = self.keys.len() as u16;
+        let dealings = verify_dealings(&ceremony, &self.dealings[..self.get_quorum()], rng);
         let dealings: Vec<_> = dealings.iter().collect();
         let sharing = ceremony.derive_public_sharing(&dealings).unwrap();
-        let shares = (0..MEMBER_COUNT)
+        let shares = (0..member_count)
             .into_par_iter()
             .map(|member| self.derive_share(&ceremony, member, &dealings, &[], &sharing))
             .collect();
-        Self::generate(Some((Arc::new(sharing), shares)), rng)
+        Self::generate(member_count, Some((Arc::new(sharing), shares)), rng)
+    }
+
+    fn get_quorum(&self) -> usize {
+        compute_quorum(self.keys.len() as u16).into()
     }
 
     fn open_ceremony(&self, rng: &mut RandomGenerator) -> Ceremony {
@@ -161,7 +171,7 @@ impl Messages {
                 &encryptions.build_bundle(receiver),
             ));
         }
-        let qualified = if self.source.is_some() { &dealings[..QUORUM] } else { &dealings };
+        let qualified = if self.source.is_some() { &dealings[..self.get_quorum()] } else { &dealings };
         let sharing = ceremony.derive_public_sharing(qualified).unwrap();
         black_box(self.derive_share(&ceremony, MEMBER, qualified, &[], &sharing));
     }
@@ -189,7 +199,7 @@ impl Encryptions {
 /// Every third member deals nothing, and up to all 133 of them acknowledge nothing.
 pub fn measure_encryption(runner: &Runner) {
     let rng = &mut RandomGenerator::from_seed([3; 32]);
-    let reshare = Messages::generate(None, rng).generate_successor(rng);
+    let reshare = Messages::generate(MEMBER_COUNT, None, rng).generate_successor(rng);
     let ceremony = reshare.open_ceremony(rng);
     let (absent, dealers): (Vec<u16>, Vec<u16>) = (0..MEMBER_COUNT).partition(|member| member % 3 == 1);
     let encodings =
@@ -266,7 +276,7 @@ fn verify_dealings(ceremony: &Ceremony, encodings: &[Vec<u8>], rng: &mut RandomG
 /// The protocols differ, so each side gets its own messages. Both process 267 dealings of 267 points in G1.
 pub fn compare_reshare(runner: &Runner) {
     let rng = &mut RandomGenerator::from_seed([3; 32]);
-    let reshare = Messages::generate(None, rng).generate_successor(rng);
+    let reshare = Messages::generate(MEMBER_COUNT, None, rng).generate_successor(rng);
     let peer_reshare = CommonwareReshare::generate();
     let run_quorum = |iteration| reshare.run_validator(&reshare.dealings[..QUORUM], iteration);
     let sparse_dealings: Vec<_> = (0..QUORUM).map(|row| reshare.dealings[row * 3 / 2].clone()).collect();
@@ -286,11 +296,15 @@ pub fn compare_reshare(runner: &Runner) {
     );
 }
 
-pub fn measure_ceremony_steps(runner: &Runner) {
+pub fn measure_ceremony_steps(runner: &Runner, member_count: u16) {
     let rng = &mut RandomGenerator::from_seed([3; 32]);
-    let genesis = Messages::generate(None, rng);
-    measure_steps(runner, "steps of a reshare, 400 dealings", &genesis.generate_successor(rng));
-    measure_steps(runner, "steps of a genesis, 400 dealings", &genesis);
+    let genesis = Messages::generate(member_count, None, rng);
+    measure_steps(
+        runner,
+        &format!("steps of a reshare, {member_count} dealings"),
+        &genesis.generate_successor(rng),
+    );
+    measure_steps(runner, &format!("steps of a genesis, {member_count} dealings"), &genesis);
 }
 
 fn measure_steps(runner: &Runner, title: &str, messages: &Messages) {
@@ -298,7 +312,7 @@ fn measure_steps(runner: &Runner, title: &str, messages: &Messages) {
     let ceremony = &messages.open_ceremony(&mut create_rng(0));
     let dealings = verify_dealings(ceremony, &messages.dealings, &mut create_rng(0));
     let dealings: Vec<_> = dealings.iter().collect();
-    let qualified = if messages.source.is_some() { &dealings[..QUORUM] } else { &dealings };
+    let qualified = if messages.source.is_some() { &dealings[..messages.get_quorum()] } else { &dealings };
     let sharing = ceremony.derive_public_sharing(qualified).unwrap();
     let sharing_bytes = sharing.encode();
     let false_complaint = ceremony.create_complaint(

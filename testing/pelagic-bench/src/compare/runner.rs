@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use cpu_time::ProcessTime;
-use pelagic_crypto::cpu::{InstructionSet, limit_instruction_set};
+use pelagic_crypto::cpu::{InstructionSet, get_instruction_set, limit_instruction_set};
 
 /// A sample repeats its operation for at least this long.
 const MINIMUM_SAMPLE_DURATION: Duration = Duration::from_millis(60);
@@ -31,7 +31,8 @@ impl<'data> Contender<'data> {
 
     /// Returns the mean duration of the operation, over batches that double until the sample is long enough.
     fn take_sample(&mut self) -> Duration {
-        limit_instruction_set(self.instruction_set);
+        let outer_set = get_instruction_set();
+        limit_instruction_set(self.instruction_set.min(outer_set));
         let (start, mut count) = (ProcessTime::now(), 0);
         while start.elapsed() < MINIMUM_SAMPLE_DURATION {
             for _ in 0..count.max(1) {
@@ -41,7 +42,7 @@ impl<'data> Contender<'data> {
             }
         }
         let elapsed = start.elapsed();
-        limit_instruction_set(InstructionSet::Ifma);
+        limit_instruction_set(outer_set);
         elapsed / count
     }
 }
