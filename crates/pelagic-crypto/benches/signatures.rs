@@ -18,7 +18,7 @@ use pelagic_crypto::g1::G1Affine;
 use pelagic_crypto::polynomial::compute_lagrange_coefficients;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
-use pelagic_crypto::threshold::{KeySet, aggregate_signatures, combine_partials};
+use pelagic_crypto::threshold::{Interpolator, KeySet, aggregate_signatures, combine_partials};
 
 const ROUND_COUNT: usize = 31;
 const SAMPLE_COUNT: usize = 16;
@@ -243,6 +243,14 @@ fn main() {
         for (name, operation, peer) in operations {
             print_row(&format!("{name}, {signer_count} signers"), operation, Some(peer), &samples[..2]);
         }
+        let mut interpolator = Interpolator::default();
+        (0..2).for_each(|_| assert!(interpolator.combine_partials(&quorum.partials, signer_count).is_ok()));
+        let early_count = (0..signer_count).find(|count| interpolator.is_preparation_due(*count));
+        interpolator
+            .prepare_combination(quorum.partials[..early_count.expect("signers are stable")].to_vec());
+        let finish_combination: Operation =
+            &|_| assert!(interpolator.clone().combine_partials(&quorum.partials, signer_count).is_ok());
+        print_row(&format!("prepared combination, {signer_count}"), finish_combination, None, &samples[..2]);
     }
 }
 

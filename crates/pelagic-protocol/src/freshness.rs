@@ -127,7 +127,13 @@ impl Challenger {
         let digest =
             compute_freshness_digest(anchor.get_chain_id(), &challenge.nonce.0, challenge.next_height.0);
         let share_keys = attempt.share_keys.entry(root).or_default();
-        let keys = Keys::Shares { group_key: anchor.get_group_key(), sharing: &sharing.public, share_keys };
+        let interpolator = &mut Default::default();
+        let keys = Keys::Shares {
+            group_key: anchor.get_group_key(),
+            sharing: &sharing.public,
+            share_keys,
+            interpolator,
+        };
         let mut combiner = Combiner {
             keys,
             message: HashedMessage::hash(&digest),

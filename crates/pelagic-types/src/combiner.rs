@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use pelagic_certificate::Certificate;
-use pelagic_crypto::bls::{HashedMessage, PreparedPublicKey, PublicKey, Signature, UncheckedSignature};
+use pelagic_crypto::bls::{HashedMessage, PreparedPublicKey, PublicKey, UncheckedSignature};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::threshold::{
-    aggregate_signatures, combine_partials, decode_public_keys, find_invalid_signatures,
+    Interpolator, aggregate_signatures, decode_public_keys, find_invalid_signatures,
 };
 use pelagic_dkg::PublicSharing;
 
@@ -14,6 +14,7 @@ use super::bytes::Bytes;
 use super::committee::Committee;
 use super::hasher::Hasher;
 use super::message::{Hint, MemberSignature, Subject};
+use super::pool::Group;
 use super::statement::{QuorumCertificate, build_bitmap, contains_index};
 use super::verified::Verified;
 
@@ -27,6 +28,7 @@ pub enum Keys<'a> {
         sharing: &'a PublicSharing,
         /// G2 share keys that are known to match the G1 public shares of `sharing`.
         share_keys: &'a mut BTreeMap<u16, PublicKey>,
+        interpolator: &'a mut Interpolator,
     },
 }
 
@@ -91,16 +93,28 @@ pub fn combine_subject(
     (combination.and_then(build_result), invalid_senders)
 }
 
+/// Starts the interpolation of `group` if it is nearly a quorum. Call it after each added signature.
+pub fn prepare_combination(interpolator: &mut Interpolator, group: &Group<Subject>) {
+    if group.subject.get_sharing().is_some() && interpolator.is_preparation_due(group.signatures.len()) {
+        interpolator.prepare_combination(decode_points(&group.signatures));
+    }
+}
+
+/// Omits those of `signatures` that are not curve points.
+fn decode_points(signatures: &[(u16, MemberSignature)]) -> Vec<(u16, UncheckedSignature)> {
+    let decode_point = |(index, signature): &(u16, MemberSignature)| {
+        Some((*index, UncheckedSignature::from_uncompressed(&signature.point.0).ok()?))
+    };
+    signatures.iter().filter_map(decode_point).collect()
+}
+
 impl Combiner<'_> {
     /// Returns the combination of the valid `signatures` if they are a quorum, and the senders of invalid ones.
     pub fn combine_signatures(
         &mut self,
         signatures: &[(u16, MemberSignature)],
     ) -> (Option<Combination>, Vec<u16>) {
-        let decode_point = |(index, signature): &(u16, MemberSignature)| {
-            Some((*index, UncheckedSignature::from_uncompressed(&signature.point.0).ok()?))
-        };
-        let mut points: Vec<(u16, UncheckedSignature)> = signatures.iter().filter_map(decode_point).collect();
+        let mut points = decode_points(signatures);
         let mut combination = self.combine_points(&points);
         if combination.is_none() && points.len() >= self.get_quorum() {
             self.retain_valid(&mut points, signatures);
@@ -122,32 +136,26 @@ impl Combiner<'_> {
         pelagic_certificate::compute_quorum(self.get_size()).into()
     }
 
-    fn combine_points(&self, points: &[(u16, UncheckedSignature)]) -> Option<Combination> {
-        if points.len() < self.get_quorum() {
+    fn combine_points(&mut self, points: &[(u16, UncheckedSignature)]) -> Option<Combination> {
+        let quorum = self.get_quorum();
+        if points.len() < quorum {
             return None;
         }
-        // The two key types have the same methods and no common trait.
-        macro_rules! verify_signature {
-            ($key:expr, $signature:expr) => {{
-                let (key, signature): (_, Signature) = ($key, $signature);
-                let hint = match self.creates_hint {
-                    true => Some(Box::new(key.verify_and_create_hint(&self.message, &signature)?)),
-                    false => key.verify_signature(&self.message, &signature).then_some(None)?,
-                };
-                (Bytes(signature.to_bytes()), hint)
-            }};
-        }
         let bitmap = build_bitmap(self.get_size(), points.iter().map(|(index, _)| *index));
-        let (signature, hint) = match &self.keys {
-            Keys::Votes(committee) => verify_signature!(
-                committee.get_vote_keys().aggregate_keys(&bitmap)?,
-                aggregate_signatures(&points.iter().map(|(_, point)| *point).collect::<Vec<_>>())?
+        let (key, signature) = match &mut self.keys {
+            Keys::Votes(committee) => (
+                committee.find_quorum_key(&bitmap)?,
+                aggregate_signatures(&points.iter().map(|(_, point)| *point).collect::<Vec<_>>())?,
             ),
-            Keys::Shares { group_key, .. } => {
-                verify_signature!(group_key, combine_partials(points, self.get_quorum()).ok()?)
+            Keys::Shares { group_key, interpolator, .. } => {
+                (group_key.clone(), interpolator.combine_partials(points, quorum).ok()?)
             }
         };
-        Some(Combination { signature, bitmap, hint })
+        let hint = match self.creates_hint {
+            true => Some(Box::new(key.verify_and_create_hint(&self.message, &signature)?)),
+            false => key.verify_signature(&self.message, &signature).then_some(None)?,
+        };
+        Some(Combination { signature: Bytes(signature.to_bytes()), bitmap, hint })
     }
 
     fn retain_valid(

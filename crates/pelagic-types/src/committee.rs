@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use pelagic_certificate::compute_quorum;
-use pelagic_crypto::bls::{HINT_SIZE, HashedMessage, PublicKey, Signature};
+use pelagic_crypto::bls::{HINT_SIZE, HashedMessage, PreparedPublicKey, PublicKey, Signature};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::schnorr::{AuthenticationKey, verify_signatures};
 use pelagic_crypto::threshold::{
@@ -43,6 +43,8 @@ pub struct Committee {
     members: Vec<PublicIdentity>,
     indices: foldhash::HashMap<PeerId, u16>,
     vote_keys: OnceLock<KeySet>,
+    /// The last bitmap of [`Self::find_quorum_key`], and its key.
+    quorum_key: Mutex<Option<(Vec<u8>, PreparedPublicKey)>>,
     authentication_keys: OnceLock<Vec<AuthenticationKey>>,
     root: Hash,
 }
@@ -184,7 +186,14 @@ impl Committee {
             });
         }
         let root = compute_committee_root(&members);
-        Ok(Self { members, indices, vote_keys: OnceLock::new(), authentication_keys: OnceLock::new(), root })
+        Ok(Self {
+            members,
+            indices,
+            vote_keys: OnceLock::new(),
+            quorum_key: Mutex::default(),
+            authentication_keys: OnceLock::new(),
+            root,
+        })
     }
 
     /// Returns the members in index order.
@@ -236,11 +245,22 @@ impl Committee {
         signature: &Bytes<48>,
         hint: Option<&[u8; HINT_SIZE]>,
     ) -> bool {
-        bitmap.iter().map(|byte| byte.count_ones() as usize).sum::<usize>() >= self.get_quorum()
-            && self
-                .get_vote_keys()
-                .aggregate_keys(bitmap)
-                .is_some_and(|key| key.verify_encoded(message, &signature.0, hint))
+        self.find_quorum_key(bitmap).is_some_and(|key| key.verify_encoded(message, &signature.0, hint))
+    }
+
+    /// Returns the sum of the vote keys in `bitmap`, if it names a quorum. Consecutive heights usually have the same
+    /// voters, so the last sum and its table are kept.
+    pub fn find_quorum_key(&self, bitmap: &[u8]) -> Option<PreparedPublicKey> {
+        if bitmap.iter().map(|byte| byte.count_ones() as usize).sum::<usize>() < self.get_quorum() {
+            return None;
+        }
+        let lock_cache = || self.quorum_key.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, key)) = lock_cache().as_ref().filter(|(other, _)| other == bitmap) {
+            return Some(key.clone());
+        }
+        let key = PreparedPublicKey::new(&self.get_vote_keys().aggregate_keys(bitmap)?);
+        *lock_cache() = Some((bitmap.to_vec(), key.clone()));
+        Some(key)
     }
 
     /// Returns the transport key of member `index`, which must be below `n`.
@@ -458,6 +478,21 @@ mod tests {
             assert!(Committee::check_member(&members[1]).is_err());
             assert!(Committee::new_incremental(members.clone(), &validated).is_err());
             assert!(Committee::new(members).is_ok());
+        }
+    }
+
+    #[test]
+    fn quorum_key_depends_only_on_its_bitmap() {
+        let mut rng = RandomGenerator::from_seed([1; 32]);
+        let members =
+            [(); 4].map(|()| IdentityKeys::generate(&mut rng).derive_public_identity("host:1".into()));
+        let committee = Committee::restore_unchecked(members.to_vec()).unwrap();
+        for bitmap in [0b0111, 0b0111, 0b1011, 0b1111, 0b0111] {
+            let key = committee.find_quorum_key(&[bitmap]).unwrap().get_key();
+            assert_eq!(Some(key), committee.get_vote_keys().aggregate_keys(&[bitmap]));
+            for invalid_bitmap in [&[0b0011][..], &[bitmap, 0], &[bitmap | 0b1_0000], &[]] {
+                assert_eq!(committee.find_quorum_key(invalid_bitmap), None);
+            }
         }
     }
 

@@ -33,7 +33,8 @@ impl<S> Default for Pool<S> {
 }
 
 impl<S: PartialEq> Pool<S> {
-    pub fn add_signature(&mut self, subject: S, sender: u16, signature: MemberSignature) {
+    /// Returns the group of `subject`.
+    pub fn add_signature(&mut self, subject: S, sender: u16, signature: MemberSignature) -> &Group<S> {
         let existing = self.groups.iter().find(|(_, group)| group.subject == subject);
         let key = existing.map_or(self.next_key, |(key, _)| *key);
         self.next_key += 1;
@@ -48,6 +49,7 @@ impl<S: PartialEq> Pool<S> {
             let evicted = keys.remove(0);
             self.remove_signature(evicted, sender);
         }
+        &self.groups[&key]
     }
 
     pub fn remove_sender(&mut self, sender: u16) {

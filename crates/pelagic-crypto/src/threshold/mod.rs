@@ -3,18 +3,18 @@
 //! A combined or aggregated signature that verifies is correct, but says nothing about its parts, whose
 //! errors can cancel. Only [`find_invalid_signatures`] attributes validity to individual signatures.
 
+mod interpolator;
 mod key_set;
 mod verification;
 
 use alloc::vec::Vec;
 
+pub use interpolator::Interpolator;
 pub use key_set::{KeySet, decode_public_keys, decode_public_keys_unchecked};
 pub use verification::{find_invalid_signatures, verify_batch, verify_multisignatures, verify_possessions};
 
-use crate::batch::sum_products;
 use crate::bls::{PointError, Signature, UncheckedSignature};
 use crate::g1::{G1Affine, G1Projective};
-use crate::polynomial::compute_lagrange_coefficients;
 
 /// The reason why partial signatures do not combine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,20 +49,5 @@ pub fn combine_partials(
     partials: &[(u16, UncheckedSignature)],
     threshold: usize,
 ) -> Result<Signature, CombineError> {
-    if threshold == 0 {
-        return Err(CombineError::ZeroThreshold);
-    }
-    let mut is_present =
-        alloc::vec![false; partials.iter().map(|partial| usize::from(partial.0) + 1).max().unwrap_or(0)];
-    let (indices, points): (Vec<u16>, Vec<G1Affine>) = partials
-        .iter()
-        .filter(|(index, _)| !core::mem::replace(&mut is_present[usize::from(*index)], true))
-        .take(threshold)
-        .map(|(index, partial)| (*index, *partial.get_point()))
-        .unzip();
-    if indices.len() < threshold {
-        return Err(CombineError::BelowThreshold { signer_count: indices.len(), threshold });
-    }
-    let coefficients = compute_lagrange_coefficients(&indices).expect("indices are distinct and not empty");
-    Ok(Signature::from_point(sum_products(&points, &coefficients).to_affine())?)
+    Interpolator::default().combine_partials(partials, threshold)
 }

@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use leadership::Leadership;
 use pelagic_crypto::bls::PublicKey;
+use pelagic_crypto::threshold::Interpolator;
 use pelagic_types::bytes::Hash;
-use pelagic_types::combiner::{Combined, CombinedSubject, Keys, combine_subject};
+use pelagic_types::combiner::{Combined, CombinedSubject, Keys, combine_subject, prepare_combination};
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
 use pelagic_types::message::{
@@ -73,6 +74,7 @@ pub(crate) struct Collector {
     /// The senders of invalid signatures, and until when they are ignored.
     quarantine: BTreeMap<PeerId, Duration>,
     share_keys: BTreeMap<Hash, BTreeMap<u16, PublicKey>>,
+    interpolator: Interpolator,
     redundant_until: Duration,
 }
 
@@ -334,7 +336,10 @@ impl Collector {
         if let Some(collection) = self.collections.get_mut(&subject.get_position())
             && !self.quarantine.contains_key(&collection.committee.get_peer(sender))
         {
-            collection.pool.add_signature(subject, sender, signature);
+            prepare_combination(
+                &mut self.interpolator,
+                collection.pool.add_signature(subject, sender, signature),
+            );
             if collection.pool.count_senders() >= collection.committee.get_quorum() {
                 context.trigger_timer(Timer::Collection);
             }
@@ -481,9 +486,16 @@ impl Collector {
                     continue;
                 };
                 let (signatures, committee) = (&group.signatures, &collection.committee);
-                let (result, invalid_senders) =
-                    combine_outcome(context, progress, subject, signatures, committee, &mut self.share_keys)
-                        .unwrap_or_default();
+                let (result, invalid_senders) = combine_outcome(
+                    context,
+                    progress,
+                    subject,
+                    signatures,
+                    committee,
+                    &mut self.share_keys,
+                    &mut self.interpolator,
+                )
+                .unwrap_or_default();
                 for index in invalid_senders {
                     collection.pool.remove_sender(index);
                     let until = context.now + QUARANTINE_DURATION;
@@ -534,6 +546,7 @@ fn combine_outcome(
     signatures: &[(u16, MemberSignature)],
     committee: &Committee,
     share_keys: &mut BTreeMap<Hash, BTreeMap<u16, PublicKey>>,
+    interpolator: &mut Interpolator,
 ) -> Option<Combined<VerifiedOutcome>> {
     let sharing_keys = match subject.get_sharing() {
         Some(root) => Some((progress.find_sharing(root)?, root)),
@@ -548,6 +561,7 @@ fn combine_outcome(
         group_key: anchor.get_group_key(),
         sharing,
         share_keys: share_keys.entry(*root).or_default(),
+        interpolator,
     });
     let creates_hint = committee.get_size() >= context.config.min_hinted_committee_size;
     let (hasher, rng) = context.get_hasher_and_rng();
