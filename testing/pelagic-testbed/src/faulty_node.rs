@@ -1,4 +1,4 @@
-//! A validator process with link faults and, optionally, a dishonest behavior.
+//! A validator process with link faults, a dishonest behavior or a trace.
 //!
 //! It is the production node around a wrapped state machine. A partition loses messages silently, with
 //! no connection event at its start or end, which is the least that the protocol may assume.
@@ -16,9 +16,11 @@ use pelagic_dishonest::{Behavior, DishonestValidator};
 use pelagic_node::{NodeConfig, StateMachine, run_node_with};
 use pelagic_protocol::{
     Block, BlockError, Committee, Effect, Input, MemberList, NetworkConditions, PeerId, RosterError,
-    StatusReport, Submission, Validator,
+    SecretStore, StartError, StatusReport, Submission, Validator,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::trace::Tracer;
 
 const LINK_FAULTS_FILE: &str = "link-faults.json";
 const RELOAD_INTERVAL: Duration = Duration::from_millis(50);
@@ -55,18 +57,36 @@ impl LinkFaults {
 }
 
 /// Runs the validator of `config_path`. `behavior` is the JSON of a [`Behavior`].
-pub fn run_faulty_node(config_path: &Path, behavior: Option<&str>) -> Result<()> {
+/// With a `trace_interval`, it traces the heights that are multiples of that.
+pub fn run_faulty_node(
+    config_path: &Path,
+    behavior: Option<&str>,
+    trace_interval: Option<u64>,
+) -> Result<()> {
     pelagic_devnet::process::exit_with_supervisor()?;
     tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(false).init();
     let config = NodeConfig::load(config_path)?;
     let path = config_path.with_file_name(LINK_FAULTS_FILE);
     let behavior: Option<Behavior> = behavior.map(serde_json::from_str).transpose()?;
-    Ok(run_node_with(config, |startup, store, now| {
-        let machine: Box<dyn StateMachine> = match behavior {
-            Some(behavior) => Box::new(DishonestValidator::new(behavior, startup, store, now)?),
-            None => Box::new(Validator::new(startup, &*store, now)?),
+    let create_machine =
+        |startup, store: Arc<dyn SecretStore>, now| -> Result<Box<dyn StateMachine>, StartError> {
+            Ok(match behavior {
+                Some(behavior) => Box::new(DishonestValidator::new(behavior, startup, store, now)?),
+                None => Box::new(Validator::new(startup, &*store, now)?),
+            })
         };
-        Ok(FaultyLinks::new(machine, path))
+    let Some(trace_interval) = trace_interval else {
+        return Ok(run_node_with(config, |startup, store, now| {
+            Ok(FaultyLinks::new(create_machine(startup, store, now)?, path))
+        })?);
+    };
+    let file = Tracer::open_file(&config_path.with_file_name(""))?;
+    Ok(run_node_with(config, |startup, store, now| {
+        let mut machine = create_machine(startup, store, now)?;
+        if path.exists() {
+            machine = Box::new(FaultyLinks::new(machine, path));
+        }
+        Ok(Tracer::new(machine, trace_interval, file))
     })?)
 }
 

@@ -15,3 +15,4 @@ pub mod runner;
 pub mod scenario;
 pub mod schedule;
 pub mod topology;
+pub mod trace;

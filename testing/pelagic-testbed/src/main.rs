@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    num::NonZeroU64,
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -10,7 +11,10 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
 use pelagic_node::files::read_text_file;
 use pelagic_testbed::{
-    checker::{check_history, count_durable_copies, history::History, latency::Outage, plot::plot_latency},
+    checker::{
+        breakdown::Breakdown, check_history, count_durable_copies, history::History, latency::Outage,
+        plot::plot_latency,
+    },
     disk::damage::remove_directory,
     faulty_node::run_faulty_node,
     network::enter_namespace,
@@ -111,13 +115,15 @@ enum Command {
         #[arg(long, value_name = "LABEL")]
         census: Option<String>,
     },
-    /// Runs a validator with link faults and, optionally, a dishonest behavior.
+    /// Runs a validator with link faults, a dishonest behavior or a trace.
     #[command(hide = true)]
     Node {
         #[arg(long)]
         config: PathBuf,
         #[arg(long)]
         behavior: Option<String>,
+        #[arg(long)]
+        trace: Option<u64>,
     },
 }
 
@@ -146,6 +152,9 @@ struct RunOptions {
     /// Overrides feed.round_interval_ms, which scales every time in the scenario.
     #[arg(long)]
     round_interval_ms: Option<u64>,
+    /// Finds the critical path of every Nth height. The validators then run this program's protocol code.
+    #[arg(long, value_name = "N", conflicts_with = "pelagic")]
+    trace: Option<NonZeroU64>,
     /// The lowest port. A host uses 9 ports, and 6 more for each member index that it runs.
     #[arg(long, default_value_t = 10_000)]
     base_port: u16,
@@ -166,6 +175,7 @@ impl RunOptions {
         let mut scenario = Scenario::load(path)?;
         scenario.committee.validators = self.validators.unwrap_or(scenario.committee.validators);
         scenario.feed.round_interval_ms = self.round_interval_ms.unwrap_or(scenario.feed.round_interval_ms);
+        scenario.trace_every_heights = self.trace.or(scenario.trace_every_heights);
         scenario.validate().with_context(|| format!("invalid scenario {}", path.display()))?;
         Ok(scenario)
     }
@@ -233,7 +243,9 @@ fn run_command(command: Command) -> Result<bool> {
         Command::Check { records, outage, ignore_latency, census: None } => {
             Ok(check_records(&records, &outage, ignore_latency)?.is_empty())
         }
-        Command::Node { config, behavior } => run_faulty_node(&config, behavior.as_deref()).map(|()| true),
+        Command::Node { config, behavior, trace } => {
+            run_faulty_node(&config, behavior.as_deref(), trace).map(|()| true)
+        }
     }
 }
 
@@ -306,8 +318,13 @@ fn execute_part(options: PartOptions) -> Result<()> {
 fn check_records(directory: &Path, outages: &[Outage], ignore_latency: bool) -> Result<Vec<&'static str>> {
     let history = History::merge(read_records(directory)?)?;
     let report = check_history(&history, outages, ignore_latency);
-    print!("{report}");
-    fs::write(directory.join("report.txt"), report.to_string())?;
+    let breakdown = Breakdown::measure(&history, &report.latency);
+    let text = format!("{report}{breakdown}");
+    print!("{text}");
+    fs::write(directory.join("report.txt"), text)?;
+    if history.scenario.trace_every_heights.is_some() {
+        fs::write(directory.join("breakdown.csv"), breakdown.format_csv())?;
+    }
     plot_latency(&history, &report.latency, &directory.join("latency.svg"))?;
     Ok(report.list_failures().into_iter().filter(|name| !(ignore_latency && *name == "latency")).collect())
 }

@@ -18,6 +18,7 @@ use crate::{
     disk::{census::Census, damage::list_files},
     network::emulator::EmulationReport,
     scenario::{Action, Scenario},
+    trace::Span,
 };
 
 /// One line of a record file.
@@ -40,6 +41,10 @@ pub enum Event {
     MemberRegions(Vec<usize>),
     /// Every member without a fault had its share, `elapsed_ms` after the first host started its validators.
     GenesisEnded { elapsed_ms: u64 },
+    /// The validators that `relay` follows.
+    Upstreams { relay: String, validators: Vec<usize> },
+    /// The trace of a validator.
+    Spans { validator: usize, spans: Vec<Span> },
     /// What the emulator of the regions did during the run.
     Emulation(EmulationReport),
     /// Round 0 is due at `start_ms`.

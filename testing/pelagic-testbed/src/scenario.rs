@@ -3,7 +3,7 @@
 //! Sizes may be relative to the committee and times are in rounds, so one file serves every
 //! committee size and round interval.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, num::NonZeroU64, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use pelagic_dishonest::Behavior;
@@ -30,6 +30,8 @@ pub struct Scenario {
     /// The first rounds, which the measurements leave out. The verdicts cover them.
     #[serde(default)]
     pub warm_up_rounds: u64,
+    /// Traces the heights that are multiples of this. Every validator then runs in the testbed's own program.
+    pub trace_every_heights: Option<NonZeroU64>,
     /// The committee and its epochs.
     #[serde(default)]
     pub committee: CommitteeSettings,

@@ -15,7 +15,12 @@ use std::{
 };
 
 use pelagic_testbed::{
-    checker::{floor::compute_floor_ms, history::History, latency::LatencyReport},
+    checker::{
+        breakdown::{Breakdown, CriticalPath},
+        floor::compute_floor_ms,
+        history::History,
+        latency::LatencyReport,
+    },
     disk::{
         damage::list_files,
         shim::{Shim, ShimFaults},
@@ -341,14 +346,23 @@ fn emulated_regions_delay_streams_on_limited_links() {
             { target = "all", action = { kind = "limit_link", rate_kbit_s = 100000, queue_kib = 256 } },
         ]"#,
     );
-    let (passed, report) = run_command(&directory, &format_run_arguments(1));
+    let (passed, report) = run_command(&directory, &format!("{} --trace 2", format_run_arguments(1)));
     assert!(passed && report.contains("limited links: ") && !report.contains(" 0 KB received"), "{report}");
     assert_floor_holds(&directory);
 }
 
 fn assert_floor_holds(directory: &TempDir) {
     let history = History::merge(read_records(directory.path()).unwrap()).unwrap();
-    let samples = LatencyReport::measure(&history, &[]).samples;
+    let latency = LatencyReport::measure(&history, &[]);
+    let paths = Breakdown::measure(&history, &latency).paths;
+    assert_eq!(paths.is_empty(), history.scenario.trace_every_heights.is_none());
+    for CriticalPath { sample, floor_ms, parts, .. } in paths {
+        assert!((parts.to_array().iter().sum::<f64>() - sample.latency_ms as f64).abs() < 0.1, "{parts:?}");
+        assert!(parts.network >= floor_ms as f64 && parts.arithmetic > 0.0, "{parts:?}");
+        // The record rounds a receipt's time down to milliseconds.
+        assert!(parts.to_array().iter().all(|part| *part > -1.0), "{parts:?}");
+    }
+    let samples = latency.samples;
     assert_eq!(BTreeSet::from_iter(samples.iter().filter_map(|sample| sample.region)), [0, 1, 2].into());
     for sample in samples {
         let floor_ms = compute_floor_ms(&history, &sample, Duration::ZERO).unwrap();

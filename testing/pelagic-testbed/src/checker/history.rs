@@ -146,6 +146,11 @@ impl History {
         receipts
     }
 
+    /// Returns the region of `validator`, if the run had regions.
+    pub fn get_region(&self, validator: usize) -> Option<usize> {
+        self.member_regions.get(validator % self.scenario.committee.validators).copied()
+    }
+
     /// Returns the Unix time at which the block of `height` was released.
     pub fn get_release_ms(&self, height: u64) -> Option<u64> {
         Some(self.chain_start_ms + self.schedule.get_slot(height)?.release_ms)

@@ -52,6 +52,8 @@ pub struct Sample {
     pub host: usize,
     /// The subscriber's region, if the run has regions.
     pub region: Option<usize>,
+    /// The subscriber's server.
+    pub server: String,
     /// The height.
     pub height: u64,
     /// The block's release, in milliseconds from the start of the chain.
@@ -148,6 +150,7 @@ impl LatencyReport {
             samples.push(Sample {
                 host: observation.host,
                 region: response.region,
+                server: response.server.clone(),
                 height: certificate.height,
                 release_ms,
                 latency_ms,

@@ -2,6 +2,7 @@
 //!
 //! A verdict without evidence is a failure: each check names what it lacked.
 
+pub mod breakdown;
 mod durability;
 mod expectations;
 pub mod floor;

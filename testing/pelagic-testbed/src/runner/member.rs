@@ -61,7 +61,7 @@ pub struct Member {
 }
 
 impl Member {
-    /// Prepares `validator`. It runs `program` unless it is dishonest or its links are altered.
+    /// Prepares `validator`. It runs `program` unless it is dishonest, traced, or has altered links.
     pub fn new(context: &Context, deployment: &Deployment, validator: u32, program: &Path) -> Result<Self> {
         let index = deployment.get_plan().get_member_index(validator).into();
         let directory = deployment.get_validator_directory(validator);
@@ -72,9 +72,12 @@ impl Member {
             LinkFaults::default().write_file(&directory)?;
             let json = behavior.map(serde_json::to_string).transpose()?;
             entry.command.extend(json.map(|json| format!("--behavior={json}")));
-        } else {
+        } else if context.scenario.trace_every_heights.is_none() {
             entry.command[0] = program.to_string_lossy().into_owned();
         }
+        entry
+            .command
+            .extend(context.scenario.trace_every_heights.map(|interval| format!("--trace={interval}")));
         let shim = (actions.iter().any(Action::needs_shim))
             .then(|| Shim::install(&directory.join("shim"), &entry.data_directory))
             .transpose()?;

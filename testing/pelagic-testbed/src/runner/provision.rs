@@ -12,8 +12,8 @@ use super::{
     layout::{Layout, Server},
 };
 use crate::{
-    disk::damage::copy_directory, network::Source, preload::build_command_prefix, scenario::Scenario,
-    schedule::derive_seed,
+    disk::damage::copy_directory, network::Source, preload::build_command_prefix, record::Event,
+    scenario::Scenario, schedule::derive_seed,
 };
 
 /// The number of member indices whose validators each relay follows.
@@ -123,6 +123,8 @@ pub(super) fn start_relays(
             indices.insert(get_index(upstream));
         }
         let upstreams = layout.servers.iter().filter(|server| indices.contains(&get_index(server)));
+        let validators = upstreams.clone().filter_map(|server| Some(server.validator? as usize)).collect();
+        context.recorder.record_event(Event::Upstreams { relay: server.name.clone(), validators });
         let upstream_urls: BTreeSet<&String> = upstreams.map(|server| &server.url).collect();
         let mut command = vec![
             program.display().to_string(),

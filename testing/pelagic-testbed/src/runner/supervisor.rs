@@ -24,6 +24,7 @@ use crate::{
     network::shaper::Shaper,
     record::{Event, get_time_ms},
     scenario::{Action, Direction, DiskDamage, TARGET_ALL},
+    trace::{abbreviate_peer, read_spans},
 };
 
 /// How long a leaver may run after its handoff without reporting that it is retired.
@@ -144,6 +145,26 @@ impl Supervisor {
             .recorder
             .record_event(Event::SecretsSearched { old_share_count, findings: findings.collect() });
         self.record_census("final".to_owned());
+        self.record_spans()
+    }
+
+    /// Copies the validators' traces to the record, with validator numbers as the senders.
+    fn record_spans(&self) -> Result<()> {
+        if self.context.scenario.trace_every_heights.is_none() {
+            return Ok(());
+        }
+        let abbreviate = |validator| {
+            Ok((abbreviate_peer(&self.deployment.get_identity(validator)?.transport_key), validator))
+        };
+        let validators: BTreeMap<u32, u32> =
+            (0..self.next_validator).map(abbreviate).collect::<Result<_>>()?;
+        for &validator in self.members.keys() {
+            let mut spans = read_spans(&self.deployment.get_validator_directory(validator));
+            for span in &mut spans {
+                span.sender = span.sender.and_then(|peer| validators.get(&peer).copied());
+            }
+            self.context.recorder.record_event(Event::Spans { validator: validator as usize, spans });
+        }
         Ok(())
     }
 
