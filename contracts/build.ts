@@ -8,6 +8,7 @@ const CONTRACT_NAMES = [
   "PelagicLightClient",
   "PelagicGateway",
   "CertificateBatch",
+  "ExampleCommitteeSize",
   "ExampleStaking",
   "ExampleToken",
 ];

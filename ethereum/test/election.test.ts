@@ -23,14 +23,18 @@ function runElection(
   members: PublicIdentity[],
   ranking: PublicIdentity[],
   absentIndices: number[] = [],
+  targetSize = members.length,
 ) {
   const skippedIds: number[] = [];
   const candidates = ranking.map((identity, registrationId) => ({
     identity,
     registrationId,
   }));
-  const election = computeRoster({ members, absentIndices }, candidates, (id) =>
-    skippedIds.push(id),
+  const election = computeRoster(
+    { members, absentIndices },
+    candidates,
+    (id) => skippedIds.push(id),
+    targetSize,
   );
   return { ...election, skippedIds };
 }
@@ -146,3 +150,41 @@ test("skips a candidate that repeats a key, however its hex is written", () => {
   assert.deepEqual(skippedIds, [0, 1, 3, 4]);
   assert.deepEqual(roster, createIdentities([7, 1, 2, 3]));
 });
+
+test("replaces an unelected member before it adds a seat", () => {
+  const grow = (ranking: number[]) => runElection(MEMBERS, createIdentities(ranking), [], 6);
+  assert.deepEqual(grow([0, 1, 2, 8, 9]).roster, createIdentities([0, 1, 2, 8]));
+  const { roster, criticalJoiners } = grow([0, 1, 2, 3, 8, 9]);
+  assert.deepEqual(roster, createIdentities([0, 1, 2, 3, 8]));
+  assert.equal(criticalJoiners.length, 1);
+});
+
+test("removes absent members first, and no present one that the absent ones make necessary", () => {
+  const members = createIdentities(listIntegers(0, 7));
+  const shrink = (absentIndices: number[]) =>
+    runElection(members, members, absentIndices, 4).roster;
+  assert.deepEqual(shrink([]), members.slice(0, 6));
+  assert.deepEqual(shrink([4]), members.toSpliced(4, 1));
+  assert.deepEqual(shrink([0, 1]), members);
+});
+
+for (const [firstSize, targetSize, expectedStepCount] of [
+  [30, 400, 26],
+  [400, 1000, 10],
+  [1000, 400, 9],
+  [400, 30, 24],
+] as const) {
+  test(`moves from ${firstSize} to the best ${targetSize} candidates within the churn limit`, () => {
+    const ranking = createIdentities(listIntegers(0, 1000));
+    let members = ranking.slice(0, firstSize);
+    for (let step = 0; step < expectedStepCount; step++) {
+      assert.notEqual(members.length, targetSize);
+      const { roster } = runElection(members, ranking, [], targetSize);
+      const joinerCount = roster.filter((member) => !members.includes(member)).length;
+      const leaverCount = members.length + joinerCount - roster.length;
+      assert.ok(Math.max(joinerCount, leaverCount) <= Math.ceil(members.length / 10));
+      members = roster;
+    }
+    assert.deepEqual(members, ranking.slice(0, targetSize));
+  });
+}

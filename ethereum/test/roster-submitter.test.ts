@@ -61,6 +61,7 @@ async function createFixture(context: TestContext, topRows: readonly Row[] = [])
       return sendJson(response, {
         absent_indices: [],
         genesis_version: state.genesisVersion,
+        committee_size_range: [4, 4],
         results,
       });
     }

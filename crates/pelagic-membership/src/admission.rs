@@ -1,6 +1,7 @@
 //! Which rosters may follow a committee (M1, M2).
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use pelagic_types::address::normalize_address;
 use pelagic_types::bytes::Hash;
@@ -60,10 +61,15 @@ const SIGNING_ADVICE: &str = "its owner signs one with `pelagic keygen --reuse-k
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum AdmissionError {
-    #[error("member_count {member_count} differs from the committee size {expected}")]
-    WrongSize { member_count: u16, expected: u16 },
-    #[error("the roster replaces {replaced_count} members, above the churn limit {limit}")]
-    ExcessiveChurn { replaced_count: u16, limit: u16 },
+    #[error(
+        "member_count {member_count} is outside {min_size} to {max_size}, the sizes that this validator's \
+         committee_size_range allows after a committee of {sealed_size}"
+    )]
+    UnapprovedSize { member_count: u16, sealed_size: u16, min_size: u16, max_size: u16 },
+    #[error("the roster adds {joiner_count} members, above the churn limit {limit}")]
+    ExcessiveJoiners { joiner_count: u16, limit: u16 },
+    #[error("the roster removes {leaver_count} members, above the churn limit {limit}")]
+    ExcessiveLeavers { leaver_count: u16, limit: u16 },
     #[error("member {index} is invalid: {cause}")]
     InvalidMember { index: u16, cause: CandidateError },
     #[error("members {first_index} and {index} have the same address and port, {address}")]
@@ -83,7 +89,7 @@ impl CandidateError {
 
 /// Checks that `roster` may follow the committee `sealed` on the chain of `genesis`.
 pub fn check_roster(genesis: &Genesis, sealed: &Committee, roster: &Committee) -> Result<(), AdmissionError> {
-    check_size(sealed, roster)?;
+    check_churn(sealed, roster)?;
     for (index, member) in (0..).zip(roster.get_members()) {
         // A member that stays needs only its leaf, whatever else the roster repeats of it.
         if find_role(sealed, member) != Ok(RosterRole::Member) {
@@ -127,16 +133,42 @@ pub fn check_distinct_addresses(committee: &Committee) -> Result<(), AdmissionEr
     Ok(())
 }
 
-/// Checks that `roster` has the size of `sealed`, and replaces at most 10% of its members, rounded up.
-fn check_size(sealed: &Committee, roster: &Committee) -> Result<(), AdmissionError> {
-    let (member_count, expected, limit) = (roster.get_size(), sealed.get_size(), sealed.get_churn_limit());
-    if member_count != expected {
-        return Err(AdmissionError::WrongSize { member_count, expected });
+/// Returns the sizes to which an operator with the `committee_size_range` lets a committee of `sealed_size` change. It may
+/// always keep its size, or move toward that range.
+pub fn list_approved_sizes(
+    committee_size_range: Option<&RangeInclusive<u16>>,
+    sealed_size: u16,
+) -> RangeInclusive<u16> {
+    let (min_size, max_size) =
+        committee_size_range.map_or((sealed_size, sealed_size), |range| range.clone().into_inner());
+    min_size.min(sealed_size)..=max_size.max(sealed_size)
+}
+
+/// Checks the size of `roster` against [`list_approved_sizes`]. Unlike [`check_roster`], this differs between validators.
+pub fn check_approved_size(
+    committee_size_range: Option<&RangeInclusive<u16>>,
+    sealed: &Committee,
+    roster: &Committee,
+) -> Result<(), AdmissionError> {
+    let (member_count, sealed_size) = (roster.get_size(), sealed.get_size());
+    let (min_size, max_size) = list_approved_sizes(committee_size_range, sealed_size).into_inner();
+    if !(min_size..=max_size).contains(&member_count) {
+        return Err(AdmissionError::UnapprovedSize { member_count, sealed_size, min_size, max_size });
     }
+    Ok(())
+}
+
+/// Checks that at most 10% of the size of `sealed`, rounded up, join, and at most as many leave.
+fn check_churn(sealed: &Committee, roster: &Committee) -> Result<(), AdmissionError> {
     let is_joiner = |member: &&PublicIdentity| sealed.find_member(&member.get_keys()).is_none();
-    let replaced_count = roster.get_members().iter().filter(is_joiner).count() as u16;
-    if replaced_count > limit {
-        return Err(AdmissionError::ExcessiveChurn { replaced_count, limit });
+    let joiner_count = roster.get_members().iter().filter(is_joiner).count() as u16;
+    let (leaver_count, limit) =
+        (sealed.get_size() + joiner_count - roster.get_size(), sealed.get_churn_limit());
+    if joiner_count > limit {
+        return Err(AdmissionError::ExcessiveJoiners { joiner_count, limit });
+    }
+    if leaver_count > limit {
+        return Err(AdmissionError::ExcessiveLeavers { leaver_count, limit });
     }
     Ok(())
 }

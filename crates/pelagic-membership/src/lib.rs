@@ -14,8 +14,8 @@ mod admission;
 mod keys;
 
 pub use admission::{
-    AdmissionError, Binding, CandidateError, CandidateVerdict, RosterRole, check_candidate,
-    check_distinct_addresses, check_roster,
+    AdmissionError, Binding, CandidateError, CandidateVerdict, RosterRole, check_approved_size,
+    check_candidate, check_distinct_addresses, check_roster, list_approved_sizes,
 };
 pub use keys::{
     DeletionFacts, FloorFacts, find_floor, is_listed_launch_key, select_fallback_key, select_next_floor,

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE};
 use pelagic_client::{Endpoint, redact_url};
 use pelagic_progress::{MAX_CLIENT_URL_LENGTH, is_valid_client_url};
 use pelagic_protocol::{Config, PeerId, WIRE_VERSION, is_valid_address};
@@ -51,6 +52,9 @@ pub struct NodeConfig {
     pub retain_transcripts: bool,
     /// The longest normal pause between the chain node's blocks. By default it is one round.
     pub max_block_interval_ms: Option<u32>,
+    /// The smallest and the largest size to which this validator lets the committee change. By default the size stays,
+    /// because the group key is forever only as strong as its smallest committee (`journal/design/resizing.md`).
+    pub committee_size_range: Option<[u16; 2]>,
     /// The longest round trip between validators, which scales the protocol's timeouts. By default it is 250.
     pub max_round_trip_ms: Option<u64>,
     /// Whether the node may run where secrets can be lost or outlive their erasure: on tmpfs, overlayfs or a
@@ -107,6 +111,7 @@ impl Default for NodeConfig {
             relays: Vec::new(),
             retain_transcripts: false,
             max_block_interval_ms: None,
+            committee_size_range: None,
             max_round_trip_ms: None,
             allow_volatile_storage: false,
             wrapping_key_command: Vec::new(),
@@ -211,10 +216,15 @@ impl NodeConfig {
         self.relays.iter().map(parse_relay).collect()
     }
 
+    pub(crate) fn get_committee_size_range(&self) -> Option<RangeInclusive<u16>> {
+        self.committee_size_range.map(|[min_size, max_size]| min_size..=max_size)
+    }
+
     /// Returns the protocol's parameters for `max_round_trip_ms`.
     pub(crate) fn build_protocol_config(&self) -> Config {
         Config {
             max_block_interval: Duration::from_millis(self.max_block_interval_ms.unwrap_or(0).into()),
+            committee_size_range: self.get_committee_size_range(),
             ..self.max_round_trip_ms.map(Duration::from_millis).map(Config::new).unwrap_or_default()
         }
     }
@@ -227,6 +237,14 @@ impl NodeConfig {
         {
             return Err(format!(
                 "`client_url`: expected http://HOST[:PORT] or the same with https, of at most {MAX_CLIENT_URL_LENGTH} bytes"
+            ));
+        }
+        if let Some([min_size, max_size]) = self.committee_size_range
+            && ![MIN_COMMITTEE_SIZE, min_size, max_size, MAX_COMMITTEE_SIZE].is_sorted()
+        {
+            return Err(format!(
+                "`committee_size_range` is [{min_size}, {max_size}]; expected a minimum and a maximum from \
+                 {MIN_COMMITTEE_SIZE} to {MAX_COMMITTEE_SIZE}"
             ));
         }
         if let Some(value) = self.max_round_trip_ms.filter(|value| !MAX_ROUND_TRIP_RANGE_MS.contains(value)) {

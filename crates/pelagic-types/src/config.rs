@@ -1,5 +1,6 @@
 //! Tuning parameters. They affect liveness and cost only, and `docs/protocol/parameters.md` lists them.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::height_limits::{HeightLimits, count_rounds};
@@ -15,6 +16,8 @@ pub struct Config {
     pub max_round_trip: Duration,
     /// The longest normal pause between two blocks, if that exceeds a round.
     pub max_block_interval: Duration,
+    /// The sizes to which this validator lets the committee change (M2). Unlike the other fields, it protects the key.
+    pub committee_size_range: Option<RangeInclusive<u16>>,
 
     /// How many of a position's best-ranked members collect.
     pub collector_count: usize,
@@ -90,6 +93,7 @@ impl Config {
             height_limits: None,
             max_round_trip,
             max_block_interval: Duration::ZERO,
+            committee_size_range: None,
 
             collector_count: 8,
             backup_count: 8,

@@ -24,6 +24,7 @@ import { Service } from "../service.ts";
 import { BlockSubmitter } from "./block-submitter.ts";
 import type { Exclusion } from "./candidates.ts";
 import { Chain, type Confirmations } from "./chain.ts";
+import { createTargetSizeReader } from "./committee-size.ts";
 import { HeadFollower } from "./head-follower.ts";
 import { RosterSubmitter } from "./roster-submitter.ts";
 import { type RoundClock, RoundSchedule } from "./rounds.ts";
@@ -41,6 +42,7 @@ interface AdapterOptions extends RpcOptions, Partial<EngineOptions> {
   readonly chainUrl: Endpoint;
   readonly clientUrl: Endpoint;
   readonly stakingContract?: Address;
+  readonly sizeContract?: Address;
   readonly excludeRegistration?: readonly Exclusion[];
   readonly rosterDirectory?: string;
   readonly roundClock?: readonly RoundClock[];
@@ -73,6 +75,11 @@ export function addAdapterCommand(program: Command): void {
       parseContractAddress,
     )
     .option(
+      "--size-contract <ADDRESS>",
+      "the source of the committee's target size; without it, the size stays",
+      parseContractAddress,
+    )
+    .option(
       "--exclude-registration <ID@EPOCH>",
       "ignore a registration in the rosters from EPOCH on (repeatable)",
       appendExclusion,
@@ -93,7 +100,16 @@ export function addAdapterCommand(program: Command): void {
       50,
     )
     .addOption(createListenOption("127.0.0.1:7403"));
-  addEngineOptions(command, false).hook("preAction", checkEngineOptions).action(runAdapter);
+  addEngineOptions(command, false)
+    .hook("preAction", checkEngineOptions)
+    .hook("preAction", checkContractOptions)
+    .action(runAdapter);
+}
+
+function checkContractOptions(command: Command): void {
+  const { sizeContract, stakingContract } = command.opts<AdapterOptions>();
+  if (sizeContract !== undefined && stakingContract === undefined)
+    command.error("error: --size-contract requires --staking-contract");
 }
 
 function checkEngineOptions(command: Command): void {
@@ -162,7 +178,15 @@ async function runAdapter(options: AdapterOptions): Promise<void> {
   const { rosterDirectory: correctionDirectory, excludeRegistration: exclusions = [] } = options;
   if (stakingContract === undefined && correctionDirectory === undefined) return;
   const createStaking = stakingContract && (() => new StakingContract(rpc, stakingContract));
-  const sources = { chain, validator, createStaking, correctionDirectory, exclusions };
+  const readTargetSize = options.sizeContract && createTargetSizeReader(rpc, options.sizeContract);
+  const sources = {
+    chain,
+    validator,
+    createStaking,
+    readTargetSize,
+    correctionDirectory,
+    exclusions,
+  };
   startRosterTask(service, new RosterSubmitter(sources, service.logger), waitForCheck);
 }
 

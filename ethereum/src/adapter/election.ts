@@ -32,18 +32,20 @@ export interface Election {
 export type SkipHandler = (registrationId: number, reason: string) => void;
 
 /**
- * Moves `members` toward the best `members.length` of `candidates`, which come best first.
+ * Moves `members` toward the best `targetSize` of `candidates`, which come best first. It removes
+ * surplus members first, then replaces members, and then adds seats.
  *
  * A joiner may never run, so joiners and absent members together get at most half of the fault
- * budget, rounded up. A joiner that replaces an absent member is always within that limit. Half of
+ * budget, rounded up, and no present member is removed beyond that. A joiner that replaces an absent member is always within that limit. Half of
  * a budget of 1 is all of it, so any other joiner is then critical.
  */
 export function computeRoster(
   { members, absentIndices }: SealedCommittee,
   candidates: readonly Candidate[],
   onSkip: SkipHandler,
+  targetSize: number = members.length,
 ): Election {
-  const elected = electCandidates(members, candidates, onSkip);
+  const elected = electCandidates(members, candidates, targetSize, onSkip);
   const fingerprints = members.map(computeFingerprint);
   const incumbents = fingerprints.map((fingerprint) => elected.get(fingerprint));
   const roster = members.map((member, index) => {
@@ -51,10 +53,6 @@ export function computeRoster(
     return identity.address === member.address ? member : identity;
   });
 
-  const churnLimit = Math.ceil(members.length / 10);
-  const joiners = [...elected.values()]
-    .filter((candidate) => !incumbents.includes(candidate))
-    .slice(0, churnLimit);
   const ranking = candidates.map(({ identity }) => computeFingerprint(identity));
   const getRank = (index: number): number => {
     const rank = ranking.indexOf(fingerprints[index] as string);
@@ -64,12 +62,35 @@ export function computeRoster(
     .filter((index) => incumbents[index] === undefined)
     .sort((left, right) => getRank(right) - getRank(left));
   const isAbsent = (index: number): boolean => absentIndices.includes(index);
-  const faultBudget = computeFaultBudget(members.length);
-  const spareCount = Math.max(Math.ceil(faultBudget / 2) - absentIndices.length, 0);
+  const [absentVacancies, presentVacancies] = [true, false].map((absence) =>
+    vacantIndices.filter((index) => isAbsent(index) === absence),
+  ) as [number[], number[]];
+
+  const churnLimit = Math.ceil(members.length / 10);
+  const surplusCount = Math.min(Math.max(members.length - targetSize, 0), churnLimit);
+  const removedIndices = absentVacancies.splice(0, surplusCount);
+  const absentCount = absentIndices.length - removedIndices.length;
+  const countSpare = (size: number): number =>
+    Math.ceil(computeFaultBudget(size) / 2) - absentCount;
+  while (
+    removedIndices.length < surplusCount &&
+    countSpare(members.length - removedIndices.length - 1) >= 0
+  )
+    removedIndices.push(presentVacancies.shift() as number);
+
+  const remainingSize = members.length - removedIndices.length;
+  const faultBudget = computeFaultBudget(remainingSize);
+  const newIndices = Array.from(
+    { length: Math.max(targetSize - members.length, 0) },
+    (_, offset) => members.length + offset,
+  );
   const replaceableIndices = [
-    ...vacantIndices.filter(isAbsent),
-    ...vacantIndices.filter((index) => !isAbsent(index)).slice(0, spareCount),
+    ...absentVacancies,
+    ...[...presentVacancies, ...newIndices].slice(0, Math.max(countSpare(remainingSize), 0)),
   ];
+  const joiners = [...elected.values()]
+    .filter((candidate) => !incumbents.includes(candidate))
+    .slice(0, churnLimit - removedIndices.length);
   const deferredIds: number[] = [];
   const criticalJoiners: Candidate[] = [];
   for (const joiner of joiners) {
@@ -87,7 +108,8 @@ export function computeRoster(
   const absentIds = candidates
     .filter((_, rank) => absentFingerprints.has(ranking[rank]))
     .map(({ registrationId }) => registrationId);
-  return { roster, deferredIds, criticalJoiners, absentIds };
+  const remaining = roster.filter((_, index) => !removedIndices.includes(index));
+  return { roster: remaining, deferredIds, criticalJoiners, absentIds };
 }
 
 export function computeFaultBudget(memberCount: number): number {
@@ -126,6 +148,7 @@ export function isSameRoster(
 function electCandidates(
   members: readonly PublicIdentity[],
   candidates: readonly Candidate[],
+  targetSize: number,
   onSkip: SkipHandler,
 ): Map<string, Candidate> {
   const keyOwners = new Map(
@@ -138,7 +161,7 @@ function electCandidates(
       onSkip(registrationId, "a higher-ranked registration has the same keys");
     } else if (keys.some((key) => (keyOwners.get(key) ?? fingerprint) !== fingerprint)) {
       onSkip(registrationId, "it shares a key with another identity");
-    } else if (elected.size < members.length) {
+    } else if (elected.size < targetSize) {
       for (const key of keys) keyOwners.set(key, fingerprint);
       elected.set(fingerprint, { registrationId, identity });
     }

@@ -12,6 +12,7 @@ import type { Logger } from "pino";
 import { Problem } from "../problem.ts";
 import { type Exclusion, selectCandidates } from "./candidates.ts";
 import type { Chain } from "./chain.ts";
+import type { TargetSizeReader } from "./committee-size.ts";
 import { checkCertified } from "./divergence.ts";
 import {
   type Candidate,
@@ -31,6 +32,8 @@ export interface RosterSources {
   readonly validator: ValidatorClient;
   /** Without it, only corrections are submitted. */
   readonly createStaking: (() => StakingContract) | undefined;
+  /** Without it, the size stays. */
+  readonly readTargetSize?: TargetSizeReader | undefined;
   readonly correctionDirectory: string | undefined;
   readonly exclusions: readonly Exclusion[];
 }
@@ -130,7 +133,7 @@ export class RosterSubmitter {
     throw new Problem(
       "roster_mismatch",
       `the sealed committee of epoch ${epoch} differs from this validator's roster: the operators' ` +
-        "--staking-contract, --exclude-registration or corrections differ, or the roster or the handoff was late",
+        "contracts, committee_size_range, --exclude-registration or corrections differ, or the roster or the handoff was late",
     );
   }
 
@@ -150,7 +153,7 @@ export class RosterSubmitter {
     snapshotHeight: number,
     finalHeight: number,
   ): Promise<Election | undefined> {
-    const { chain, validator, createStaking, exclusions } = this.#sources;
+    const { chain, validator, createStaking, readTargetSize, exclusions } = this.#sources;
     if (createStaking === undefined) return undefined;
     const head = await chain.getHead(0);
     const ancestor = await chain.limitHeight(head, finalHeight);
@@ -189,10 +192,20 @@ export class RosterSubmitter {
       { genesisVersion, members, excludedIds, ownerships },
       onSkip,
     );
-    const election = computeRoster({ members, absentIndices }, candidates, onSkip);
+    const targetSize = (await readTargetSize?.(head, snapshotHeight)) ?? members.length;
+    const [minSize, maxSize] = state.committee_size_range;
+    const approvedSize = Math.min(Math.max(targetSize, minSize), maxSize);
+    if (approvedSize !== targetSize) {
+      logger.warn(
+        { code: "size_not_approved", target_size: targetSize, approved_size: approvedSize },
+        "the target size is outside the validator's committee_size_range",
+      );
+    }
+    const election = computeRoster({ members, absentIndices }, candidates, onSkip, approvedSize);
     logger.info(
       {
         snapshot_height: snapshotHeight,
+        member_count: election.roster.length,
         absent_registration_ids: election.absentIds,
         deferred_registration_ids: election.deferredIds,
       },

@@ -39,6 +39,8 @@ export interface ElectionState {
   /** The sealed members of the preceding epoch that took no part in the last handoff. */
   readonly absent_indices: readonly number[];
   readonly genesis_version: number;
+  /** The sizes that this validator accepts. */
+  readonly committee_size_range: readonly [minSize: number, maxSize: number];
 }
 
 interface CandidateReport extends ElectionState {

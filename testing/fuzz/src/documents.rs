@@ -88,7 +88,7 @@ pub fn check_roster(input: &[u8]) {
     if pelagic_membership::check_roster(&CHAIN.genesis, &CHAIN.genesis.committee, &roster).is_ok() {
         let is_joiner =
             |member: &&PublicIdentity| CHAIN.genesis.committee.find_index(&member.transport_key).is_none();
-        assert!(members.iter().filter(is_joiner).count() <= members.len().div_ceil(10));
+        assert!(members.iter().filter(is_joiner).count() <= CHAIN.genesis.committee.get_churn_limit().into());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pelagic_dkg::{Complaint, DecryptionKey};
-use pelagic_protocol::types::identifiers::CeremonyId;
+use pelagic_protocol::types::identifiers::{CeremonyId, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Contribution, Message, Request};
 use pelagic_protocol::{Hash, PeerId, SecretName};
 
@@ -68,8 +68,9 @@ impl Strategy for FalseComplaints {
 
     fn alter_message(&mut self, context: &mut Context, outgoing: Outgoing) {
         if !self.has_complained
-            && self.announcements.len() + 1 >= context.genesis.committee.get_quorum()
             && let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = &outgoing.message
+            && let Some(dealers) = context.load_committee(Position::Entry(contribution.ceremony))
+            && self.announcements.len() + 1 >= dealers.get_quorum()
             && contribution.acknowledgement.is_some()
             && let Some(complaints) = self.create_complaints(context)
         {

@@ -56,7 +56,7 @@ impl DiskFaults {
             self.backups.entry(index).or_default().push(cluster.nodes[index].disk.lock_contents().clone());
         }
         // A node that is not restored yet can lose more data.
-        if !cluster.nodes.can_add_fault(&cluster.genesis.committee) {
+        if !cluster.nodes.can_add_fault() {
             indices.retain(|index| cluster.nodes[*index].is_faulty() && rng.u8(..8) == 0);
         }
         let index = rng.choice(indices)?;

@@ -40,6 +40,9 @@ struct Arguments {
     /// Corrupts no public file, of a node or of its shadow.
     #[arg(long)]
     no_corruption: bool,
+    /// Lets the rosters change the committee size, in every attack but `overload`.
+    #[arg(long)]
+    resize: bool,
     /// Starts no further seed after a failure.
     #[arg(long)]
     fail_fast: bool,
@@ -245,6 +248,9 @@ fn search_seeds(arguments: &Arguments) -> ExitCode {
             let attack = arguments.attack.unwrap_or(Attack::from_seed(seed));
             let mut parameters =
                 Parameters { is_tracing: arguments.trace.is_some(), ..attack.draw_parameters(seed) };
+            if arguments.resize && attack != Attack::Overload {
+                parameters.enable_resizing();
+            }
             if arguments.no_corruption {
                 (parameters.corruption_probability, parameters.corrupts_shadows) = (0.0, false);
                 parameters.damage_probability = 0.0;

@@ -27,6 +27,7 @@ use crate::scheduler::{ProcessId, Scheduler};
 #[derive(Default)]
 pub struct Nodes {
     nodes: Vec<Node>,
+    fault_bound: usize,
     indices: BTreeMap<PeerId, usize>,
 }
 
@@ -277,9 +278,18 @@ impl Nodes {
         committee.get_members().iter().map(|member| self.indices[&member.transport_key]).collect()
     }
 
-    /// Returns whether fewer nodes are faulty than `committee` tolerates, so that every roster tolerates one more.
-    pub(crate) fn can_add_fault(&self, committee: &Committee) -> bool {
-        self.list_indices(Node::is_faulty).len() + 1 < committee.get_weak_quorum()
+    /// Sets the size of the smallest recent or coming committee.
+    pub(crate) fn set_min_committee_size(&mut self, size: usize) {
+        self.fault_bound = (size - 1) / 3;
+    }
+
+    pub(crate) fn get_fault_bound(&self) -> usize {
+        self.fault_bound
+    }
+
+    /// Returns whether every roster tolerates one more faulty node.
+    pub(crate) fn can_add_fault(&self) -> bool {
+        self.list_indices(Node::is_faulty).len() < self.fault_bound
     }
 
     pub(crate) fn count_faulty_members(&self, committee: &Committee) -> usize {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use pelagic_certificate::MIN_COMMITTEE_SIZE;
 use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_protocol::{Config, HeightLimits, Limits};
 
@@ -80,6 +81,8 @@ pub struct Parameters {
     pub mistake_probability: f64,
     /// The probability that a roster replaces a member. It applies in every phase.
     pub churn_probability: f64,
+    /// The probability that a roster changes the size, within the `committee_size_range` of `config`.
+    pub resize_probability: f64,
     /// The probability, at each tick, that the operator of a retired leaver stops it. It applies in every phase.
     pub shutdown_probability: f64,
     /// The probability, at each new block, of a renewed identity, a withdrawn roster or an invalid one. It applies in every phase.
@@ -212,6 +215,7 @@ impl Parameters {
             fork_probability: 0.0,
             mistake_probability: 0.0,
             churn_probability: 0.0,
+            resize_probability: 0.0,
             shutdown_probability: 0.0,
             roster_event_probability: 0.0,
             upgrade_height: None,
@@ -219,6 +223,13 @@ impl Parameters {
             plan: None,
             is_tracing: false,
         }
+    }
+
+    /// Lets most rosters change the size, by up to four members in all.
+    pub fn enable_resizing(&mut self) {
+        let size = self.committee_size as u16;
+        self.config.committee_size_range = Some(size.saturating_sub(4).max(MIN_COMMITTEE_SIZE)..=size + 4);
+        (self.resize_probability, self.churn_probability) = (0.8, self.churn_probability.max(0.5));
     }
 
     /// Draws the parameters of `seed`. Each fault kind is absent from some seeds, so that none masks another.

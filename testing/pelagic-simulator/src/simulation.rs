@@ -79,6 +79,7 @@ impl Simulation {
     /// Creates the genesis committee and schedules its start.
     pub fn new(parameters: Parameters) -> Self {
         let (mut scheduler, mut nodes) = (Scheduler::new(parameters.seed), Nodes::default());
+        nodes.set_min_committee_size(parameters.committee_size);
         for _ in 0..parameters.committee_size {
             nodes.add_node(None, &mut scheduler.entropy);
         }
@@ -174,7 +175,7 @@ impl Simulation {
 
     /// Returns `f`.
     pub fn get_fault_bound(&self) -> usize {
-        self.genesis.committee.get_weak_quorum() - 1
+        self.nodes.get_fault_bound()
     }
 
     /// Returns the indices of the current victims.
@@ -560,7 +561,9 @@ impl Simulation {
                 borrow_cluster!(self).increment_counter("renewals");
             }
             _ if epoch > 0 && self.nodes[index].is_running() => {
-                let Some(roster) = draw_invalid_roster(self.genesis.hash, scheduler, &self.nodes, log) else {
+                let Some(roster) =
+                    draw_invalid_roster(&self.parameters, self.genesis.hash, scheduler, &self.nodes, log)
+                else {
                     return;
                 };
                 let process = self.nodes[index].get_process();

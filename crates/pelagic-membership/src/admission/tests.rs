@@ -1,3 +1,4 @@
+use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE, compute_quorum};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_types::bytes::Bytes;
 use pelagic_types::genesis::GenesisFile;
@@ -119,19 +120,57 @@ fn refuses_a_joiner_with_one_key_of_a_member() {
 }
 
 #[test]
-fn limits_the_size_and_the_churn() {
+fn limits_the_joiners_and_the_leavers() {
     let genesis = &*Fixture::new(11).genesis;
     let (sealed, joiners) =
         (&*genesis.committee, [0, 1, 2].map(|seed| sign_for(&generate_keys(seed), "new:1", genesis.hash)));
     assert_eq!(check_roster(genesis, sealed, &replace_members(sealed, &joiners[..2])), Ok(()));
     assert_eq!(
         check_roster(genesis, sealed, &replace_members(sealed, &joiners)),
-        Err(AdmissionError::ExcessiveChurn { replaced_count: 3, limit: 2 })
+        Err(AdmissionError::ExcessiveJoiners { joiner_count: 3, limit: 2 })
     );
+    let check_step = |leaver_count: usize, joiner_count: usize| {
+        let members = [&sealed.get_members()[leaver_count..], &joiners[..joiner_count]].concat();
+        check_roster(genesis, sealed, &Committee::new(members).unwrap())
+    };
+    assert_eq!([check_step(2, 0), check_step(0, 2), check_step(1, 2)], [Ok(()), Ok(()), Ok(())]);
+    assert_eq!(check_step(3, 2), Err(AdmissionError::ExcessiveLeavers { leaver_count: 3, limit: 2 }));
+    assert_eq!(check_step(0, 3), Err(AdmissionError::ExcessiveJoiners { joiner_count: 3, limit: 2 }));
+}
+
+#[test]
+fn size_changes_only_within_or_toward_the_operators_range() {
+    for (range, expected) in
+        [(None, 7..=7), (Some(5..=9), 5..=9), (Some(10..=20), 7..=20), (Some(4..=5), 4..=7)]
+    {
+        assert_eq!(list_approved_sizes(range.as_ref(), 7), expected);
+    }
+    let [sealed, roster] = [7, 8].map(|size| Fixture::new(size).genesis.committee.clone());
+    assert_eq!(check_approved_size(Some(&(4..=8)), &sealed, &roster), Ok(()));
     assert_eq!(
-        check_roster(genesis, sealed, &Committee::new(sealed.get_members()[1..].to_vec()).unwrap()),
-        Err(AdmissionError::WrongSize { member_count: 10, expected: 11 })
+        check_approved_size(Some(&(4..=7)), &sealed, &roster),
+        Err(AdmissionError::UnapprovedSize { member_count: 8, sealed_size: 7, min_size: 4, max_size: 7 })
     );
+}
+
+/// Recovery applies an ended epoch's decisions on `q - ceil(n / 10)` answers, and P7 needs a correct endorser that stays.
+#[test]
+fn every_step_keeps_enough_former_members_in_each_quorum() {
+    for size in MIN_COMMITTEE_SIZE..=MAX_COMMITTEE_SIZE {
+        let (quorum, limit) = (compute_quorum(size), size.div_ceil(10));
+        assert!(quorum - (size - quorum) > limit, "{size}");
+        for (joiner_count, leaver_count) in
+            (0..=limit).flat_map(|joiners| (0..=limit).map(move |leavers| (joiners, leavers)))
+        {
+            let next_size = size + joiner_count - leaver_count;
+            if (MIN_COMMITTEE_SIZE..=MAX_COMMITTEE_SIZE).contains(&next_size) {
+                assert!(
+                    compute_quorum(next_size) - joiner_count >= quorum - limit,
+                    "{size} + {joiner_count} - {leaver_count}"
+                );
+            }
+        }
+    }
 }
 
 #[test]

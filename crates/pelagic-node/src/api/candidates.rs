@@ -1,5 +1,7 @@
 //! `POST /v1/rosters/{epoch}/candidates`: judges identities one by one, by the rules for a roster's members.
 
+use std::ops::RangeInclusive;
+
 use pelagic_membership::{CandidateVerdict, check_candidate};
 use pelagic_protocol::{Committee, Genesis, PublicIdentity, SealedIdentities};
 use serde::Deserialize;
@@ -22,6 +24,7 @@ struct CandidateList {
 pub(super) fn check_candidates(
     genesis: &Genesis,
     sealed: &SealedIdentities,
+    approved_sizes: RangeInclusive<u16>,
     epoch: u64,
     body: &[u8],
 ) -> serde_json::Result<Value> {
@@ -46,6 +49,7 @@ pub(super) fn check_candidates(
         "epoch": epoch,
         "absent_indices": sealed.absent_indices,
         "genesis_version": genesis.version,
+        "committee_size_range": [approved_sizes.start(), approved_sizes.end()],
         "results": Vec::from_iter(results),
     }))
 }
@@ -80,7 +84,7 @@ mod tests {
     fn check_texts(genesis: &Genesis, candidates: &[String]) -> Value {
         let sealed = SealedIdentities { committee: genesis.committee.clone(), absent_indices: vec![2] };
         let body = format!(r#"{{"candidates": [{}]}}"#, candidates.join(","));
-        check_candidates(genesis, &sealed, 1, body.as_bytes()).unwrap()
+        check_candidates(genesis, &sealed, 4..=5, 1, body.as_bytes()).unwrap()
     }
 
     #[test]

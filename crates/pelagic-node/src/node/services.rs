@@ -186,6 +186,7 @@ impl<'a> Services<'a> {
             local.directory.clone(),
             background.clone(),
             &local.genesis,
+            self.config.get_committee_size_range(),
         ));
         background.spawn(check_announcements(self.credentials.clone(), monitor.clone(), metrics.clone()));
         background.spawn(check_roster_addresses(

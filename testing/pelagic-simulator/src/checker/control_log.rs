@@ -1,5 +1,6 @@
 //! The checker's copy of the control logs, rebuilt from what the nodes write to their disks.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -173,6 +174,11 @@ impl ControlLog {
                 let (open, receivers) =
                     self.running.take().expect("log: Activate without a running ceremony");
                 let kind = open.header.kind;
+                match receivers.get_size().cmp(&self.get_newest_committee().get_size()) {
+                    Ordering::Greater => cluster.increment_counter("larger_committees"),
+                    Ordering::Less => cluster.increment_counter("smaller_committees"),
+                    Ordering::Equal => {}
+                }
                 if kind != CeremonyKind::Refresh {
                     self.committees.push(receivers.clone());
                 }

@@ -11,6 +11,7 @@ use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition
 use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
 use pelagic_protocol::{Effect, Event, Hash, JobQueue};
 
+use super::ControlLog;
 use crate::cluster::Cluster;
 use crate::parameters::Parameters;
 
@@ -40,6 +41,7 @@ struct Account {
 
 #[derive(Default)]
 pub(super) struct Costs {
+    max_roster_size: usize,
     accounts: BTreeMap<usize, Account>,
     /// The tier, which is 0 for an Open, and the announced drafts.
     drafts: BTreeMap<ProposalKey, (u32, BTreeSet<Hash>)>,
@@ -50,6 +52,10 @@ pub(super) struct Costs {
 }
 
 impl Costs {
+    pub fn record_roster(&mut self, size: usize) {
+        self.max_roster_size = self.max_roster_size.max(size);
+    }
+
     pub fn record_start(&mut self, index: usize) {
         self.accounts.remove(&index);
     }
@@ -81,17 +87,19 @@ impl Costs {
     pub fn check_message(
         &mut self,
         cluster: Cluster<'_>,
+        log: &ControlLog,
         sender: usize,
         recipients: &[usize],
         message: &Message,
     ) {
-        let committee = &cluster.genesis.committee;
+        let get_committee =
+            |id: ControlLogId| log.get_committees().get(id.0 as usize).unwrap_or(&cluster.genesis.committee);
         match message {
             Message::Ceremony(CeremonyMessage::Candidate { position, draft, kind }) => {
                 let tier = match kind {
                     DraftKind::Open(_) => 0,
                     DraftKind::Activate(ticket) => {
-                        (ticket.compute_rank(committee.get_size()) / 4 + 1).ilog2()
+                        (ticket.compute_rank(get_committee(position.log).get_size()) / 4 + 1).ilog2()
                     }
                 };
                 let key = (*position, sender, borsh::to_vec(kind).expect("a vector takes any length"));
@@ -103,7 +111,7 @@ impl Costs {
                 let ceremony = contribution.ceremony;
                 let dealers = self.complete_dealers.entry(ceremony).or_default();
                 // An endorser counts its own completion before it announces it.
-                if dealers.insert(sender) && dealers.len() + 1 == committee.get_quorum() {
+                if dealers.insert(sender) && dealers.len() + 1 == get_committee(ceremony.log).get_quorum() {
                     self.ready_times
                         .insert(LogPosition { index: ceremony.index + 1, ..ceremony }, cluster.now);
                 }
@@ -146,10 +154,11 @@ impl Costs {
             return;
         }
         add_cost(self.accounts.entry(index).or_default());
-        let (account, member_count) = (&self.accounts[&index], cluster.parameters.committee_size);
+        let (account, member_count) =
+            (&self.accounts[&index], cluster.parameters.committee_size.max(self.max_roster_size));
         let draft_count = self.count_admissible_drafts(cluster, account.last_entry);
-        let item_count = member_count + (draft_count + 1) * cluster.genesis.committee.get_weak_quorum();
-        let fault_bound = cluster.genesis.committee.get_weak_quorum() - 1;
+        let fault_bound = (member_count - 1) / 3;
+        let item_count = member_count + (draft_count + 1) * (fault_bound + 1);
         let item_size =
             compute_encryption_size(Format::V2, fault_bound) + ITEM_SIZE.0 + ITEM_SIZE.1 * member_count;
         // The bound on all bytes allows for every draft that a coalition may add, and so would miss a doubled download.

@@ -89,6 +89,7 @@ impl Checker {
         let peers: Vec<_> = roster.get_members().iter().map(|member| member.transport_key).collect();
         let indices = cluster.nodes.find_indices(&peers);
         indices.iter().for_each(|index| self.durability.record_listing(*index));
+        self.costs.record_roster(peers.len());
         if self.log.register_roster(epoch, roster) {
             trace!(cluster, "a roster of epoch {epoch} is {indices:?}");
         }
@@ -122,7 +123,7 @@ impl Checker {
         if let Ok(message) = Message::decode(&envelope.payload)
             && !matches!(message, Message::Request(_))
         {
-            self.costs.check_message(cluster, envelope.sender, &[envelope.recipient], &message);
+            self.costs.check_message(cluster, &self.log, envelope.sender, &[envelope.recipient], &message);
         }
     }
 
@@ -241,7 +242,7 @@ impl Checker {
             "wire: node {index} sent a malformed or oversized message"
         );
         let Ok(message) = message else { return };
-        self.costs.check_message(cluster, index, recipients, &message);
+        self.costs.check_message(cluster, &self.log, index, recipients, &message);
         self.endorsements.check_message(cluster, &self.log, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {

@@ -78,7 +78,7 @@ impl Secrets {
             let members = cluster.nodes.list_members(&activation.receivers);
             let receivers: Vec<(u16, usize)> =
                 (0..).zip(members).filter(|(_, index)| !cluster.nodes[*index].is_faulty()).collect();
-            if receivers.len() < cluster.genesis.committee.get_quorum() {
+            if receivers.len() < activation.receivers.get_quorum() {
                 continue;
             }
             let disks: Vec<Disk> = receivers.iter().map(|(_, index)| get_disk(*index)).collect();

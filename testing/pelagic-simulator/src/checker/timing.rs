@@ -78,7 +78,7 @@ impl Timing {
         }
         self.due_handoff.take_if(|(epoch, _)| *epoch < next_epoch);
         let duration = cluster.now - self.due_handoff.get_or_insert((next_epoch, cluster.now)).1;
-        let (window, committee) = (schedule.phase_window, &cluster.genesis.committee);
+        let (window, committee) = (schedule.phase_window, log.get_newest_committee());
         let tier_count = committee.get_weak_quorum().ilog2() + committee.get_size().div_ceil(4).ilog2();
         let limit = 4 * window + (tier_count + 3) * config.endorsement_delay.min(window) + HANDOFF_ALLOWANCE;
         assert!(

@@ -53,6 +53,19 @@ fn fixed_seeds_pass_and_exercise_faults() {
 }
 
 #[test]
+fn seeds_with_resizing_pass() {
+    let outcomes = (0..10).map(|seed| {
+        let mut parameters = Attack::from_seed(seed).draw_parameters(seed);
+        parameters.enable_resizing();
+        run_seed(parameters).statistics
+    });
+    let outcomes = Vec::from_iter(outcomes);
+    for name in ["larger_committees", "smaller_committees"] {
+        assert!(outcomes.iter().any(|statistics| statistics.contains_key(name)), "no seed has {name}");
+    }
+}
+
+#[test]
 fn backlogs_of_overload_seeds_drain() {
     for seed in [4, 6, 10] {
         let outcome = run_seed(Attack::Overload.draw_parameters(seed));

@@ -18,6 +18,7 @@ mod open_ceremony;
 mod partition;
 mod recovery;
 mod refreshes;
+mod resizing;
 mod restoration;
 mod retirement;
 mod returns;

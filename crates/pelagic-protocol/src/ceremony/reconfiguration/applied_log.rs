@@ -8,7 +8,6 @@ use pelagic_safety::finality::{Epoch, Epochs};
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::committee::Committee;
 use pelagic_types::entry::{Entry, LegacyEntry, Open, OpenHeader};
-use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::{ControlLogId, InstanceId, LogPosition};
 use pelagic_types::log_file::LogFile;
 use pelagic_types::report::CeremonyKind;
@@ -190,7 +189,7 @@ impl AppliedLog {
     /// Returns whether it is new.
     pub fn submit_roster(
         &mut self,
-        genesis: &Genesis,
+        context: &Context,
         epoch: u64,
         roster: Arc<Committee>,
     ) -> Result<bool, RosterError> {
@@ -215,7 +214,7 @@ impl AppliedLog {
             return Err(RosterError::PredecessorUnknown { epoch });
         }
         let sealed = self.get_current_epoch().committee.clone();
-        self.succession.submit_roster(genesis, &sealed, roster)
+        self.succession.submit_roster(context, &sealed, roster)
     }
 
     /// Supersedes the sharings before that of the final certificate `body`.

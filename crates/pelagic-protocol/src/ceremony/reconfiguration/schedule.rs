@@ -211,7 +211,10 @@ mod tests {
         log.record_final(&fixture.create_final(1).body);
         let due_entries = [50, 51, 62, 63, 96, 97].map(|height| find_due_entries(&log, height));
         assert_eq!(due_entries, [refresh, (None, 0), (None, 0), handoff, handoff, (None, 1)]);
-        assert_eq!(log.submit_roster(&fixture.genesis, 1, fixture.genesis.committee.clone()), Ok(true));
+        assert_eq!(
+            log.submit_roster(&fixture.create_context(0), 1, fixture.genesis.committee.clone()),
+            Ok(true)
+        );
         assert_eq!(find_due_entries(&log, 51), handoff);
     }
 
@@ -225,7 +228,10 @@ mod tests {
             ..fixture.genesis.schedule
         };
         assert!(find_upcoming_handoff(&log, &schedule, Height(50)).is_none());
-        assert_eq!(log.submit_roster(&fixture.genesis, 1, fixture.genesis.committee.clone()), Ok(true));
+        assert_eq!(
+            log.submit_roster(&fixture.create_context(0), 1, fixture.genesis.committee.clone()),
+            Ok(true)
+        );
         let expected = Some(
             poll_open_plan(&mut context, &log, Height(51), SharingAge::Current, Duration::ZERO)
                 .unwrap()

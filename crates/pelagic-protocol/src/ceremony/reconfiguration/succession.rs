@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use pelagic_membership::check_roster;
+use pelagic_membership::{check_approved_size, check_roster};
 use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
-use pelagic_types::genesis::Genesis;
 use pelagic_types::identifiers::ControlLogId;
 
 use crate::context::Context;
@@ -51,14 +50,15 @@ impl Succession {
     /// Checks that `roster` may follow `sealed`, and replaces the previous one. Returns whether its root is new.
     pub(super) fn submit_roster(
         &mut self,
-        genesis: &Genesis,
+        context: &Context,
         sealed: &Committee,
         roster: Arc<Committee>,
     ) -> Result<bool, RosterError> {
         if self.roster.as_ref().is_some_and(|known| known.get_members() == roster.get_members()) {
             return Ok(false);
         }
-        check_roster(genesis, sealed, &roster)?;
+        check_approved_size(context.config.committee_size_range.as_ref(), sealed, &roster)?;
+        check_roster(&context.genesis, sealed, &roster)?;
         let root = roster.get_root();
         Ok(self.roster.replace(roster).is_none_or(|previous| previous.get_root() != root))
     }
