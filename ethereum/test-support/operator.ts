@@ -40,6 +40,8 @@ export function startGenesis(members: readonly Operator[], options: Options): vo
 export class Operator {
   identity: PublicIdentity;
   readonly client: ValidatorClient;
+  /** Further lines of `node.toml`. */
+  readonly settings: string[] = [];
   validator: TestProcess | undefined;
   adapter: ServiceProcess | undefined;
   readonly #scope: Scope;
@@ -97,6 +99,7 @@ export class Operator {
         (name, index) => `${name}_listen = "${this.#getAddress(index)}"`,
       ),
       `seeds = ${JSON.stringify(seeds.map(({ identity }) => identity.address))}`,
+      ...this.settings,
     ];
     const file = this.getPath("node.toml");
     writeFileSync(file, config.join("\n"));

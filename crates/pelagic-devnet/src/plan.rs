@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::hosts::Host;
@@ -39,11 +39,15 @@ pub struct Plan {
     pub phase_window_ms: Option<u64>,
     /// How many members each handoff replaces.
     pub churn: u16,
+    /// The size of the genesis committee, and then those to which the first handoffs take it in turn, as fast as they may.
+    /// Those handoffs replace nobody. If it is empty, the size is constant.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sizes: Vec<u16>,
     /// How many handoffs replace members; `None` for all of them.
     pub handoff_count: Option<u32>,
     /// The lowest port used on each host.
     pub base_port: u16,
-    /// The machines; their validator counts add up to the committee size.
+    /// The machines; their validator counts add up to the largest committee size.
     pub hosts: Vec<Host>,
     /// The `upgrade_height` of every validator.
     pub upgrade_height: Option<u64>,
@@ -99,6 +103,7 @@ impl Plan {
             epoch_length: if validator_count <= 100 { 120 } else { 240 },
             phase_window_ms: None,
             churn: 0,
+            sizes: Vec::new(),
             handoff_count: None,
             base_port,
             hosts: vec![Host { address: "127.0.0.1".into(), validator_count }],
@@ -115,10 +120,20 @@ impl Plan {
         ensure!((1..=64).contains(&self.chain_id.len()), "chain_id {:?} is not 1 to 64 bytes", self.chain_id);
         ensure!(self.round_interval_ms > 0, "round_interval_ms is 0");
         ensure!(self.epoch_length > 0, "epoch_length is 0");
-        let max_churn = compute_max_churn(self.get_committee_size());
+        if let Some(size) = self
+            .sizes
+            .iter()
+            .find(|size| !(*COMMITTEE_SIZES.start()..=self.get_committee_size()).contains(size))
+        {
+            bail!(
+                "committee size {size} is outside {COMMITTEE_SIZES:?}, or above the validator count {total_count}"
+            );
+        }
+        let last_size = self.sizes.last().copied().unwrap_or(self.get_committee_size());
+        let max_churn = compute_max_churn(last_size);
         ensure!(
             self.churn <= max_churn,
-            "churn {} exceeds {max_churn}, which is 10% of {total_count} validators rounded up",
+            "churn {} exceeds {max_churn}, which is 10% of {last_size} validators rounded up",
             self.churn
         );
         let port_count =
@@ -132,16 +147,35 @@ impl Plan {
         Ok(())
     }
 
-    /// Returns the number of members in every committee.
+    /// Returns the size of the largest committee.
     pub fn get_committee_size(&self) -> u16 {
         self.hosts.iter().map(|host| host.validator_count).sum()
     }
 
+    /// Returns the size of the genesis committee.
+    pub fn get_founder_count(&self) -> u16 {
+        self.sizes.first().copied().unwrap_or(self.get_committee_size())
+    }
+
+    /// Returns whether any handoff changes the members.
+    pub fn has_rosters(&self) -> bool {
+        self.churn > 0 || !self.sizes.is_empty()
+    }
+
     /// Returns the validators that sit after `handoff_count` completed handoffs, oldest first.
     pub fn get_committee(&self, handoff_count: u32) -> Range<u32> {
-        let first_validator =
-            handoff_count.min(self.handoff_count.unwrap_or(u32::MAX)) * u32::from(self.churn);
-        first_validator..first_validator + u32::from(self.get_committee_size())
+        let mut remaining_count = handoff_count.min(self.handoff_count.unwrap_or(u32::MAX));
+        let mut committee = 0..u32::from(self.get_founder_count());
+        for &target_size in &self.sizes {
+            while remaining_count > 0 && committee.len() != usize::from(target_size) {
+                let size = committee.len() as u16;
+                let step = u32::from(size.abs_diff(target_size).min(compute_max_churn(size)));
+                *(if size < target_size { &mut committee.end } else { &mut committee.start }) += step;
+                remaining_count -= 1;
+            }
+        }
+        let replaced_count = remaining_count * u32::from(self.churn);
+        committee.start + replaced_count..committee.end + replaced_count
     }
 
     /// Returns [`Self::get_committee`] in the order of committee indices.
@@ -151,7 +185,7 @@ impl Plan {
         roster
     }
 
-    /// Returns the committee index of `validator`.
+    /// Returns the committee index of `validator`, if the committee has its largest size.
     pub fn get_member_index(&self, validator: u32) -> u16 {
         (validator % u32::from(self.get_committee_size())) as u16
     }
@@ -188,7 +222,7 @@ impl Plan {
     }
 
     fn count_validator_ports(&self, host: &Host) -> u32 {
-        let port_sets = if self.churn == 0 { 1 } else { PORT_SETS_PER_INDEX };
+        let port_sets = if self.has_rosters() { PORT_SETS_PER_INDEX } else { 1 };
         u32::from(host.validator_count) * port_sets * PORTS_PER_VALIDATOR
     }
 
@@ -197,18 +231,22 @@ impl Plan {
         self.get_host(validator).format_address(self.get_ports(validator).peer)
     }
 
-    /// Iterates over the three other committee indices whose holders the joiner `validator` contacts first.
-    pub fn iterate_seed_indices(&self, validator: u32) -> impl Iterator<Item = u32> {
-        let size = u32::from(self.get_committee_size());
-        (1..=SEED_INDEX_COUNT).map(move |step| (validator + step * size / (SEED_INDEX_COUNT + 1)) % size)
+    /// Returns three members that sit when the joiner `validator` starts, which it contacts first.
+    pub fn list_seed_members(&self, validator: u32) -> Vec<u32> {
+        let handoff_count = (0..).find(|count| self.get_committee(count + 1).end > validator);
+        let members = self.get_roster(handoff_count.expect("a handoff seats each joiner"));
+        let size = members.len() as u32;
+        let indices =
+            (1..=SEED_INDEX_COUNT).map(|step| (validator + step * size / (SEED_INDEX_COUNT + 1)) % size);
+        indices.map(|index| members[index as usize]).collect()
     }
 
-    /// Returns both planned peer addresses of each seed index. The holders of an index alternate between
+    /// Returns both planned peer addresses of each seed member's index. The holders of an index alternate between
     /// them, so the list stays valid however many handoffs pass.
     pub fn list_seed_addresses(&self, validator: u32) -> Vec<String> {
         let size = u32::from(self.get_committee_size());
-        let holders = self
-            .iterate_seed_indices(validator)
+        let holders = (self.list_seed_members(validator).into_iter())
+            .map(|member| u32::from(self.get_member_index(member)))
             .flat_map(|index| (0..PORT_SETS_PER_INDEX).map(move |port_set| index + port_set * size));
         holders.map(|holder| self.get_peer_address(holder)).collect()
     }
@@ -243,6 +281,14 @@ mod tests {
         plan.validate().unwrap();
         assert_eq!(plan.get_roster(1), (400..440).chain(40..400).collect::<Vec<_>>());
         assert_eq!(plan.get_roster(10), (400..800).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn committee_visits_each_size_and_then_has_its_churn() {
+        let plan = Plan { churn: 1, sizes: vec![9, 14, 10], ..Plan::new_local(14, 9000) };
+        plan.validate().unwrap();
+        let committees = Vec::from_iter((0..8).map(|count| plan.get_committee(count)));
+        assert_eq!(committees, [0..9, 0..10, 0..11, 0..13, 0..14, 2..14, 4..14, 5..15]);
     }
 
     #[test]

@@ -24,7 +24,7 @@ use crate::runtime::{raise_file_limit, run_future};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("devnet_options").multiple(true).requires("devnet").args(
-    ["validators", "base_port", "first_height", "epoch_length", "churn", "phase_window_ms", "chain_id"]
+    ["validators", "base_port", "first_height", "epoch_length", "churn", "resize", "phase_window_ms", "chain_id"]
 ))]
 pub struct BenchArguments {
     /// The heights to measure

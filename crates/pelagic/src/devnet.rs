@@ -56,6 +56,9 @@ pub struct PlanArguments {
     /// The members replaced at each handoff [default: 10% rounded up, the maximum; 0 with --no-chain]
     #[arg(long, value_name = "COUNT")]
     churn: Option<u16>,
+    /// Sizes, separated by commas, to which the first handoffs take the committee in turn
+    #[arg(long, value_name = "SIZES", value_delimiter = ',', value_parser = clap::value_parser!(u16).range(4..=1000))]
+    resize: Vec<u16>,
     /// How long a ceremony phase waits for absent members [default: 1/32 of an epoch, from 500 to 120000]
     #[arg(long, value_name = "MS")]
     phase_window_ms: Option<u64>,
@@ -93,14 +96,15 @@ impl PlanArguments {
 
     fn build_plan(&self, chain_mode: ChainMode) -> Result<Plan> {
         let validator_count = self.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT);
-        let defaults = Plan::new_local(validator_count, self.base_port.unwrap_or(DEFAULT_BASE_PORT));
+        let max_size = self.resize.iter().copied().fold(validator_count, u16::max);
+        let last_size = self.resize.last().copied().unwrap_or(validator_count);
+        let defaults = Plan::new_local(max_size, self.base_port.unwrap_or(DEFAULT_BASE_PORT));
         let round_interval_ms = self.round_interval_ms.unwrap_or(defaults.round_interval_ms);
         // Short rounds get more heights, so that a ceremony still fits in half an epoch.
         let default_epoch_ms = defaults.epoch_length * defaults.round_interval_ms;
         let default_epoch_length =
             (default_epoch_ms / round_interval_ms.max(1)).max(defaults.epoch_length / 4);
-        let default_churn =
-            if chain_mode == ChainMode::External { 0 } else { compute_max_churn(validator_count) };
+        let default_churn = if chain_mode == ChainMode::External { 0 } else { compute_max_churn(last_size) };
         let plan = Plan {
             chain_id: self.chain_id.clone().unwrap_or(defaults.chain_id.clone()),
             first_height: self.first_height.unwrap_or(defaults.first_height),
@@ -108,6 +112,11 @@ impl PlanArguments {
             epoch_length: self.epoch_length.unwrap_or(default_epoch_length),
             phase_window_ms: self.phase_window_ms,
             churn: self.churn.unwrap_or(default_churn),
+            sizes: if self.resize.is_empty() {
+                Vec::new()
+            } else {
+                [&[validator_count], &self.resize[..]].concat()
+            },
             upgrade_height: self.upgrade_height,
             upgrade_binary: self
                 .locate_upgrade_binary()?
@@ -141,8 +150,12 @@ impl PlanArguments {
         fn format_value(value: Option<impl Display>) -> Option<String> {
             value.map(|value| value.to_string())
         }
+        let format_sizes = |sizes: &[u16]| {
+            (!sizes.is_empty()).then(|| Vec::from_iter(sizes.iter().map(u16::to_string)).join(","))
+        };
         for (name, requested, existing) in [
-            ("validators", format_value(self.validators), format_value(Some(plan.get_committee_size()))),
+            ("validators", format_value(self.validators), format_value(Some(plan.get_founder_count()))),
+            ("resize", format_sizes(&self.resize), format_sizes(plan.sizes.get(1..).unwrap_or_default())),
             ("base-port", format_value(self.base_port), format_value(Some(plan.base_port))),
             (
                 "round-interval-ms",

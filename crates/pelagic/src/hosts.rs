@@ -92,6 +92,7 @@ fn build_plan(arguments: &ProvisionArguments) -> Result<Plan> {
         epoch_length: arguments.epoch_length,
         phase_window_ms: arguments.phase_window_ms,
         churn: 0,
+        sizes: Vec::new(),
         handoff_count: Some(arguments.handoffs),
         base_port: arguments.base_port,
         hosts,

@@ -1,5 +1,6 @@
 //! The lines that `devnet`, `host` and `watch` print.
 
+use std::cmp::Ordering;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Instant;
@@ -87,7 +88,7 @@ impl ProgressPrinter {
             output: Box::new(output),
             start_time: Instant::now(),
             directory: deployment.get_directory().to_owned(),
-            committee_size: deployment.get_plan().get_committee_size(),
+            committee_size: deployment.get_plan().get_founder_count(),
             prints_certificates,
         }
     }
@@ -123,20 +124,20 @@ impl ProgressPrinter {
                 vec![describe_certificate(&certificate.body, *latency_ms)]
             }
             Event::Certified { .. } => Vec::new(),
-            Event::RosterSubmitted { epoch, joiner_count } => {
-                vec![format!(
-                    "submitted the roster of epoch {epoch}, which replaces {joiner_count} of the members"
-                )]
+            Event::RosterSubmitted { epoch, change } => {
+                vec![format!("submitted the roster of epoch {epoch}, with {}", describe_change(change))]
             }
             Event::EpochStarted { epoch, is_carry_over: true, .. } => {
                 vec![format!(
                     "epoch {epoch}: carried over with the same members and shares; the handoff was late"
                 )]
             }
-            Event::EpochStarted { epoch, replaced_count, .. } => vec![format!(
-                "epoch {epoch}: handoff to new shares, {replaced_count} of {} members replaced, same group key",
-                self.committee_size
-            )],
+            Event::EpochStarted { epoch, change, .. } => {
+                vec![format!(
+                    "epoch {epoch}: handoff to new shares, {}, same group key",
+                    describe_change(change)
+                )]
+            }
             Event::Retired { validators } => {
                 let names = abbreviate_list(validators.iter().copied().map(format_validator_name).collect());
                 vec![format!("shares erased and process stopped: {names}")]
@@ -145,5 +146,13 @@ impl ProgressPrinter {
                 vec![format!("{name} ended ({status}); its log is {}", log_file.display())]
             }
         }
+    }
+}
+
+fn describe_change(&MemberChange { leaver_count, joiner_count, member_count }: &MemberChange) -> String {
+    match joiner_count.cmp(&leaver_count) {
+        Ordering::Equal => format!("{joiner_count} of {member_count} members replaced"),
+        Ordering::Greater => format!("{member_count} members, {} more", joiner_count - leaver_count),
+        Ordering::Less => format!("{member_count} members, {} fewer", leaver_count - joiner_count),
     }
 }

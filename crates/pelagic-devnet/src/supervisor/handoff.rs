@@ -10,7 +10,7 @@ use pelagic_certificate::CertificateBody;
 use pelagic_client::Endpoint;
 use pelagic_protocol::compute_committee_root;
 
-use super::{Event, Supervisor};
+use super::{Event, MemberChange, Supervisor};
 use crate::link::RosterRequest;
 use crate::observer::{Delivery, order_for_failover};
 
@@ -30,10 +30,14 @@ impl Supervisor {
             previous_body.as_ref().is_none_or(|previous_body| previous_body.epoch != body.epoch);
         let handoff_count = if is_new_epoch { self.find_handoff_count(&body)? } else { None };
         if let Some(previous_body) = previous_body.filter(|_| is_new_epoch) {
-            let new_handoff_count = handoff_count.map_or(0, |count| count - self.state.handoff_count);
+            let (plan, previous_count) = (self.deployment.get_plan(), self.state.handoff_count);
+            let committee = plan.get_committee(handoff_count.unwrap_or(previous_count));
             self.report_event(Event::EpochStarted {
                 epoch: body.epoch,
-                replaced_count: new_handoff_count * u32::from(self.deployment.get_plan().churn),
+                change: MemberChange {
+                    member_count: body.committee_size.into(),
+                    ..MemberChange::new(plan.get_committee(previous_count), committee)
+                },
                 is_carry_over: previous_body.transcript_root == body.transcript_root,
             });
         }
@@ -50,7 +54,7 @@ impl Supervisor {
     /// Returns how many planned handoffs lead to the committee of `body`; `None` without churn.
     fn find_handoff_count(&self, body: &CertificateBody) -> Result<Option<u32>> {
         let plan = self.deployment.get_plan();
-        if plan.churn == 0 {
+        if !plan.has_rosters() {
             return Ok(None);
         }
         // With an unlimited plan this is the only host, so at most one handoff can have gone unseen.
@@ -102,7 +106,10 @@ impl Supervisor {
         if next_committee != committee && !self.has_pending_joiners {
             let roster = self.deployment.get_roster(handoff_count + 1)?;
             self.feeder.submit_roster(RosterRequest::new(next_epoch, &roster));
-            self.report_event(Event::RosterSubmitted { epoch: next_epoch, joiner_count: plan.churn });
+            self.report_event(Event::RosterSubmitted {
+                epoch: next_epoch,
+                change: MemberChange::new(committee, next_committee),
+            });
         }
         Ok(())
     }

@@ -7,6 +7,7 @@ mod state;
 
 use std::fs::File;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::process::ExitStatus;
 use std::time::Duration;
 
@@ -67,13 +68,34 @@ pub enum Event {
     /// A certificate was verified; the latency is known if the chain is simulated.
     Certified { certificate: FinalCertificate, latency_ms: Option<f64> },
     /// The roster of `epoch` was submitted and its local joiners were started.
-    RosterSubmitted { epoch: u64, joiner_count: u16 },
+    RosterSubmitted { epoch: u64, change: MemberChange },
     /// `epoch` began, with or without new shares and members.
-    EpochStarted { epoch: u64, replaced_count: u32, is_carry_over: bool },
+    EpochStarted { epoch: u64, change: MemberChange, is_carry_over: bool },
     /// These leavers erased their shares and were stopped.
     Retired { validators: Vec<u32> },
     /// A process ended without being stopped by the supervisor.
     NodeExited { node: NodeEntry, status: ExitStatus },
+}
+
+/// How a committee differs from an earlier one.
+#[derive(Clone, Copy, Debug)]
+pub struct MemberChange {
+    /// The members that it lacks.
+    pub leaver_count: u32,
+    /// The members that it adds.
+    pub joiner_count: u32,
+    /// Its size.
+    pub member_count: usize,
+}
+
+impl MemberChange {
+    fn new(earlier: Range<u32>, later: Range<u32>) -> Self {
+        Self {
+            leaver_count: later.start - earlier.start,
+            joiner_count: later.end - earlier.end,
+            member_count: later.len(),
+        }
+    }
 }
 
 /// Takes the lock that keeps two supervisors out of one directory, which must exist.
@@ -229,7 +251,7 @@ impl Supervisor {
     /// clients' addresses from the validators' rate limits, so it listens on loopback only.
     fn get_proxy_address(&self) -> Option<SocketAddr> {
         let (plan, host) = (self.deployment.get_plan(), self.deployment.get_local_host());
-        (plan.churn > 0).then(|| host.get_loopback_address(plan.get_supervisor_port(host)))
+        plan.has_rosters().then(|| host.get_loopback_address(plan.get_supervisor_port(host)))
     }
 
     fn get_client_url(&self) -> Option<String> {
@@ -253,7 +275,7 @@ impl Supervisor {
                 self.deployment.install_anchor(validator, anchor)?;
             }
             let entry = self.nodes.start_node(&self.deployment, validator)?;
-            if self.chain_mode != ChainMode::External || self.deployment.get_plan().churn > 0 {
+            if self.chain_mode != ChainMode::External || self.deployment.get_plan().has_rosters() {
                 self.feeder.add_link(validator, entry);
             }
         }

@@ -23,9 +23,8 @@ pub(super) fn check_event(cluster: Cluster<'_>, log: &ControlLog, index: usize, 
         Event::Quarantined { index: member } => {
             let mut committees = log.get_committees().iter();
             assert!(
-                committees.any(|committee| is_dishonest(
-                    &committee.get_members()[usize::from(*member)].transport_key
-                )),
+                committees.any(|committee| *member < committee.get_size()
+                    && is_dishonest(&committee.get_members()[usize::from(*member)].transport_key)),
                 "blame: node {index} quarantined the honest member {member}"
             );
             cluster.increment_counter("quarantines");

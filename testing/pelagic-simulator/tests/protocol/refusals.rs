@@ -117,8 +117,14 @@ fn refuses_invalid_rosters() {
     for (epoch, retained_count, new_count, expected) in [
         (0, 3, 1, RosterError::AlreadyFixed { epoch: 0 }),
         (2, 3, 1, RosterError::PredecessorUnknown { epoch: 2 }),
-        (1, 4, 1, AdmissionError::WrongSize { member_count: 5, expected: 4 }.into()),
-        (1, 2, 2, AdmissionError::ExcessiveChurn { replaced_count: 2, limit: 1 }.into()),
+        (
+            1,
+            4,
+            1,
+            AdmissionError::UnapprovedSize { member_count: 5, sealed_size: 4, min_size: 4, max_size: 4 }
+                .into(),
+        ),
+        (1, 2, 2, AdmissionError::ExcessiveJoiners { joiner_count: 2, limit: 1 }.into()),
     ] {
         let roster = create_roster(&simulation, retained_count, new_count);
         assert_eq!(simulation.submit_roster(0, epoch, roster), Err(expected));

@@ -1,0 +1,69 @@
+//! A committee that grows and shrinks under one trust anchor.
+
+use rustix::process::Signal;
+
+use crate::support::devnet::{Devnet, format_audit_line};
+use crate::support::node::{Node, fetch_json};
+use crate::support::process::send_signal;
+use crate::support::{TIMEOUT, wait_until};
+
+const SIZES: [u64; 20] = [4, 5, 6, 7, 8, 9, 10, 11, 13, 15, 16, 14, 12, 10, 9, 8, 7, 6, 5, 4];
+/// The offset of `committee_size` in a certificate.
+const SIZE_OFFSET: usize = 157;
+
+/// Returns the running nodes that hold a share, oldest first.
+fn list_members(devnet: &Devnet) -> Vec<Node> {
+    let has_share = |node: &Node| {
+        fetch_json(&format!("{}/v1/status", node.client_url))
+            .is_some_and(|status| status["has_share"] == true)
+    };
+    devnet.list_nodes().into_iter().filter(has_share).collect()
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn committee_grows_from_4_to_16_and_back_while_one_member_misses_each_handoff() {
+    let mut devnet =
+        Devnet::start("--validators 4 --resize 16,4 --churn 0 --round-interval-ms 100 --epoch-length 60");
+    let mut restarted_processes = Vec::new();
+    for (step, sizes) in SIZES.windows(2).enumerate() {
+        let members = wait_until("every member has its share", TIMEOUT, || {
+            Some(list_members(&devnet)).filter(|members| members.len() as u64 >= sizes[0])
+        });
+        // The oldest members leave, so these two stay.
+        let [.., absent, observer] = &members[..] else { unreachable!("a committee has four members") };
+        let is_killed = step % 2 == 0 && !absent.exited;
+        let pid = restarted_processes
+            .iter()
+            .find(|(name, _, _)| *name == absent.name)
+            .map_or(absent.pid, |(_, pid, _)| *pid);
+        if is_killed {
+            devnet.kill_node(absent)
+        } else {
+            send_signal(pid, Signal::STOP)
+        }
+        observer.wait_for_status("has the next size", TIMEOUT, |status| status["committee_size"] != sizes[0]);
+        if is_killed {
+            let process = absent.restart();
+            restarted_processes.push((absent.name.clone(), process.get_pid(), process));
+        } else {
+            send_signal(pid, Signal::CONT);
+        }
+        absent.wait_for_status("has its new share", TIMEOUT, |status| {
+            status["committee_size"] == sizes[1] && status["has_share"] == true
+        });
+    }
+
+    let newest_member = devnet.list_nodes().pop().unwrap();
+    newest_member
+        .wait_for_status("has the whole history", TIMEOUT, |status| status["missing_height_count"] == 0);
+    let certificates = devnet.fetch_chain(&newest_member, 1..=newest_member.wait_for_height(1));
+    let mut sizes = Vec::from_iter(
+        certificates.iter().map(|certificate| u64::from(certificate.encoded[SIZE_OFFSET + 1])),
+    );
+    sizes.dedup();
+    assert_eq!(sizes, SIZES);
+    assert!(devnet.process.stop(Signal::INT).success());
+    let audit_lines = devnet.audit_node(&newest_member);
+    assert!(certificates.iter().all(|certificate| audit_lines.contains(&format_audit_line(certificate))));
+}
