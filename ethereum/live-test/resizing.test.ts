@@ -14,9 +14,12 @@ const deployment = await waitForReceipt(
 );
 const contract = { abi: ExampleCommitteeSize.abi, address: deployment.contractAddress as Address };
 
-function setTargetSize(size: number, account: Address = chain.account.address) {
-  const call = { ...contract, functionName: "setTargetSize", args: [size], account } as const;
-  return waitForReceipt(chain.writeContract(call));
+function describeCall(size: number) {
+  return { ...contract, functionName: "setTargetSize", args: [size] } as const;
+}
+
+function setTargetSize(size: number) {
+  return waitForReceipt(chain.writeContract(describeCall(size)));
 }
 
 /** Runs through the handoff of the epoch before `epoch`, and into `epoch`. */
@@ -33,9 +36,10 @@ async function assertHandoff(epoch: number, members: readonly number[]): Promise
 }
 
 test("only the governor sets a size, and only a possible one", async () => {
-  const [, stranger] = await chain.getAddresses();
-  await assert.rejects(setTargetSize(6, stranger), /NotGovernor/);
-  for (const size of [3, 1001]) await assert.rejects(setTargetSize(size), /SizeOutOfRange/);
+  const foreignCall = { ...describeCall(6), account: contract.address };
+  await assert.rejects(chain.simulateContract(foreignCall), /NotGovernor/);
+  for (const size of [3, 1001])
+    await assert.rejects(chain.simulateContract(describeCall(size)), /SizeOutOfRange/);
 });
 
 test("grows toward the target, and stops at the validators' limit", async () => {
@@ -50,7 +54,7 @@ test("grows toward the target, and stops at the validators' limit", async () => 
   await network.restartAdapters(listIntegers(0, 5), options);
   await network.finalizeThrough(0, [0]);
   await assertHandoff(1, listIntegers(0, 5));
-  await getOperator(0).adapter?.waitForOutput(/size_not_approved/);
+  await getOperator(0).adapter?.waitForOutput(/(size_not_approved)/);
 });
 
 test("ignores a target that is set after an epoch's first height until the next epoch", async () => {

@@ -9,7 +9,7 @@ use pelagic_certificate::{CertificateBody, compute_quorum, encode_hex};
 use pelagic_devnet::deployment::{ANCHOR_FILE, Deployment, MANIFEST_FILE};
 use pelagic_devnet::manifest::NodeEntry;
 use pelagic_devnet::plan::format_validator_name;
-use pelagic_devnet::supervisor::Event;
+use pelagic_devnet::supervisor::{Event, MemberChange};
 use pelagic_protocol::{CeremonyKind, CeremonyReport, Phase};
 
 /// A longer list is shown as its first entries and a count.
