@@ -109,7 +109,7 @@ mod tests {
         ]);
         assert_eq!(
             response,
-            json!({"epoch": 1, "absent_indices": [2], "genesis_version": 3, "results": results})
+            json!({"epoch": 1, "absent_indices": [2], "committee_size_range": [4, 5], "genesis_version": 3, "results": results})
         );
     }
 
