@@ -28,6 +28,7 @@ The history of the project's decisions, with the options that failed. The [docum
 
 ## Ceremonies
 
+- [Moving and decommissioning a validator](design/migration.md)
 - [Resizing the committee](design/resizing.md)
 - [Streaming the transcript archive](design/archive-streaming.md)
 - [One scheduler for background traffic](design/background-scheduler.md)

@@ -90,7 +90,8 @@ class Scenario:
         epoch = self.get_epoch()
         write_identities("next-committee", [*(peer.identity for peer in self._peers[:3]), last_identity])
         wait_for_response(CLIENT_PORT, f"/v1/certificates/latest?min_height={self._final_height}")
-        ROSTER.run_block(0, epoch=epoch)
+        ROSTER.run_block(0)
+        run_shell("pelagic roster next-committee/*.json > roster.json")
         for peer in self._peers:
             peer.call_chain_api(
                 "PUT", f"/v1/rosters/{epoch + 1}", json.loads(Path("roster.json").read_text())

@@ -23,6 +23,7 @@ pub mod supervision;
 mod telemetry;
 
 pub use accepted_config::AcceptedConfig;
+pub use api::chain::read_chain_token;
 pub use api::client::describe_evidence;
 pub use config::NodeConfig;
 pub use descriptors::raise_file_limit;
@@ -31,10 +32,10 @@ pub use node::{run_node, run_node_with};
 use pelagic_crypto::random::RandomGenerator;
 pub use pelagic_protocol::StateMachine;
 pub use pelagic_storage::{
-    StoppedNode, StorageError, files, first_start, identity_file, initial_key, select_anchor,
+    Fence, StoppedNode, StorageError, files, first_start, identity_file, initial_key, select_anchor, transfer,
 };
 pub use pelagic_transport::Version;
-pub use protection::{check_host, disable_core_dumps, prevent_swapping};
+pub use protection::{check_host, disable_core_dumps, erase_secrets, prevent_swapping};
 pub use runtime::upgrade::{block_node_signals, is_stop_pending, is_stop_requested};
 
 /// Returns a generator seeded by the operating system.

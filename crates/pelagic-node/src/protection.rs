@@ -10,6 +10,7 @@ use std::fs;
 use std::io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
 use std::path::{Path, PathBuf};
 
+use pelagic_protocol::SecretStore;
 use pelagic_storage::{DataDirectory, Owner, RecordLocation, Wrapping, WrappingKeys};
 use rustix::fs::{Access, access};
 
@@ -19,8 +20,8 @@ use self::key_command::KeyCommand;
 pub use self::memory::{disable_core_dumps, prevent_swapping};
 use self::permissions::restrict_access;
 use crate::files::{
-    Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory, replace_file,
-    update_origin,
+    DirectoryLock, Disk, FileError, IoContext, OpenOptions, compare_origin, get_parent_directory,
+    replace_file, update_origin,
 };
 use crate::first_start::FirstStart;
 use crate::initial_key::list_key_files;
@@ -97,6 +98,19 @@ pub(crate) fn open_secrets(
             Some(keys) => Wrapping::Enabled(keys),
         };
     Ok(directory.open_secrets(list_record_locations(config)?, wrapping)?)
+}
+
+/// Erases each secret of the fenced data directory, whose `lock` the caller holds, with its wrapping key. The result holds
+/// that lock.
+pub fn erase_secrets(config: &NodeConfig, lock: DirectoryLock) -> Result<DataDirectory, NodeError> {
+    let (directory, owner) = DataDirectory::open_fenced(&config.data_directory, lock)?;
+    if let Some(owner) = owner {
+        open_secrets(config, &directory, owner)?;
+        for (name, _) in directory.read_secrets().map_err(NodeError::Storage)? {
+            directory.erase_secret(&name).map_err(NodeError::Storage)?;
+        }
+    }
+    Ok(directory)
 }
 
 /// Returns where the list of erased secrets may be: beside `identity_file`, and beside `data_directory`. Fails unless one

@@ -11,6 +11,7 @@ use pelagic_types::log_file::LogFile;
 use pelagic_types::store::{SecretStore, Store};
 use zeroize::Zeroizing;
 
+use crate::Fence;
 use crate::StorageError;
 use crate::anchors::{self, select_anchor_on};
 use crate::blobs::BlobDirectory;
@@ -44,6 +45,11 @@ impl DataDirectory {
     /// Like [`Self::open`], on `disk`.
     pub fn open_on(disk: &Disk, path: &Path, owner: Owner) -> Result<Self, StorageError> {
         let directory = Self::lock(disk, path)?;
+        if disk.path_exists(&Fence::locate_file(path))?
+            && let Some(fence) = Fence::read_from(path)?
+        {
+            return Err(StorageError::Fenced { path: path.to_owned(), fence });
+        }
         let format = Format::read_from(disk, path)?;
         format.iter().try_for_each(|format| format.check_owner(path, owner))?;
         // An operator removes this file to permit an empty journal.
@@ -140,9 +146,19 @@ impl DataDirectory {
     pub(crate) fn lock(disk: &Disk, path: &Path) -> Result<Self, StorageError> {
         let lock = DirectoryLock::try_acquire(disk, path)?
             .ok_or_else(|| StorageError::Locked { path: path.to_owned() })?;
+        Ok(Self::from_lock(disk, path, lock))
+    }
+
+    /// Returns the fenced directory `path`, whose `lock` the caller holds, and its owner, unless it has lost its format.
+    pub fn open_fenced(path: &Path, lock: DirectoryLock) -> Result<(Self, Option<Owner>), FileError> {
+        let owner = Format::read_from(&Disk::REAL, path)?.map(|format| format.owner);
+        Ok((Self::from_lock(&Disk::REAL, path, lock), owner))
+    }
+
+    fn from_lock(disk: &Disk, path: &Path, lock: DirectoryLock) -> Self {
         let [blobs, rosters] = ["blobs", "rosters"].map(|name| BlobDirectory::new(disk, path.join(name)));
         let secrets = SecretDirectory::new(disk, path.join("secrets"));
-        Ok(Self {
+        Self {
             disk: disk.clone(),
             path: path.to_owned(),
             lock,
@@ -150,7 +166,7 @@ impl DataDirectory {
             secrets,
             rosters,
             history: OnceLock::new(),
-        })
+        }
     }
 
     /// Marks the directory with this release's version. It must precede every write that a preceding one cannot read.

@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use pelagic_files::FileError;
 use pelagic_history::HistoryError;
 
+use crate::Fence;
+
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
@@ -18,6 +20,8 @@ pub enum StorageError {
     Store(io::Error),
     #[error("data_directory {} is in use by another process", path.display())]
     Locked { path: PathBuf },
+    #[error("data_directory {} is fenced: {}", path.display(), fence.describe_state())]
+    Fenced { path: PathBuf, fence: Fence },
     #[error("{} is not a validator's data directory: it has no format.json", path.display())]
     NotDataDirectory { path: PathBuf },
     #[error("data_directory {} was created with another {source_name}", path.display())]

@@ -8,6 +8,7 @@
 //! | `rosters/` | the rosters that the chain node has submitted |
 //! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
 //! | `upgrade-v1.json` | the last scheduled upgrade; see [`UpgradeRecord`] |
+//! | `fence.json` | only while no validator may use the directory; see [`Fence`] |
 //!
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 
@@ -16,6 +17,7 @@ mod blobs;
 mod data_directory;
 mod erasure_record;
 mod error;
+mod fence;
 pub mod files;
 pub mod first_start;
 mod format;
@@ -26,6 +28,7 @@ mod journal;
 mod migrations;
 mod secrets;
 mod stopped_node;
+pub mod transfer;
 mod upgrade_record;
 
 pub use anchors::select_anchor;
@@ -33,6 +36,7 @@ pub use blobs::BlobDirectory;
 pub use data_directory::DataDirectory;
 pub use erasure_record::RecordLocation;
 pub use error::StorageError;
+pub use fence::Fence;
 pub use format::Owner;
 pub use journal::{Journal, PositionSync};
 pub use secrets::{KeyVault, Wrapping, WrappingKey, WrappingKeys};

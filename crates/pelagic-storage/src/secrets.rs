@@ -22,6 +22,7 @@ pub(crate) use self::overwriting::{
     complete_legacy_erasure, erase_file, erase_temporary_file, recover_temporary_file,
 };
 use self::secret_files::SecretFiles;
+pub(crate) use self::secret_files::WRAPPED_SUFFIX;
 pub use self::secret_files::Wrapping;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
 use crate::blobs::{BlobDirectory, read_file};

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Error, Result};
 use pelagic_client::ClientError;
-use pelagic_node::NodeError;
+use pelagic_node::{NodeError, StorageError};
 use pelagic_protocol::StartError;
 
 const USAGE_EXIT_CODE: u8 = 2;
@@ -87,6 +87,7 @@ pub fn report_result(result: Result<()>) -> ExitCode {
     if let Some(
         NodeError::DuplicateIdentity { .. }
         | NodeError::OlderDuplicate { .. }
+        | NodeError::DataDirectory(StorageError::Fenced { .. })
         | NodeError::Start(StartError::Conflict { .. }),
     ) = error.downcast_ref()
     {

@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod checkpoint;
 mod client;
+mod decommission;
 mod devnet;
 mod evidence;
 mod exit;
@@ -11,8 +12,11 @@ mod explain;
 mod hosts;
 mod keygen;
 mod keys;
+mod local_node;
 mod members;
+mod migrate;
 mod progress;
+mod roster;
 mod runtime;
 mod servers;
 mod upgrade;
@@ -51,11 +55,15 @@ enum Command {
     /// Assemble a genesis file from public identities
     Genesis(keys::GenesisArguments),
     /// Assemble the body of PUT /v1/rosters/{epoch} from public identities
-    Roster(keys::RosterArguments),
+    Roster(roster::RosterArguments),
     /// Check that a roster can include one public identity
     VerifyIdentity(keys::VerifyIdentityArguments),
     /// Run a validator
     Node(servers::NodeArguments),
+    /// Move a validator's data to another host, and fence this one
+    Migrate(migrate::MigrateArguments),
+    /// Stop a validator that has left the committee, and erase its data
+    Decommission(decommission::DecommissionArguments),
     /// Run a relay, which verifies certificates and serves them to clients
     Relay(servers::RelayArguments),
     /// Verify a certificate offline
@@ -130,16 +138,21 @@ fn redact_arguments(mut error: clap::Error) -> clap::Error {
 }
 
 fn run_command(command: Command) -> Result<()> {
-    if matches!(command, Command::Keygen(_) | Command::Node(_)) {
+    if matches!(
+        command,
+        Command::Keygen(_) | Command::Node(_) | Command::Migrate(_) | Command::Decommission(_)
+    ) {
         pelagic_node::disable_core_dumps()?;
     }
     match command {
         Command::Devnet(arguments) => devnet::run_devnet(&arguments),
         Command::Keygen(arguments) => keygen::run_keygen(&arguments),
         Command::Genesis(arguments) => keys::run_genesis(arguments),
-        Command::Roster(arguments) => keys::run_roster(&arguments),
+        Command::Roster(arguments) => roster::run_roster(&arguments),
         Command::VerifyIdentity(arguments) => keys::run_verify_identity(&arguments),
         Command::Node(arguments) => servers::run_node(&arguments),
+        Command::Migrate(arguments) => migrate::run_migrate(&arguments),
+        Command::Decommission(arguments) => decommission::run_decommission(&arguments),
         Command::Relay(arguments) => servers::run_relay(arguments),
         Command::Verify(arguments) => verify::run_verify(&arguments),
         Command::VerifyTranscript(arguments) => verify::run_verify_transcript(&arguments),

@@ -1,6 +1,6 @@
 //! `pelagic node` and `pelagic relay`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use anyhow::Result;
 use clap::Args;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::supervision::exit_with_supervisor;
-use pelagic_node::{AcceptedConfig, NodeConfig, NodeError};
+use pelagic_node::{AcceptedConfig, Fence, NodeConfig, NodeError};
 use pelagic_relay::RelayOptions;
+use rustix::process::{Signal, getpid, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::UsageContext;
@@ -56,6 +57,8 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     }
     exit_with_supervisor()?;
     pelagic_node::prevent_swapping(&config)?;
+    let fence_path = Fence::locate_file(&config.data_directory);
+    thread::Builder::new().name("fence".into()).spawn(move || stop_at_fence(&fence_path))?;
     let result =
         pelagic_node::run_node(NodeConfig { wire_version: crate::upgrade::get_version().wire, ..config });
     if let Err(NodeError::UpgradeRequired { height, binary, .. }) = &result {
@@ -65,6 +68,17 @@ pub fn run_node(arguments: &NodeArguments) -> Result<()> {
         tracing::info!(upgrade_height = height, binary = %binary.display(), "switching to upgrade_binary");
     }
     Ok(result?)
+}
+
+/// Stops the node once `pelagic migrate` or `pelagic decommission` has fenced its data directory.
+fn stop_at_fence(fence_path: &Path) {
+    loop {
+        thread::sleep(STOP_POLL_INTERVAL);
+        if fence_path.exists() {
+            tracing::info!(path = %fence_path.display(), "stopping, because the data directory is fenced");
+            return kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
+        }
+    }
 }
 
 /// Ends the process if a hung disk keeps the node from stopping. That loses nothing, like any crash.

@@ -30,6 +30,7 @@ use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
+use zeroize::Zeroizing;
 
 use crate::NodeError;
 use crate::api::chain_clock::ChainClock;
@@ -53,16 +54,21 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The SHA-256 of the bearer token. Comparing digests hides the token's length as well as its content.
 pub(crate) struct ChainToken([u8; 32]);
 
+/// Returns the bearer token in the file `path`.
+pub fn read_chain_token(path: &Path) -> Result<Zeroizing<String>, FileError> {
+    let text = read_text_file(path)?;
+    let token = text.trim();
+    if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        let reason =
+            format!("expected a token of at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
+        return Err(FileError::invalid(path, reason));
+    }
+    Ok(token.to_owned().into())
+}
+
 impl ChainToken {
     pub(crate) fn read_file(path: &Path) -> Result<Self, FileError> {
-        let text = read_text_file(path)?;
-        let token = text.trim();
-        if token.len() < MIN_TOKEN_LENGTH || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            let reason =
-                format!("expected a token of at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
-            return Err(FileError::invalid(path, reason));
-        }
-        Ok(Self(compute_sha256(token.as_bytes())))
+        Ok(Self(compute_sha256(read_chain_token(path)?.as_bytes())))
     }
 
     fn is_authorized(&self, request: &Request<Incoming>) -> bool {

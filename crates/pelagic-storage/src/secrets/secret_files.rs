@@ -10,7 +10,7 @@ use super::{Secret, WrappingKeys};
 use crate::blobs::{BlobDirectory, compute_checksum};
 use crate::files::FileError;
 
-const WRAPPED_SUFFIX: &str = "-wrapped";
+pub(crate) const WRAPPED_SUFFIX: &str = "-wrapped";
 
 /// How secrets are stored.
 #[derive(Default)]

@@ -26,6 +26,7 @@ mod paths;
 mod protection;
 mod readiness;
 mod relays;
+mod relocation;
 mod resizing;
 mod revived_shares;
 mod shares;

@@ -1,0 +1,162 @@
+//! `pelagic migrate`, `pelagic decommission` and `pelagic roster submit`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Output;
+
+use crate::handoff::{collect_secrets, find_secrets};
+use crate::support::network::{
+    CURRENT_BINARY, EPOCH_LENGTH, Network, SUPPLIED_HANDOFF_OFFSET, derive_child, derive_main_block,
+};
+use crate::support::node::Node;
+use crate::support::{TIMEOUT, wait_until};
+
+const OLD_CONFIG: &str = "validator-0/node.toml";
+const NEW_CONFIG: &str = "new-host/node.toml";
+
+/// Copies the files that an operator installs on a new host for validator 0, and returns that validator.
+fn prepare_new_host(network: &Network) -> Node {
+    let directory = network.workspace.join("new-host");
+    fs::create_dir(&directory).unwrap();
+    for name in ["identity.json", "node.toml", "chain-token", "anchor.json"] {
+        fs::copy(network.locate_file(0, name), directory.join(name)).unwrap();
+    }
+    let config_path = directory.join("node.toml").display().to_string();
+    Node {
+        command: [CURRENT_BINARY, "node", "--config", &config_path].map(String::from).into(),
+        data_directory: directory.join("data"),
+        ..network.nodes[0].clone()
+    }
+}
+
+/// In the shell command `channel`, `receive` runs the receiving side for `target_config`.
+fn run_migrate(network: &Network, source_config: &str, target_config: &str, channel: &str) -> Output {
+    let script = format!("receive() {{ \"$0\" migrate --receive --config {target_config}; }}; {channel}");
+    let mut command = network.workspace.build_command(&format!("migrate --config {source_config} --"));
+    command.args(["sh", "-c", &script, CURRENT_BINARY]).output().unwrap()
+}
+
+#[track_caller]
+fn assert_failure(output: &Output, expected: &str) {
+    let text = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && text.contains(expected), "{output:?}");
+}
+
+#[track_caller]
+fn assert_fenced(node: &Node, expected: &str) {
+    let mut process = node.restart();
+    assert_eq!(process.wait_for_exit().code(), Some(4));
+    process.wait_for_output(expected);
+}
+
+#[test]
+fn migration_moves_the_share_and_the_journal_there_and_back_and_fences_the_other_host() {
+    let mut network = Network::start(4);
+    network.finalize_height(3);
+    let (new_node, mut secrets) = (prepare_new_host(&network), BTreeMap::new());
+    collect_secrets(&network.nodes[..1], &mut secrets);
+    // From here the quorum needs validator 0, and no refresh could replace its share.
+    network.kill_nodes([3]);
+    let pending_block = derive_child(&derive_main_block(5), 0);
+    network.nodes[0].submit_block(&pending_block);
+
+    let output = run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "echo a login banner; receive");
+    assert!(output.status.success(), "{output:?}");
+    assert!(network.processes[0].take().unwrap().wait_for_exit().success());
+    assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
+    assert_fenced(&network.nodes[0], "has moved to another host");
+    network.processes[0] = Some(new_node.restart());
+    network.finalize_height(4);
+    assert_eq!(
+        Vec::from_iter(new_node.list_blocks().iter().map(|block| block.block_hash.0)),
+        [pending_block.block_hash]
+    );
+    assert!(!network.processes[0].as_ref().unwrap().read_log().contains("copied or restored"));
+
+    assert!(run_migrate(&network, NEW_CONFIG, OLD_CONFIG, "receive").status.success());
+    assert_fenced(&new_node, "has moved to another host");
+    network.start_nodes([0]);
+    network.finalize_height(6);
+}
+
+#[test]
+fn failed_migration_loses_nothing_and_never_leaves_two_usable_copies() {
+    let mut network = Network::start(4);
+    network.finalize_height(2);
+    let (new_node, mut secrets) = (prepare_new_host(&network), BTreeMap::new());
+    collect_secrets(&network.nodes[..1], &mut secrets);
+    network.kill_nodes([3]);
+    for (target_config, channel, expected) in [
+        (NEW_CONFIG, "true", "nothing was changed"),
+        (OLD_CONFIG, "receive", "already has data"),
+        ("validator-3/node.toml", "receive", "already has data"),
+    ] {
+        assert_failure(&run_migrate(&network, OLD_CONFIG, target_config, channel), expected);
+    }
+    network.finalize_height(3);
+
+    // The stream ends before its first entry, and within one.
+    for byte_count in [0, 5000] {
+        let channel = format!("head --bytes {byte_count} | receive");
+        assert_failure(
+            &run_migrate(&network, OLD_CONFIG, NEW_CONFIG, &channel),
+            "has not confirmed the copy",
+        );
+        assert_fenced(&network.nodes[0], "has not finished");
+        assert_fenced(&new_node, "incomplete copy");
+        assert_eq!(find_secrets(&network.workspace.join("new-host"), &secrets), [].into());
+    }
+    network.workspace.expect_failure(&format!("decommission --config {OLD_CONFIG}"), 1, "has not finished");
+
+    // Only the confirmation is lost.
+    let channel = "exec 3>&1; receive | { head --lines 1 >&3; cat >/dev/null; }";
+    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, channel), "has not confirmed the copy");
+    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), "decommission --force");
+    network.workspace.expect_success(&format!("decommission --force --config {OLD_CONFIG}"));
+    assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
+    network.processes[0] = Some(new_node.restart());
+    network.finalize_height(4);
+}
+
+#[test]
+fn leaver_of_a_submitted_roster_is_decommissioned_only_once_it_has_retired() {
+    let mut network = Network::start(4);
+    network.start_nodes([4]);
+    network.finalize_height(1);
+    let decommission = format!("decommission --config {OLD_CONFIG}");
+    network.workspace.expect_failure(
+        &decommission,
+        1,
+        "the validator is a member in epoch 0; nothing was erased",
+    );
+    let mut waiting = network.workspace.spawn_command(&format!("{decommission} --wait"), "decommission.log");
+    waiting.wait_for_output("Waiting");
+
+    let format_submission = |index: usize, members: &[usize]| {
+        let paths = String::from_iter(
+            members.iter().map(|member| format!(" validator-{member}/public-identity.json")),
+        );
+        format!("roster submit --config validator-{index}/node.toml{paths}")
+    };
+    network.workspace.expect_failure(&format_submission(0, &[0, 1, 2, 3, 4]), 1, "committee_size_range");
+    (0..5).for_each(|index| drop(network.workspace.expect_success(&format_submission(index, &[4, 1, 2, 3]))));
+    network.finalize_height(SUPPLIED_HANDOFF_OFFSET);
+    network.wait_for_seal(1);
+    network.finalize_height(EPOCH_LENGTH);
+    assert_eq!(waiting.poll_exit(), None);
+
+    let mut leaver = network.processes[0].take().unwrap();
+    network.finalize_height(EPOCH_LENGTH + 1);
+    assert!(waiting.wait_for_exit().success(), "{}", waiting.read_log());
+    assert!(leaver.wait_for_exit().success());
+    let directory = &network.nodes[0].data_directory;
+    let files =
+        walkdir::WalkDir::new(directory).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    assert_eq!(Vec::from_iter(files.map(|entry| entry.into_path())), [directory.join("fence.json")]);
+    assert_fenced(&network.nodes[0], "to let it return, delete fence.json");
+    fs::remove_file(directory.join("fence.json")).unwrap();
+    network.start_nodes([0]);
+    wait_until("the former member has caught up", TIMEOUT, || {
+        (network.nodes[0].wait_for_height(1) > EPOCH_LENGTH).then_some(())
+    });
+}
