@@ -29,7 +29,7 @@ pub fn list_requests(
     context: &mut Context,
     require_items: impl FnOnce(&mut Context, &mut Downloader),
 ) -> Vec<Request> {
-    let mut downloader = Downloader::default();
+    let mut downloader = Downloader::without_window();
     require_items(context, &mut downloader);
     downloader.start_transfers(context);
     let find_request =

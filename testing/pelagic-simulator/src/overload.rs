@@ -1,15 +1,19 @@
 //! Overload of links and processors, and the invariant that no overload outlasts its cause.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::fmt;
 use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_protocol::Lane;
+use pelagic_protocol::types::bytes::encode_value;
+use pelagic_protocol::types::message::{Message, Request};
 
 use crate::hardware::{Hardware, Link};
 use crate::parameters::Parameters;
 use crate::percentiles::Percentiles;
+use crate::scheduler::Envelope;
 use crate::simulation::{Simulation, borrow_cluster};
 
 /// More heights than any run has.
@@ -168,6 +172,8 @@ pub enum Overload {
     CatchUp,
     /// The genesis of 400 members on 24 hosts in three regions, each with one core and 18,000 packets per second.
     OneCoreGenesis,
+    /// The genesis of 120 members on 12 hosts in three regions, with 100 kbit/s per host for each member, and short queues.
+    SharedGenesis,
     /// A minute of 31 members with a round trip of 1 s.
     LongRoundTrip,
     /// A minute of rounds of 50 ms, for 7 members with a round trip of 200 ms.
@@ -186,6 +192,7 @@ pub struct OverloadReport {
     /// The packets that a full queue dropped.
     pub dropped_packet_count: u64,
     /// For a catch-up, the Background lane's bytes for the returning member, divided by those of the missed certificates.
+    /// For a genesis, the bytes of all responses, divided by those of one copy of each without any encryption.
     pub copy_count: Option<f64>,
 }
 
@@ -222,7 +229,7 @@ impl fmt::Display for OverloadReport {
         }
         write!(formatter, " | {:.1} MB", self.sent_bytes as f64 / 1e6)?;
         if let Some(copy_count) = self.copy_count {
-            write!(formatter, "; {copy_count:.1} copies")?;
+            write!(formatter, "; {copy_count:.2} copies")?;
         }
         write!(formatter, " | {}", self.dropped_packet_count)
     }
@@ -235,6 +242,7 @@ impl Overload {
             Self::SmallHandoff => (31, 240),
             Self::LargeHandoff => (400, 520),
             Self::OneCoreGenesis => (400, 160),
+            Self::SharedGenesis => (120, 256),
             Self::LinkBurst | Self::ProcessorBurst => return Parameters::new_with_hardware(seed, 10),
             Self::LongRoundTrip => {
                 return Parameters {
@@ -289,6 +297,12 @@ impl Overload {
                 })
             }
             Self::CatchUp => measure_catch_up(parameters, Link::new(1_000_000), 3000),
+            Self::SharedGenesis => {
+                let bits_per_second = 100_000 * parameters.committee_size as u64;
+                let hardware = parameters.get_hardware();
+                (hardware.host_count, hardware.loss_probability) = (12, 0.002);
+                measure_genesis(parameters, Link { queue_size: 64 << 10, ..Link::new(bits_per_second) })
+            }
             Self::OneCoreGenesis => {
                 let hardware = parameters.get_hardware();
                 hardware.core_count = 1.0;
@@ -299,6 +313,35 @@ impl Overload {
                 })
             }
         }
+    }
+}
+
+/// Runs the genesis on `link`.
+pub fn measure_genesis(mut parameters: Parameters, link: Link) -> OverloadReport {
+    parameters.get_hardware().link = link;
+    let mut simulation = Simulation::new(parameters);
+    let sizes = Rc::new(RefCell::new(HashMap::<_, (usize, usize)>::new()));
+    let recorded_sizes = sizes.clone();
+    simulation.set_message_filter(move |Envelope { recipient, lane, payload, .. }| {
+        if *lane == Lane::Background
+            && let Ok(Message::Response { request, .. }) = Message::decode(payload)
+        {
+            let mut sizes = recorded_sizes.borrow_mut();
+            let (total_size, needed_size) = sizes.entry((*recipient, encode_value(&request))).or_default();
+            *total_size += payload.len();
+            *needed_size = if matches!(request, Request::Completion(_)) { 0 } else { payload.len() };
+        }
+        true
+    });
+    let report = OverloadReport::record_run(&mut simulation, |simulation| {
+        run_genesis(simulation).then_some(simulation.now)
+    });
+    let (total_size, needed_size) =
+        sizes.borrow().values().fold((0, 0), |sums, sizes| (sums.0 + sizes.0, sums.1 + sizes.1));
+    OverloadReport {
+        copy_count: Some(total_size as f64 / needed_size as f64),
+        latencies: Vec::new(),
+        ..report
     }
 }
 

@@ -51,8 +51,10 @@ impl RootContext {
     /// Adapts the pace to the current queueing delay.
     pub fn update_pace_limit(&mut self) {
         let (queueing_delay, throttled_at) = (self.get_queueing_delay(), self.pace.get_throttled_time());
+        let quartile_delay = self.compute_quartile_delay();
         let Environment { pace, now, config, .. } = self.get_environment_mut();
         pace.record_delay(*now, queueing_delay, config.target_queueing_delay);
+        pace.record_quartile_delay(quartile_delay, config.target_queueing_delay);
         match (throttled_at, self.pace.get_throttled_time()) {
             (None, Some(_)) => self.0.report_event(Event::Throttled { queueing_delay }),
             (Some(time), None) => self.0.report_event(Event::ThrottlingEnded { duration: self.0.now - time }),

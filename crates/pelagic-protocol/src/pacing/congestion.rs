@@ -148,9 +148,19 @@ impl CongestionSignal {
     /// Returns the upper median of the recent samples, or zero without any. With the lower one, a peer on the same host
     /// would hide the queue from a validator that reaches only one other.
     pub fn compute_queueing_delay(&self, now: Duration) -> Duration {
+        self.compute_quantile(now, 2)
+    }
+
+    /// Returns the lower quartile of the recent samples, which a dishonest third forms once in 10,000 times.
+    pub fn compute_quartile_delay(&self, now: Duration) -> Duration {
+        self.compute_quantile(now, 4)
+    }
+
+    /// Returns the recent sample above the lowest `1 / divisor` of them.
+    fn compute_quantile(&self, now: Duration, divisor: usize) -> Duration {
         let mut delays = Vec::from_iter(self.iterate_recent_samples(now).map(|sample| sample.queueing_delay));
         delays.sort_unstable();
-        delays.get(delays.len() / 2).copied().unwrap_or_default()
+        delays.get(delays.len() / divisor).copied().unwrap_or_default()
     }
 
     /// Returns the part of the median that almost all recently sampled paths have. A dishonest third forms the

@@ -11,9 +11,11 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// The bounds on one multiplicative decrease.
 const DECREASE_RANGE: (f64, f64) = (0.25, 0.9);
 const INCREASE: f64 = 1.25;
-/// The increase between the downloads of ceremonies that have congested the link. An idle link has no queue at any
-/// limit, so the usual one would let the next downloads fill it again.
-const IDLE_INCREASE: f64 = 1.01;
+/// The increase between the downloads of ceremonies that have congested the link, and above the held rate. The probes
+/// show a queue only after a second, and an idle link has none at any limit, so the usual one would fill it again.
+const SLOW_INCREASE: f64 = 1.01;
+/// The held rate is this fraction of the rate at which a queue formed.
+const HELD_FRACTION: f64 = 0.7;
 /// Below this many bytes per second, the usual increase always applies, so that small items stay quick.
 const MIN_HELD_RATE: f64 = 16e3;
 
@@ -27,6 +29,10 @@ pub(super) struct CongestionController {
     demand: Demand,
     /// Whether a ceremony has caused a decrease since the limit was last at its maximum.
     was_congested_by_ceremony: bool,
+    /// A ceremony's rate before the first of the current decreases.
+    congesting_rate: Option<f64>,
+    /// Up to this rate, a ceremony gets the usual increase.
+    held_rate: f64,
 }
 
 impl CongestionController {
@@ -38,11 +44,20 @@ impl CongestionController {
             throttled_at: None,
             demand: Demand::Other,
             was_congested_by_ceremony: false,
+            congesting_rate: None,
+            held_rate: MAX_RATE,
         }
     }
 
     pub fn set_demand(&mut self, demand: Demand) {
         self.demand = demand;
+    }
+
+    /// Records that the cause of the current decreases is a real queue. The ceremony then stays below its rate.
+    pub fn confirm_queue(&mut self) {
+        if let Some(rate) = self.congesting_rate {
+            self.held_rate = MIN_HELD_RATE.max(rate * HELD_FRACTION);
+        }
     }
 
     pub fn limit_rate(&self, planned_rate: f64) -> f64 {
@@ -62,6 +77,8 @@ impl CongestionController {
         if now < self.update_at {
             return;
         }
+        self.congesting_rate = (delay_ratio > 1.0 && self.demand == Demand::Ceremony)
+            .then(|| self.congesting_rate.unwrap_or(self.limit_rate(planned_rate)));
         let rate_limit = if delay_ratio > 1.0 {
             self.was_congested_by_ceremony |= self.demand == Demand::Ceremony;
             self.limit_rate(planned_rate)
@@ -70,12 +87,17 @@ impl CongestionController {
             && self.demand == Demand::Idle
             && self.rate_limit >= MIN_HELD_RATE
         {
-            self.rate_limit * IDLE_INCREASE
+            self.rate_limit * SLOW_INCREASE
+        } else if self.demand == Demand::Ceremony {
+            (self.rate_limit * INCREASE).min(self.held_rate.max(self.rate_limit * SLOW_INCREASE))
         } else {
             self.rate_limit * INCREASE
         };
         let rate_limit = rate_limit.clamp(self.min_rate, MAX_RATE);
         self.was_congested_by_ceremony &= rate_limit < MAX_RATE;
+        if !self.was_congested_by_ceremony {
+            self.held_rate = MAX_RATE;
+        }
         if rate_limit != self.rate_limit {
             (self.rate_limit, self.update_at) = (rate_limit, now + UPDATE_INTERVAL);
         }
@@ -102,6 +124,21 @@ mod tests {
         assert_eq!(samples.map(&mut record_delay), [1000.0, 500.0, 500.0, 125.0, 50.0]);
         let rates: Vec<f64> = (4..20).map(|step| record_delay((step * 500, 0.0))).collect();
         assert!(rates.is_sorted() && rates[0] == 62.5 && rates[15] == 1000.0, "{rates:?}");
+    }
+
+    #[test]
+    fn ceremony_stays_below_the_rate_that_caused_a_confirmed_queue() {
+        let rates = [false, true].map(|is_confirmed| {
+            let mut controller = CongestionController::new(2e3);
+            controller.set_demand(Demand::Ceremony);
+            (0..2).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 4.0));
+            if is_confirmed {
+                controller.confirm_queue();
+            }
+            (2..20).for_each(|step| controller.record_delay(UPDATE_INTERVAL * step, 1e6, 0.0));
+            controller.limit_rate(1e6) as u32 / 100_000
+        });
+        assert_eq!(rates, [10, 7]);
     }
 
     #[test]

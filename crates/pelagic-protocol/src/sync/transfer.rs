@@ -82,8 +82,17 @@ impl Transfer {
             && deliveries.total_size - self.start_offset < 2 * self.in_flight_size;
         let progressed_at =
             if is_link_busy { deliveries.delivered_at.max(self.sent_at) } else { self.sent_at };
-        let timeout = self.timeout + queueing_delay * ROUND_TRIP_COUNT;
-        (progressed_at + timeout).min(self.sent_at + timeout * MAX_EXTENSION_MULTIPLE)
+        (progressed_at + self.compute_timeout(queueing_delay))
+            .min(self.compute_latest_deadline(queueing_delay))
+    }
+
+    /// Returns the time beyond which no progress of other transfers extends this one.
+    pub fn compute_latest_deadline(&self, queueing_delay: Duration) -> Duration {
+        self.sent_at + self.compute_timeout(queueing_delay) * MAX_EXTENSION_MULTIPLE
+    }
+
+    fn compute_timeout(&self, queueing_delay: Duration) -> Duration {
+        self.timeout + queueing_delay * ROUND_TRIP_COUNT
     }
 }
 

@@ -219,7 +219,13 @@ fn check_proofs_of_seed(seed: u64) -> usize {
 #[test]
 fn no_proof_names_a_height_that_was_final_before_its_nonce() {
     let seed_count = std::env::var("PELAGIC_SEED_COUNT").map_or(8, |text| text.parse().unwrap());
-    let proof_count: usize = (0..seed_count).map(check_proofs_of_seed).sum();
+    let mut proof_count: usize = (0..seed_count).map(check_proofs_of_seed).sum();
+    // The number of proofs in a seed changes with every schedule, and averages seven.
+    for seed in seed_count..seed_count + 8 {
+        if proof_count <= 20 {
+            proof_count += check_proofs_of_seed(seed);
+        }
+    }
     println!("{proof_count} proofs");
     assert!(proof_count > 20, "{proof_count} proofs");
 }

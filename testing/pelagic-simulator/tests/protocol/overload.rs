@@ -6,7 +6,7 @@ use std::time::Duration;
 use pelagic_protocol::types::identifiers::{Height, InstanceId};
 use pelagic_protocol::types::statement::Vote;
 use pelagic_simulator::overload::{
-    Overload, Resource, measure_catch_up, measure_drain_time, measure_handoff, start_chain,
+    Overload, Resource, measure_catch_up, measure_drain_time, measure_genesis, measure_handoff, start_chain,
 };
 use pelagic_simulator::{LATENCY_LIMIT, Link, Parameters, Simulation, Step};
 
@@ -45,6 +45,16 @@ fn handoff_on_slow_links_ends_and_keeps_finality_within_its_limit() {
     let report = measure_handoff(parameters, Link::new(900_000), Simulation::crash_node);
     assert!(report.duration.is_some(), "{report}");
     assert!(report.latencies.last().is_some_and(|latency| *latency <= LATENCY_LIMIT), "{report}");
+}
+
+/// The dealings alone fill the links for 8 s, and the queues are too short for the probes to show.
+#[test]
+fn genesis_on_saturated_links_downloads_each_dealing_once_and_needs_no_encryption() {
+    let mut parameters = Parameters { committee_size: 48, ..Overload::SharedGenesis.build_parameters(0) };
+    parameters.get_hardware().host_count = 12;
+    let report = measure_genesis(parameters, Link { queue_size: 8 << 10, ..Link::new(500_000) });
+    println!("{report}");
+    assert!(report.duration.is_some() && report.copy_count < Some(1.2), "{report}");
 }
 
 /// One copy takes 6 s.

@@ -29,6 +29,7 @@ pub(super) struct Board {
     /// What it has required for drafts. That goes first, so that a slow member verifies only what it will endorse.
     required: Vec<(CompleteDealing, Proofs)>,
     accused_dealings: Vec<Hash>,
+    is_downloading_dealings: bool,
 }
 
 fn list_requests(named: &CompleteDealing) -> [(u16, Request); 2] {
@@ -44,6 +45,7 @@ impl Board {
             selected: Vec::new(),
             required: Vec::new(),
             accused_dealings: Vec::new(),
+            is_downloading_dealings: false,
         }
     }
 
@@ -57,11 +59,20 @@ impl Board {
         verdicts.into_iter().for_each(|(hash, verdict)| self.items.set_completion(hash, verdict));
     }
 
+    /// Returns whether the last pass awaited an announced dealing whose download had not failed.
+    pub fn is_downloading_dealings(&self) -> bool {
+        self.is_downloading_dealings
+    }
+
     /// K2: downloads every announced dealing.
-    pub fn require_dealings(&self, context: &Context, downloader: &mut Downloader) {
+    pub fn require_dealings(&mut self, context: &Context, downloader: &mut Downloader) {
+        self.is_downloading_dealings = false;
         for (dealer, announcement) in self.items.iterate_announcements() {
-            if let Some(hash) = announcement.dealing {
-                self.require_from_dealer(context, downloader, dealer, Request::Dealing(hash));
+            if let Some(request) = announcement.dealing.map(Request::Dealing)
+                && self.items.get_status(&request) == ItemStatus::Missing
+            {
+                self.is_downloading_dealings |=
+                    self.require_from_dealer(context, downloader, dealer, request) == Progress::Pending;
             }
         }
     }

@@ -20,7 +20,7 @@ use pelagic_types::store::{Store, read_intact_blob};
 use super::item_store::{Announcement, ItemStore};
 use super::jobs::{SessionResult, spawn_session_job_with_store};
 use super::registry::compute_window;
-use super::window::Window;
+use super::window::{Window, WindowLimits};
 use crate::context::Context;
 use crate::io::{CeremonyStep, Event};
 
@@ -195,13 +195,16 @@ impl Dealer {
             .iterate_missing()
             .filter(|receiver| !absent.contains(&self.parameters.receivers.get_peer(*receiver)))
             .count();
+        let header = &self.parameters.open.header;
+        let limits =
+            WindowLimits::for_acknowledgements(context, header.kind, compute_window(context, header));
         if !self.window.poll_close(
             context,
             &self.parameters.receivers,
             next_height,
             arrived_count,
             missing_count,
-            compute_window(context, &self.parameters.open.header),
+            limits,
         ) {
             return;
         }

@@ -17,7 +17,7 @@ use pelagic_types::report::CeremonyKind;
 use super::jobs::CeremonyResult;
 use super::key_holders::KeyHolders;
 use super::overdue::{MissingSenders, OverdueMessages};
-use super::window::{Timestamp, Window};
+use super::window::{Timestamp, Window, WindowLimits};
 use crate::ceremony::reconfiguration::OpenPlan;
 use crate::context::Context;
 use crate::job::JobQueue;
@@ -284,7 +284,7 @@ impl Registry {
             next_height,
             arrived_count,
             missing_count,
-            compute_registration_window(context, &plan.header),
+            WindowLimits::new(compute_registration_window(context, &plan.header)),
         )
     }
 

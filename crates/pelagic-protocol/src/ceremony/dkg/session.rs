@@ -240,6 +240,11 @@ impl Session {
         if let Some(receiver) = &mut self.receiver {
             receiver.check_dealings(context, signer, &self.board.items);
         }
+        // The peers are downloading too, and have not acknowledged what they lack.
+        if self.board.is_downloading_dealings() {
+            self.overdue = OverdueMessages::default();
+            return;
+        }
         let (request, missing) = (Request::Contribution(self.get_id()), self.list_missing_senders());
         let interval = context.get_repeat_interval() + context.get_broadcast_duration();
         self.overdue.require_messages(context, downloader, request, missing, interval);

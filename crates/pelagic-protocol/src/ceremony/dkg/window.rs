@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::Height;
+use pelagic_types::report::CeremonyKind;
 
 use crate::context::Context;
 use crate::timer::Timer;
@@ -14,6 +15,21 @@ const GROWTH_FACTOR: u32 = 2;
 const MIN_GROWTH: u32 = 3;
 /// A window grows to at most this multiple of its duration, and by at most this time.
 const GROWTH_LIMITS: (u32, Duration) = (8, Duration::from_secs(60));
+
+/// The acknowledgements follow the downloads, so their window may also grow to the handoff lead over this.
+const LEAD_DIVISOR: u32 = 4;
+/// At genesis, which has no deadline, it grows by this factor up to this time. That covers a host at half the speed.
+const GENESIS_GROWTH: (u32, Duration) = (4, Duration::from_secs(900));
+
+/// How long a window stays open.
+#[derive(Clone, Copy)]
+pub(super) struct WindowLimits {
+    /// After the last arrival.
+    duration: Duration,
+    /// After the quorum, as a multiple of the time that its second half took, and at most `max_scaled_duration`.
+    growth_factor: u32,
+    max_scaled_duration: Duration,
+}
 
 /// A point on the local clock and on the chain.
 #[derive(Clone, Copy, Default)]
@@ -52,13 +68,41 @@ impl Timestamp {
     }
 }
 
+impl WindowLimits {
+    pub fn new(duration: Duration) -> Self {
+        let max_scaled_duration = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
+        Self { duration, growth_factor: GROWTH_FACTOR, max_scaled_duration }
+    }
+
+    /// Returns the limits for the acknowledgements of a ceremony of this `kind`.
+    pub fn for_acknowledgements(context: &Context, kind: CeremonyKind, duration: Duration) -> Self {
+        let (growth_factor, limit) = match kind {
+            CeremonyKind::Genesis => GENESIS_GROWTH,
+            CeremonyKind::Handoff | CeremonyKind::Refresh => {
+                (GROWTH_FACTOR, context.genesis.schedule.compute_handoff_duration() / LEAD_DIVISOR)
+            }
+        };
+        Self {
+            duration,
+            growth_factor,
+            max_scaled_duration: limit.max(Self::new(duration).max_scaled_duration),
+        }
+    }
+
+    /// Returns the longest wait after a quorum whose second half took `arrival_duration`.
+    fn compute_grown_duration(&self, arrival_duration: Duration) -> Duration {
+        let min_duration = (self.duration * MIN_GROWTH).min(self.duration + GROWTH_LIMITS.1);
+        (arrival_duration * self.growth_factor).clamp(min_duration, self.max_scaled_duration)
+    }
+}
+
 impl Window {
     pub fn get_start(&self) -> Option<Timestamp> {
         self.quorum_at
     }
 
     /// K8: returns whether `q` of the `receivers` have arrived, and the `missing_count` others have had their time. That is
-    /// `duration`, or longer while others keep arriving: each one that is left out costs
+    /// the duration of `limits`, or longer while others keep arriving: each one that is left out costs
     /// everyone more arithmetic.
     pub fn poll_close(
         &mut self,
@@ -67,7 +111,7 @@ impl Window {
         next_height: Height,
         arrived_count: usize,
         missing_count: usize,
-        duration: Duration,
+        limits: WindowLimits,
     ) -> bool {
         if arrived_count < receivers.get_weak_quorum() {
             return false;
@@ -77,15 +121,13 @@ impl Window {
             return false;
         }
         let start = *self.quorum_at.get_or_insert(Timestamp::new(context, next_height));
-        let limit = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
-        let grown_duration =
-            ((start.time - weak_quorum_at) * GROWTH_FACTOR).max(duration * MIN_GROWTH).min(limit);
+        let grown_duration = limits.compute_grown_duration(start.time - weak_quorum_at);
         if arrived_count > self.last_arrival.0 {
             self.last_arrival = (arrived_count, Timestamp::new(context, next_height));
         }
         self.is_closed = self.is_closed
             || missing_count == 0
-            || self.last_arrival.1.poll_elapsed(context, next_height, duration)
+            || self.last_arrival.1.poll_elapsed(context, next_height, limits.duration)
             || start.poll_elapsed(context, next_height, grown_duration);
         self.is_closed
     }
@@ -118,7 +160,7 @@ mod tests {
                 height,
                 count,
                 1,
-                Duration::from_secs(duration_s),
+                WindowLimits::new(Duration::from_secs(duration_s)),
             )
         });
         Some(closed_at? - quorum_s)
@@ -129,6 +171,18 @@ mod tests {
         let cases = [(2, 0), (2, 5), (2, 100), (120, 0), (120, 500)];
         let durations = cases.map(|(duration_s, quorum_s)| measure_window(duration_s, quorum_s, 1000, 2));
         assert_eq!(durations, [6, 10, 16, 180, 180].map(Some));
+    }
+
+    #[test]
+    fn acknowledgements_of_a_slow_genesis_get_a_multiple_of_the_time_that_their_quorum_took() {
+        let limits = WindowLimits::for_acknowledgements(
+            &Fixture::new(4).create_context(0),
+            CeremonyKind::Genesis,
+            Duration::from_secs(16),
+        );
+        let durations =
+            [1, 100, 1000].map(|seconds| limits.compute_grown_duration(Duration::from_secs(seconds)));
+        assert_eq!(durations, [48, 400, 900].map(Duration::from_secs));
     }
 
     #[test]
