@@ -100,6 +100,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Checking lazy field arithmetic and constant time](design/field-correctness.md)
 - [Point hints, derived sub-shares and proofs in bundles](design/point-hints.md)
 - [The field backend for one signature at a time](design/single-pairing-backend.md)
+- [Arithmetic without IFMA](design/arithmetic-without-ifma.md)
 - [Combining 267 partial signatures](design/threshold-combination.md)
 - [SHA-256, ChaCha20-Poly1305 and X25519](design/transport-primitives.md)
 - [Verification hints and the table of vote keys](design/verification-hints.md)

@@ -181,8 +181,8 @@ impl PublicKey {
         Verifier::Unprepared(&self.0).verify_signature(message, signature)
     }
 
-    /// Returns a hint for [`Self::verify_encoded`], or `None` if `signature` is invalid. It costs about as much
-    /// as three verifications.
+    /// Returns a hint for [`Self::verify_encoded`], or `None` if `signature` is invalid. It costs less than two
+    /// verifications.
     pub fn verify_and_create_hint(
         &self,
         message: &HashedMessage,
