@@ -103,6 +103,10 @@ in combinations and ceremonies there. That was not measured, and is the next thi
 | Batch verification of pending heights | wins over hints only from four signatures on |
 | Sharing the hash between signing and verifying | `Hasher` already did |
 
+## Constant time
+
+After these changes, `pelagic-bench timing --seconds 1` found no leak on any backend. The largest |t| was 2.6, and at least 376 for the control.
+
 ## Packets and ceremonies
 
 ChaCha20-Poly1305 takes 288 ns for 200 bytes without IFMA, and ring 260 ns. That is 12 µs for a height's 41 datagrams, so it is unchanged.
