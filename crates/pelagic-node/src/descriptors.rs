@@ -1,5 +1,6 @@
 //! Divides the limit on open files, so that no number of connections leaves storage without a descriptor.
 
+use pelagic_certificate::MAX_COMMITTEE_SIZE;
 use pelagic_transport::SocketLimits;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -11,6 +12,9 @@ const RESERVED_COUNT: usize = 192;
 const COUNT_PER_MEMBER: usize = 5;
 /// The fewest descriptors with which the limits below are usable.
 const MIN_SHARED_COUNT: usize = 256;
+/// A small committee keeps all its streams, which show a stopped process at once. A large one keeps this many per lane, with
+/// which it compares TCP and UDP.
+const RETAINED_STREAM_COUNT: usize = 32;
 
 /// The most sockets of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,30 +22,45 @@ pub(crate) struct ConnectionLimits {
     pub(crate) peers: SocketLimits,
     pub(crate) client_connections: usize,
     pub(crate) chain_connections: usize,
+    /// The size of the largest committee that has descriptors reserved.
+    member_capacity: usize,
 }
 
 impl ConnectionLimits {
+    /// Reserves descriptors for the `member_count` of the current committee, and up to half of the rest for its growth.
     /// Scales the limits down in proportion until they fit `file_limit`. `endpoint_count` counts seeds and relays.
     pub(crate) fn compute(
         file_limit: usize,
         member_count: usize,
         endpoint_count: usize,
     ) -> Result<Self, NodeError> {
-        let reserved_count = RESERVED_COUNT + COUNT_PER_MEMBER * member_count + endpoint_count;
-        let required = reserved_count + MIN_SHARED_COUNT;
-        if file_limit < required {
+        let required = RESERVED_COUNT + COUNT_PER_MEMBER * member_count + endpoint_count + MIN_SHARED_COUNT;
+        let Some(surplus) = file_limit.checked_sub(required) else {
             return Err(NodeError::FileLimit { file_limit, member_count, required });
-        }
+        };
+        let member_capacity = (member_count + surplus / 2 / COUNT_PER_MEMBER).min(MAX_COMMITTEE_SIZE.into());
+        let reserved_count = RESERVED_COUNT + COUNT_PER_MEMBER * member_capacity + endpoint_count;
         let maxima = [4096, 128, 1024, 256];
         let total: usize = maxima.iter().sum();
         let shared_count = total.min(file_limit - reserved_count);
         let [pending_handshakes, non_members, client_connections, chain_connections] =
             maxima.map(|maximum| maximum * shared_count / total);
         Ok(Self {
-            peers: SocketLimits { spare_dial_sockets: member_count, pending_handshakes, non_members },
+            peers: SocketLimits {
+                spare_dial_sockets: member_capacity,
+                pending_handshakes,
+                non_members,
+                retained_streams: RETAINED_STREAM_COUNT,
+            },
             client_connections,
             chain_connections,
+            member_capacity,
         })
+    }
+
+    /// Returns whether the reserved descriptors suffice for `peer_count` members and joiners.
+    pub(crate) fn has_capacity(&self, peer_count: usize) -> bool {
+        peer_count * (COUNT_PER_MEMBER - 1) <= self.member_capacity * COUNT_PER_MEMBER
     }
 }
 
@@ -63,5 +82,14 @@ mod tests {
         let message = ConnectionLimits::compute(1024, 400, 0).unwrap_err().to_string();
         assert!(message.contains("1024") && message.contains("2448"), "{message}");
         assert_eq!(ConnectionLimits::compute(usize::MAX, 400, 0).unwrap().peers.non_members, 128);
+    }
+
+    #[test]
+    fn reserves_descriptors_for_a_committee_that_grows() {
+        for (file_limit, peer_count, expected) in [(65_536, 1100, true), (1024, 64, true), (1024, 100, false)]
+        {
+            let limits = ConnectionLimits::compute(file_limit, 4, 0).unwrap();
+            assert_eq!(limits.has_capacity(peer_count), expected, "file_limit {file_limit}");
+        }
     }
 }

@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T12 that the comments cite.
+//! T1 to T14 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
@@ -17,6 +17,7 @@ mod peer_set;
 mod peers;
 mod queue;
 mod session;
+mod slowdown;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -51,6 +52,7 @@ pub use self::session::announcement::Announcement;
 pub use self::session::announcement::Version;
 pub use self::session::handshake::{ChainState, Credentials};
 pub use self::session::noise::KeyPair;
+use self::slowdown::Slowdown;
 use self::stream::lane::LaneContext;
 pub use self::stream::listener::accept_connection;
 use self::stream::router::Router;
@@ -69,6 +71,8 @@ pub struct SocketLimits {
     pub pending_handshakes: usize,
     /// Unadmitted peers on the Background lane, such as joiners.
     pub non_members: usize,
+    /// The streams per lane up to which an idle one stays open (T14).
+    pub retained_streams: usize,
 }
 
 /// What the transport has received.
@@ -158,6 +162,7 @@ impl Transport {
             metrics.duplicate_handshakes.clone(),
         ));
         let is_stalled = watch::Sender::new(false);
+        let slowdown = Arc::new(Slowdown::new(Instant::now()));
         let create_router = |lane,
                              runtime: &Handle,
                              handshake_runtime: &Handle,
@@ -178,6 +183,10 @@ impl Transport {
                 stream_events,
                 announced_certificates: config.announced_certificates.clone(),
                 connected_peers: PeerSet::new(metrics.get_lane(lane).connected_peers.clone()),
+                stream_peers: PeerSet::new(metrics.get_lane(lane).stream_peers.clone()),
+                datagram_peers: datagrams.get_confirmed_peers().clone(),
+                retained_stream_count: config.socket_limits.retained_streams,
+                slowdown: slowdown.clone(),
                 seed_announcements: Mutex::default(),
                 metrics: metrics.get_lane(lane).clone(),
                 duplicates: duplicates.clone(),

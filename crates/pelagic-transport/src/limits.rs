@@ -54,10 +54,11 @@ pub(crate) struct LaneLimits {
     pub(super) attempt_interval: Duration,
     /// How long a replaced connection is still read.
     pub(super) linger_timeout: Duration,
-    /// How long sent data may stay unacknowledged. Closing the connection then bounds TCP's
-    /// retransmission backoff, which would otherwise outlast a healed partition by minutes. On a thin stream, it also
-    /// limits how long a peer may leave its receive window closed.
+    /// How long sent data may stay unacknowledged, unless the streams are slow (T13). Closing the connection then bounds
+    /// TCP's retransmission backoff, which would otherwise outlast a healed partition by minutes.
     pub(super) acknowledgement_timeout: Duration,
+    /// The time between TCP's keepalive probes. A handshake sends the first after twice this.
+    pub(super) keepalive_interval: Duration,
     /// The least idle time before a TCP keepalive probe. Twice this is below the 240 s after which cloud NAT
     /// gateways drop a connection.
     pub(super) keepalive_time: Duration,
@@ -71,6 +72,7 @@ impl LaneLimits {
             &mut self.connect_timeout,
             &mut self.linger_timeout,
             &mut self.acknowledgement_timeout,
+            &mut self.keepalive_interval,
         ] {
             *timeout = extend_timeout(*timeout, max_round_trip);
         }
@@ -109,6 +111,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         attempt_interval: Duration::from_millis(400),
         linger_timeout: Duration::from_secs(5),
         acknowledgement_timeout: Duration::from_secs(2),
+        keepalive_interval: Duration::from_secs(5),
         keepalive_time: Duration::from_secs(60),
     };
     const BACKGROUND: LaneLimits = LaneLimits {
@@ -128,6 +131,7 @@ pub(super) fn get_limits(lane: Lane) -> &'static LaneLimits {
         attempt_interval: Duration::from_secs(2),
         linger_timeout: Duration::from_secs(15),
         acknowledgement_timeout: Duration::from_secs(10),
+        keepalive_interval: Duration::from_secs(5),
         keepalive_time: Duration::from_secs(110),
     };
     match lane {

@@ -28,6 +28,7 @@ pub(crate) struct LaneMetrics {
     pub(crate) failed_dials: Counter,
     pub(crate) stalled_connections: Counter,
     pub(crate) connected_peers: Gauge,
+    pub(crate) stream_peers: Gauge,
     pub(crate) connected_non_members: Gauge,
 }
 
@@ -119,6 +120,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
     .map(|(name, help)| register_metric(registry, name, help, Family::<Label, Counter>::default()));
     let gauges = [
         ("lane_connected_peers", "Admitted peers connected on the lane"),
+        ("lane_streams", "Admitted peers with an open stream on the lane"),
         ("lane_connected_guests", "Non-members connected on the lane"),
     ]
     .map(|(name, help)| register_metric(registry, name, help, Family::<Label, Gauge>::default()));
@@ -133,7 +135,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             failed_dials,
             stalled_connections,
         ] = counters.each_ref().map(|family| select_label(family, "lane", lane));
-        let [connected_peers, connected_non_members] =
+        let [connected_peers, stream_peers, connected_non_members] =
             gauges.each_ref().map(|family| select_label(family, "lane", lane));
         LaneMetrics {
             sent_bytes,
@@ -145,6 +147,7 @@ fn register_lanes(registry: &mut Registry) -> [LaneMetrics; 2] {
             failed_dials,
             stalled_connections,
             connected_peers,
+            stream_peers,
             connected_non_members,
         }
     })

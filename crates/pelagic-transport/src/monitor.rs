@@ -37,7 +37,7 @@ pub struct PeerReport {
     pub id: PeerId,
     /// The address that this node dials.
     pub address: String,
-    /// Whether it has a stream.
+    /// Whether it has a stream, or a session that has outlived one.
     pub is_connected: bool,
     /// Whether datagrams work in both directions.
     pub uses_datagrams: bool,
@@ -98,7 +98,7 @@ impl PeerMonitor {
                     Some(PeerReport {
                         id: *id,
                         address: peer.get_address()?.text.clone(),
-                        is_connected: peer.get_connection().is_some(),
+                        is_connected: peer.get_connection().is_some() || peer.get_suspended().is_some(),
                         uses_datagrams: datagram_peers.contains(id),
                         announcement: peer.announcement.clone(),
                     })

@@ -9,6 +9,7 @@ use pelagic_types::identifiers::PeerId;
 use tokio::time::Instant;
 
 use super::backoff::Backoff;
+use super::datagram::SessionId;
 use super::error::TransportError;
 use super::limits::{LaneLimits, NON_MEMBER_QUEUE_LIMIT, RateLimiter};
 use super::queue::MessageQueue;
@@ -32,7 +33,16 @@ pub(crate) enum Direction {
 pub(crate) enum Closure {
     /// Stops sending, and receives what the peer has already sent.
     Graceful,
+    /// Likewise, but tells the peer that the datagram session remains (T14).
+    Idle,
     Immediate,
+}
+
+/// The process at the other end of a connection, and the datagram session with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RemoteProcess {
+    pub(crate) instance_id: u64,
+    pub(crate) session_id: SessionId,
 }
 
 /// What the table's owner must do for a peer. `C` is its handle to a connection.
@@ -46,6 +56,8 @@ pub(crate) enum Action<C> {
     Update,
     /// Tell the protocol that messages may have been lost, although a connection remains.
     ReportLoss,
+    /// End the session that had outlived its stream.
+    EndSession(SessionId),
 }
 
 /// How to dial a peer.
@@ -74,6 +86,8 @@ pub(crate) struct Peer<C> {
     address: Option<Arc<Address>>,
     /// At most one per direction.
     connections: Vec<ConnectionEntry<C>>,
+    /// The session whose stream was closed for being idle. It lasts until the next connection, or a failed dial (T14).
+    suspended: Option<RemoteProcess>,
     last_queued: Option<Instant>,
     backoff: Backoff,
 }
@@ -87,6 +101,7 @@ impl<C> Peer<C> {
             last_received: now,
             address: None,
             connections: Vec::new(),
+            suspended: None,
             last_queued: None,
             backoff: Backoff::new(now),
         }
@@ -100,6 +115,17 @@ impl<C> Peer<C> {
     /// Returns the connection that carries outgoing messages.
     pub(super) fn get_connection(&self) -> Option<&C> {
         self.connections.last().map(|entry| &entry.handle)
+    }
+
+    pub(super) fn get_suspended(&self) -> Option<RemoteProcess> {
+        self.suspended
+    }
+
+    /// Drops the messages that have waited too long for a connection, and returns their number. Those of a suspended
+    /// session stay, since its next stream is not reported to the protocol.
+    fn drop_expired(&mut self, now: Instant, timeout: Duration) -> u64 {
+        let may_expire = self.connections.is_empty() && self.suspended.is_none();
+        if may_expire { self.queue.drop_expired(now, timeout) } else { 0 }
     }
 
     pub(super) fn iterate_connections(&self) -> impl Iterator<Item = &C> {
@@ -168,16 +194,19 @@ impl<C> PeerTable<C> {
     /// Replaces the admitted peers. On a lane with non-members, a removed peer stays connected as one.
     pub(super) fn set_peers(&mut self, now: Instant, admitted: &[(PeerId, String)]) {
         let mut removed: HashSet<PeerId> = self.peers.keys().copied().collect();
-        for (id, address) in admitted.iter().filter(|(id, _)| *id != self.own_id) {
+        let own_id = self.own_id;
+        for (id, address) in admitted.iter().filter(|(id, _)| *id != own_id) {
             removed.remove(id);
             self.non_members.remove(id);
             let peer = self.peers.entry(*id).or_insert_with(|| Peer::new(now));
             if peer.address.as_ref().is_none_or(|known| known.text != *address) {
                 (peer.address, peer.backoff) = (Some(Arc::new(Address::new(address))), Backoff::new(now));
+                self.end_suspended(*id);
                 self.actions.push_back((*id, Action::Update));
             }
         }
         for id in removed {
+            self.end_suspended(id);
             if self.max_non_member_count == 0 {
                 self.close_connections(id, Closure::Graceful, |_| true);
             }
@@ -196,9 +225,7 @@ impl<C> PeerTable<C> {
             self.dropped_count += 1;
             return;
         };
-        if peer.connections.is_empty() {
-            self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
-        }
+        self.dropped_count += peer.drop_expired(now, self.limits.queue_timeout);
         // A nonempty queue is already waiting for a flush, a writable socket or a connection.
         if peer.queue.is_empty() {
             self.actions
@@ -293,22 +320,51 @@ impl<C> PeerTable<C> {
         self.update_peer(id);
     }
 
+    /// Closes the connection that satisfies `is_idle`, if it is the only one of the admitted peer `id`, and no seed's. The
+    /// session of `process` then remains.
+    pub(super) fn close_idle(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        is_idle: impl Fn(&C) -> bool,
+        process: Option<RemoteProcess>,
+    ) {
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.address.is_some())
+            && matches!(&peer.connections[..], [entry] if is_idle(&entry.handle) && entry.seed_address.is_none())
+        {
+            (peer.suspended, peer.backoff) = (process, Backoff::new(now));
+            self.close_connections(id, process.map_or(Closure::Graceful, |_| Closure::Idle), |_| true);
+            self.update_peer(id);
+        }
+    }
+
+    /// Hands the suspended session of `id` to the connection that replaces it.
+    pub(super) fn take_suspended(&mut self, id: PeerId) -> Option<RemoteProcess> {
+        self.peers.get_mut(&id)?.suspended.take()
+    }
+
+    pub(crate) fn end_suspended(&mut self, id: PeerId) {
+        if let Some(RemoteProcess { session_id, .. }) = self.take_suspended(id) {
+            self.actions.extend([(id, Action::EndSession(session_id)), (id, Action::Update)]);
+        }
+    }
+
     /// Returns a plan if `id` is admitted and lacks a connection that the lane needs. Drops its expired messages.
     pub(super) fn plan_dial(&mut self, now: Instant, id: PeerId) -> Option<DialPlan> {
         let peer = self.peers.get_mut(&id).filter(|peer| !peer.has_direct_connection())?;
         let uses_seed = !peer.connections.is_empty();
-        if !uses_seed {
-            self.dropped_count += peer.queue.drop_expired(now, self.limits.queue_timeout);
-        }
+        self.dropped_count += peer.drop_expired(now, self.limits.queue_timeout);
         let is_recent = peer.last_queued.is_some_and(|time| now < time + self.limits.redial_duration);
         let has_demand = uses_seed
             || !peer.queue.is_empty()
             || (is_recent && (peer.backoff.has_network_failure() || peer.backoff.is_refused()));
-        let address = peer.address.clone().filter(|_| has_demand || self.limits.is_full_mesh)?;
+        let needs_session = self.limits.is_full_mesh && peer.suspended.is_none();
+        let address = peer.address.clone().filter(|_| has_demand || needs_session)?;
         Some(DialPlan { address, has_demand, backoff: peer.backoff })
     }
 
     pub(super) fn record_dial_failure(&mut self, now: Instant, id: PeerId, error: &TransportError) {
+        self.end_suspended(id);
         if let Some(peer) = self.peers.get_mut(&id) {
             match error {
                 TransportError::Io(_) if !error.is_network_failure() => peer.backoff.record_refusal(now),

@@ -1,5 +1,7 @@
 //! Whole transports on one runtime, for the cases that need a scripted resolver or clock.
 
+mod idle_streams;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -39,6 +41,16 @@ impl TestNode {
     }
 
     fn start_with_round_trip(key_byte: u8, max_round_trip: Duration) -> Self {
+        Self::start_at(key_byte, max_round_trip, 32, ([127, 0, 0, 1], 0).into(), &Handle::current())
+    }
+
+    fn start_at(
+        key_byte: u8,
+        max_round_trip: Duration,
+        retained_streams: usize,
+        address: SocketAddr,
+        handle: &Handle,
+    ) -> Self {
         let credentials = Arc::new(Credentials {
             client_url: None,
             key_pair: KeyPair::new(&X25519SecretKey::from_bytes([key_byte; 32])),
@@ -49,20 +61,29 @@ impl TestNode {
             chain: Arc::new(EmptyChain),
         });
         let id = credentials.get_peer_id();
+        let bind_sockets = || {
+            let listener = std::net::TcpListener::bind(address).ok()?;
+            Some((bind_datagram_socket(listener.local_addr().ok()?).ok()?, listener))
+        };
+        let (datagram_socket, listener) = (0..100).find_map(|_| bind_sockets()).expect("a port is free");
         let config = TransportConfig {
             credentials,
-            datagram_socket: bind_datagram_socket(([127, 0, 0, 1], 0).into()).unwrap(),
-            socket_limits: SocketLimits { spare_dial_sockets: 4, pending_handshakes: 4096, non_members: 128 },
+            datagram_socket,
+            socket_limits: SocketLimits {
+                spare_dial_sockets: 4,
+                pending_handshakes: 4096,
+                non_members: 128,
+                retained_streams,
+            },
             max_round_trip,
             address_overrides: BTreeMap::new(),
             announced_certificates: mpsc::channel(1).0,
         };
-        let [protocol, listener, background] = [(); 3].map(|()| Handle::current());
-        let runtimes = Runtimes { protocol, listener, background };
+        let runtimes =
+            Runtimes { protocol: handle.clone(), listener: handle.clone(), background: handle.clone() };
         let (transport, inbox) =
             Transport::new(config, &runtimes, &Arc::new(TransportMetrics::register(&mut Default::default())))
                 .unwrap();
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         listener.set_nonblocking(true).unwrap();
         transport.start_listening(listener, &[]).unwrap();
@@ -241,7 +262,7 @@ async fn connect_first_process() -> [TestNode; 3] {
 fn find_instance(node: &TestNode, peer: PeerId) -> Option<u64> {
     node.transport
         .certification
-        .access_table(|table| Some(table.find_peer(peer)?.get_connection()?.instance_id))
+        .access_table(|table| Some(table.find_peer(peer)?.get_connection()?.process.instance_id))
 }
 
 fn get_instance(node: &TestNode) -> u64 {

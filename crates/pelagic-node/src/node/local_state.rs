@@ -9,7 +9,7 @@ use pelagic_protocol::{Genesis, IdentityKeys, check_anchor};
 use pelagic_storage::{DataDirectory, Owner};
 
 use crate::api::chain::ChainToken;
-use crate::descriptors::{ConnectionLimits, raise_file_limit};
+use crate::descriptors::raise_file_limit;
 use crate::files::{
     IoContext, allow_missing, create_directory, get_parent_directory, read_anchor_file, restore_genesis_file,
     write_anchor_file,
@@ -24,7 +24,7 @@ pub(super) struct LocalState {
     pub(super) token: ChainToken,
     pub(super) genesis: Arc<Genesis>,
     pub(super) owner: Owner,
-    pub(super) connection_limits: ConnectionLimits,
+    pub(super) file_limit: usize,
     pub(super) directory: Arc<DataDirectory>,
 }
 
@@ -39,19 +39,14 @@ impl LocalState {
         let genesis = restore_genesis_file(&config.genesis_file, validated_hash);
         let genesis = Arc::new(genesis.map_err(name_key("genesis_file"))?);
         let owner = Owner { genesis_hash: genesis.hash, transport_key: keys.derive_peer_id() };
-        let endpoint_count = config.seeds.len() + config.relays.len();
-        let connection_limits = ConnectionLimits::compute(
-            raise_file_limit(),
-            genesis.committee.get_size().into(),
-            endpoint_count,
-        )?;
+        let file_limit = raise_file_limit();
 
         create_directory(&config.data_directory).map_err(name_key("data_directory"))?;
         refuse_volatile_storage(config)?;
         let directory = Arc::new(DataDirectory::open(&config.data_directory, owner)?);
         refuse_unerasable_storage(config)?;
         protect_secrets(config)?;
-        Ok(Self { keys, token, genesis, owner, connection_limits, directory })
+        Ok(Self { keys, token, genesis, owner, file_limit, directory })
     }
 }
 

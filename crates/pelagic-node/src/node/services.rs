@@ -7,8 +7,8 @@ use std::sync::Arc;
 use pelagic_http::{Server, ServerConfig};
 use pelagic_progress::SignedClientUrl;
 use pelagic_transport::{
-    AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, Transport, TransportConfig,
-    Version,
+    AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, SocketLimits, Transport,
+    TransportConfig, Version,
 };
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, watch};
@@ -91,12 +91,13 @@ impl<'a> Services<'a> {
     pub(super) fn create_transport(
         &self,
         datagram_socket: socket2::Socket,
+        socket_limits: SocketLimits,
     ) -> io::Result<(Transport, Inbox, mpsc::Receiver<AnnouncedCertificate>)> {
         let (announced_certificates, receiver) = mpsc::channel(ANNOUNCED_CERTIFICATE_CAPACITY);
         let config = TransportConfig {
             credentials: self.credentials.clone(),
             datagram_socket,
-            socket_limits: self.local.connection_limits.peers,
+            socket_limits,
             max_round_trip: self.config.build_protocol_config().max_round_trip,
             address_overrides: self.config.peer_addresses.clone(),
             announced_certificates,
@@ -136,6 +137,7 @@ impl<'a> Services<'a> {
     pub(super) fn start_client_api(
         &self,
         listener: TcpListener,
+        max_connections: usize,
         monitor: &Arc<PeerMonitor>,
         upgrade_problems: watch::Receiver<UpgradeProblems>,
     ) -> io::Result<Arc<Server>> {
@@ -164,7 +166,6 @@ impl<'a> Services<'a> {
             credentials: self.credentials.clone(),
             read_lock: Default::default(),
         };
-        let max_connections = local.connection_limits.client_connections;
         let defaults = ServerConfig::for_node();
         let operator_networks = self.config.operator_networks.clone().unwrap_or(defaults.operator_networks);
         let server_config = ServerConfig { max_connections, operator_networks, ..defaults };

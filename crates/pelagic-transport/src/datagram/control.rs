@@ -9,6 +9,12 @@ use crate::duplicates::DuplicateProof;
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub(crate) enum Control {
+    /// A stream's first message: the sender has kept the session of the last one, so it has lost no message (T14).
+    Resumed = 0xf6,
+    /// A stream's last message: the sender keeps its session.
+    Idle = 0xf7,
+    /// The message with this `id` has arrived in datagrams.
+    Acknowledgement { id: u32 } = 0xf8,
     /// The sender has noticed a lost datagram. Only a collector receives enough of them to notice a low rate.
     Loss = 0xf9,
     /// On a stream: asks for a proof for the process `instance_id`, which has the recipient's identity (T12).

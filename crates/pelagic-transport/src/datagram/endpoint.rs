@@ -8,15 +8,16 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use pelagic_types::delivery::NetworkConditions;
-use pelagic_types::delivery::{Delivery, FALLBACK_DURATION};
+use pelagic_types::delivery::{Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE, REPLY_TIMEOUT};
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use tokio::time::Instant;
 
+use super::channel::Channel;
 use super::compression::{CompressedMessage, Compressor};
 use super::control::Control;
-use super::link::Link;
+use super::link::{Link, StreamState};
 use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_PLAINTEXT_SIZE, PacketCodec, Rejection, SessionId, read_session_id};
@@ -24,12 +25,16 @@ use super::path::{COMPARISON_INTERVAL, Medium, Path};
 use super::responsiveness::Responsiveness;
 use super::sweep::Sweep;
 use crate::TransportEvent;
+use crate::limits::{Rate, RateLimiter};
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// The least time between two reports of a silent peer that this validator sends, and between two that it heeds from one
 /// sender. The latter is shorter, so that jitter discards none. `f` peers thus add at most `f` probes in that time.
 const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
+/// Under congestion, datagrams are late but probably work, and a handshake per peer would add to it. So only this many
+/// idle streams are then opened on suspicion.
+const CONGESTED_OPENING_RATE: Rate = Rate { cost_per_second: 8, burst: Duration::from_secs(2) };
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
@@ -42,6 +47,10 @@ pub(crate) enum StreamEvent {
     Moved {
         session_id: SessionId,
         address: Option<SocketAddr>,
+    },
+    Changed {
+        session_id: SessionId,
+        state: StreamState,
     },
     Closed {
         session_id: SessionId,
@@ -79,10 +88,18 @@ pub(super) struct Endpoint {
     /// From when this validator may report a silent peer.
     next_report_at: Instant,
     compressor: Compressor,
+    channel: Channel,
+    opening_limiter: RateLimiter,
+    /// When any peer last answered a probe in a datagram.
+    answered_at: Instant,
     pacer: Pacer,
     loss_detector: LossDetector,
     overloaded_until: Instant,
     conditions: NetworkConditions,
+}
+
+fn create_event(peer: PeerId, payload: Vec<u8>) -> TransportEvent {
+    TransportEvent::Message { peer, lane: Lane::Certification, payload }
 }
 
 impl Endpoint {
@@ -101,6 +118,9 @@ impl Endpoint {
             suspect_until: now,
             next_report_at: now,
             compressor: Compressor::default(),
+            channel: Channel::default(),
+            opening_limiter: RateLimiter::new(now),
+            answered_at: now,
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -132,13 +152,13 @@ impl Endpoint {
             StreamEvent::Opened { session_id, cipher, address } => {
                 let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
                 entry.insert(peer);
-                self.compressor.reset_peer(peer);
                 self.responsiveness.record_connection(peer, true);
                 let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
                 if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
                     self.session_peers.remove(&displaced);
                 }
+                self.reset_peer(peer);
                 self.output.path_changes.push((peer, false));
             }
             StreamEvent::Moved { session_id, address } => {
@@ -146,12 +166,17 @@ impl Endpoint {
                     self.output.path_changes.push((peer, false));
                 }
             }
+            StreamEvent::Changed { session_id, state } => {
+                if let Some(link) = self.links.get_mut(&peer) {
+                    link.set_stream_state(session_id, state);
+                }
+            }
             StreamEvent::Closed { session_id } => {
                 if let Entry::Occupied(mut entry) = self.links.entry(peer)
                     && !entry.get_mut().close_session(session_id)
                 {
                     let link = entry.remove();
-                    self.compressor.reset_peer(peer);
+                    self.reset_peer(peer);
                     for session_id in link.iterate_session_ids() {
                         self.session_peers.remove(&session_id);
                     }
@@ -167,6 +192,14 @@ impl Endpoint {
         }
     }
 
+    /// Follows the start or the end of a session.
+    fn reset_peer(&mut self, peer: PeerId) {
+        self.compressor.reset_peer(peer);
+        self.channel.drop_assembly(peer);
+        self.channel.move_to_stream(peer);
+        self.drain_outputs();
+    }
+
     pub(super) fn handle_datagram(&mut self, now: Instant, datagram: &[u8]) -> Result<(), Rejection> {
         let session_id = read_session_id(datagram).ok_or(Rejection::Invalid)?;
         let peer = *self.session_peers.get(&session_id).ok_or(Rejection::Invalid)?;
@@ -180,20 +213,47 @@ impl Endpoint {
         for message in messages {
             match Control::decode(message) {
                 Some(control) => self.handle_control(now, peer, Medium::Datagram, control),
+                None if Channel::is_frame(message) => {
+                    let payload = self.channel.handle_frame(peer, message);
+                    self.output.inputs.extend(payload.map(|payload| create_event(peer, payload)));
+                }
                 None => self.compressor.handle_message(now, peer, message),
             }
         }
-        self.drain_compressor();
+        self.drain_outputs();
         Ok(())
     }
 
-    fn drain_compressor(&mut self) {
-        let create_event =
-            |(peer, payload)| TransportEvent::Message { peer, lane: Lane::Certification, payload };
-        self.output.inputs.extend(self.compressor.delivered.drain(..).map(create_event));
-        for (peer, message) in std::mem::take(&mut self.compressor.replies) {
+    /// Passes on what the compressor and the channel have produced.
+    fn drain_outputs(&mut self) {
+        let delivered = self.compressor.delivered.drain(..);
+        self.output.inputs.extend(delivered.map(|(peer, payload)| create_event(peer, payload)));
+        let frames = std::mem::take(&mut self.channel.frames);
+        for (peer, message) in std::mem::take(&mut self.compressor.replies).into_iter().chain(frames) {
             self.queue_datagram(peer, message);
         }
+        for (peer, message) in std::mem::take(&mut self.channel.stream_messages) {
+            self.request_stream(peer);
+            self.output.stream_messages.push((vec![peer], message));
+        }
+    }
+
+    /// Precedes each message for the stream of `peer`. If that opens it, it takes the channel's messages first.
+    fn request_stream(&mut self, peer: PeerId) {
+        if self.links.get_mut(&peer).is_some_and(Link::request_stream) {
+            self.channel.move_to_stream(peer);
+            self.drain_outputs();
+        }
+    }
+
+    /// Returns whether an idle stream may be opened because datagrams might fail.
+    fn admit_opening(&mut self, now: Instant) -> bool {
+        let is_admitted = !self.conditions.is_congested
+            || self.opening_limiter.compute_delay(now, CONGESTED_OPENING_RATE).is_zero();
+        if is_admitted && self.conditions.is_congested {
+            self.opening_limiter.charge_cost(now, CONGESTED_OPENING_RATE, 1);
+        }
+        is_admitted
     }
 
     fn queue_datagram(&mut self, peer: PeerId, message: Arc<[u8]>) {
@@ -206,7 +266,8 @@ impl Endpoint {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let was_confirmed = link.path.is_confirmed();
         match control {
-            Control::Challenge { .. } | Control::Proof(_) => {}
+            Control::Challenge { .. } | Control::Proof(_) | Control::Resumed | Control::Idle => {}
+            Control::Acknowledgement { id } => self.channel.handle_acknowledgement(now, peer, id),
             Control::Suspect { peer: suspect } => {
                 if now >= link.next_report_at {
                     link.next_report_at = now + REPORT_INTERVALS.1;
@@ -229,6 +290,9 @@ impl Endpoint {
             Control::Answer { sent_at_us } => {
                 self.responsiveness.record_answer(peer);
                 link.is_suspected = false;
+                if medium == Medium::Datagram {
+                    self.answered_at = now;
+                }
                 let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
                 let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
                 let round_trip = link.path.record_answer(now, medium, round_trip);
@@ -277,6 +341,7 @@ impl Endpoint {
     fn send_control(&mut self, peer: PeerId, medium: Medium, control: Control) {
         let message = control.encode().into();
         if medium == Medium::Stream {
+            self.request_stream(peer);
             self.output.stream_messages.push((vec![peer], message));
         } else {
             self.queue_datagram(peer, message);
@@ -286,9 +351,14 @@ impl Endpoint {
     fn send_probe(&mut self, now: Instant, peer: PeerId) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
-        if link.path.record_probe(now, now < self.suspect_until) {
+        let is_suspect = now < self.suspect_until;
+        if link.path.record_probe(now, is_suspect) {
             self.responsiveness.record_probe(now, peer, link.path.get_stream_round_trip());
-            self.send_control(peer, Medium::Stream, probe);
+            // One lost or slow probe opens no stream. Those that are open anyway show whether only datagrams are queued.
+            let is_failing = is_suspect || link.path.is_silent() || link.path.has_failed();
+            if link.get_stream_state() != StreamState::Idle || is_failing && self.admit_opening(now) {
+                self.send_control(peer, Medium::Stream, probe);
+            }
         }
         self.send_control(peer, Medium::Datagram, probe);
         self.probed_peers.insert(peer);
@@ -304,12 +374,12 @@ impl Endpoint {
     ) {
         self.conditions.has_loss = self.loss_detector.has_recent_loss(now);
         let compressed = self.compressor.compress_message(now, &payload);
-        self.drain_compressor();
         let needs_stream = |recipient: &(usize, PeerId)| {
             self.route_message(now, *recipient, &payload, compressed.as_ref(), delivery)
         };
         let recipients: Vec<PeerId> =
             recipients.into_iter().enumerate().filter(needs_stream).map(|(_, peer)| peer).collect();
+        self.drain_outputs();
         if !recipients.is_empty() {
             self.output.stream_messages.push((recipients, payload));
         }
@@ -324,18 +394,33 @@ impl Endpoint {
         compressed: Option<&CompressedMessage>,
         delivery: Delivery,
     ) -> bool {
-        let Some(link) = self.links.get_mut(&peer) else { return true };
+        let Some(link) = self.links.get(&peer) else { return true };
+        let stream_state = link.get_stream_state();
+        let is_idle = stream_state == StreamState::Idle && link.path.is_confirmed();
+        // A distant collector sends this member no outcome, so its silence alone opens no stream.
+        let is_unanswered =
+            link.path.is_reply_overdue(now) && (!is_idle || now >= self.answered_at + REPLY_TIMEOUT);
         let may_lose_datagrams = self.conditions.is_stalled
             || now < self.overloaded_until
             || link.path.has_failed()
-            || (delivery.is_retry && link.path.is_reply_overdue(now));
-        let requests_fallback = may_lose_datagrams && link.path.request_fallback(now);
+            || (delivery.is_retry && is_unanswered);
+        let may_start_fallback = may_lose_datagrams && (!is_idle || self.admit_opening(now));
+        let link = self.links.get_mut(&peer).expect("`peer` has a link");
+        let requests_fallback = may_start_fallback && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
-        let datagram_count = match link.path.is_confirmed() {
+        let mut datagram_count = match link.path.is_confirmed() {
             true => delivery.count_datagrams(index, is_in_fallback, self.conditions),
             false => 0,
         };
+        let needs_stream = is_in_fallback || datagram_count == 0 && !is_idle;
+        // No agreement message waits for a stream.
+        if stream_state != StreamState::Open
+            && link.path.is_confirmed()
+            && (delivery.uses_datagram || delivery.is_retry && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE)
+        {
+            datagram_count = datagram_count.max(1);
+        }
         if datagram_count > 0 && delivery.copied_recipient_count > 0 {
             link.path.record_signature(now);
         }
@@ -356,7 +441,12 @@ impl Endpoint {
         if needs_probe {
             self.send_probe(now, peer);
         }
-        datagram_count == 0 || is_in_fallback
+        if needs_stream {
+            self.request_stream(peer);
+        } else if datagram_count == 0 {
+            self.channel.send_message(now, peer, payload.clone());
+        }
+        needs_stream
     }
 
     /// Sends the probes that are due, encodes the queued messages, and returns the datagrams to send now.
@@ -379,6 +469,8 @@ impl Endpoint {
             return;
         };
         self.compressor.drop_expired(now);
+        self.channel.poll_timeouts(now);
+        self.drain_outputs();
         for peer in self.responsiveness.poll_timeouts(now) {
             self.handle_silence(now, peer, self.links.get(&peer).is_some_and(|link| link.is_suspected));
         }

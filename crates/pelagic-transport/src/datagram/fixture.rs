@@ -67,12 +67,12 @@ pub fn check_datagram(input: &[u8]) {
     }
     let is_sample = |delivered: &mut TransportEvent| matches!(delivered, TransportEvent::RoundTrips(_));
     assert!(endpoint.output.inputs.extract_if(.., is_sample).count() <= 1);
-    // Only a compressed message is expanded, and only a request has a longer reply. Their tags are 0xe0 to 0xe3.
-    let has_frame = input.iter().any(|byte| (0xe0..=0xe3).contains(byte));
+    // Only frames are expanded or joined, or have a longer reply. Their tags are 0xe0 to 0xe4.
+    let has_frame = input.iter().any(|byte| (0xe0..=0xe4).contains(byte));
     for delivered in &endpoint.output.inputs {
         let TransportEvent::Message { payload, .. } = delivered else { panic!("an input is a message") };
         let is_verbatim = input.windows(payload.len()).any(|part| part == payload);
-        assert!(is_verbatim || has_frame && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE);
+        assert!(is_verbatim || has_frame && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE.max(input.len()));
     }
     // The answers, and the endpoint's own probe. The rate limit charges each request more than its reply.
     let replies = endpoint.poll_datagrams(now);

@@ -17,11 +17,22 @@ const MAX_SESSION_COUNT: usize = 2;
 /// The capacity that the queue keeps between flushes, so that a step allocates nothing.
 const RETAINED_MESSAGE_COUNT: usize = 4;
 
+/// The state of the stream whose handshake has keyed a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StreamState {
+    Open,
+    /// It has messages that it cannot deliver yet: it is being opened again, or is stalled.
+    Pending,
+    /// It was closed for being idle (T14).
+    Idle,
+}
+
 struct Session {
     codec: PacketCodec,
     address: Option<SocketAddr>,
     /// A closed session only receives.
     is_open: bool,
+    stream_state: StreamState,
 }
 
 pub(super) struct Link {
@@ -60,7 +71,12 @@ impl Link {
     pub(super) fn open_session(&mut self, codec: PacketCodec, address: SocketAddr) -> Option<SessionId> {
         self.path = self.path.create_successor();
         self.sessions.reserve_exact(1);
-        self.sessions.push(Session { codec, address: Some(address), is_open: true });
+        self.sessions.push(Session {
+            codec,
+            address: Some(address),
+            is_open: true,
+            stream_state: StreamState::Open,
+        });
         let is_displaced = self.sessions.len() > MAX_SESSION_COUNT && !self.sessions[0].is_open;
         is_displaced.then(|| self.sessions.remove(0).codec.get_session_id())
     }
@@ -80,6 +96,23 @@ impl Link {
         }
         self.sessions.sort_by_key(|session| session.is_open);
         self.sessions.iter().any(|session| session.is_open)
+    }
+
+    /// Returns that of the session that sends.
+    pub(super) fn get_stream_state(&self) -> StreamState {
+        self.sessions.last().map_or(StreamState::Open, |session| session.stream_state)
+    }
+
+    pub(super) fn set_stream_state(&mut self, session_id: SessionId, state: StreamState) {
+        if let Some(session) = self.find_session(session_id) {
+            session.stream_state = state;
+        }
+    }
+
+    /// Records a message for the stream, which opens an idle one again. Returns whether it was idle.
+    pub(super) fn request_stream(&mut self) -> bool {
+        let session = self.sessions.last_mut().filter(|session| session.stream_state == StreamState::Idle);
+        session.map(|session| session.stream_state = StreamState::Pending).is_some()
     }
 
     pub(super) fn iterate_session_ids(&self) -> impl Iterator<Item = SessionId> {

@@ -2,6 +2,7 @@
 //!
 //! The protocol thread owns all of this state. Only this file and [`socket`] do I/O.
 
+mod channel;
 mod compression;
 mod control;
 mod endpoint;
@@ -34,6 +35,7 @@ use tokio::time::{Instant, sleep_until};
 pub(super) use self::control::Control;
 use self::endpoint::Endpoint;
 pub(super) use self::endpoint::StreamEvent;
+pub(super) use self::link::StreamState;
 use self::packet::Rejection;
 pub(super) use self::packet::SessionId;
 pub use self::socket::bind_datagram_socket;

@@ -65,7 +65,7 @@ impl Path {
         self.probed_at.is_none()
     }
 
-    fn is_silent(&self) -> bool {
+    pub(super) fn is_silent(&self) -> bool {
         self.probe_count > MAX_PROBE_COUNT
     }
 

@@ -10,8 +10,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_PROBES_PER_TICK: usize = 2;
 /// A tick has up to this many probes for the Background messages since the last one, or under congestion.
 const MAX_DEMANDED_PROBES: usize = 4;
-/// A cycle is shorter than the protocol's `presence_timeout`.
-const MAX_TICKS_PER_CYCLE: usize = 220;
+/// A cycle ends before the protocol polls a peer that it has not heard, after five sixths of `presence_timeout`.
+const MAX_TICKS_PER_CYCLE: usize = 188;
 /// Paths tend to fail together, so each failure adds this many probes to the next tick.
 const PROBES_PER_FAILURE: usize = 8;
 /// Hosts do too, so a silent one causes a cycle of this many ticks, unless the link is congested.
@@ -31,6 +31,8 @@ pub(super) struct Sweep {
     next_fast_cycle_at: Instant,
     /// The probes that remain of the fast cycle.
     fast_probe_count: usize,
+    /// The fraction of a probe that the last ticks have left, in units of one over [`MAX_TICKS_PER_CYCLE`].
+    probe_credit: usize,
 }
 
 impl Sweep {
@@ -44,6 +46,7 @@ impl Sweep {
             is_fast_cycle_requested: false,
             next_fast_cycle_at: now,
             fast_probe_count: 0,
+            probe_credit: 0,
         }
     }
 
@@ -80,11 +83,12 @@ impl Sweep {
             (self.is_fast_cycle_requested, self.fast_probe_count) = (false, peers.len());
             self.next_fast_cycle_at = now + FAST_CYCLE_INTERVAL;
         }
-        let tick_count = if self.fast_probe_count > 0 { TICKS_PER_FAST_CYCLE } else { MAX_TICKS_PER_CYCLE };
-        let probe_count = demand
-            .max(peers.len().div_ceil(tick_count))
-            .max(MIN_PROBES_PER_TICK)
-            .min(peers.len().div_ceil(2))
+        self.probe_credit = self.probe_credit % MAX_TICKS_PER_CYCLE + peers.len();
+        let paced_count = match self.fast_probe_count {
+            0 => self.probe_credit / MAX_TICKS_PER_CYCLE,
+            _ => peers.len().div_ceil(TICKS_PER_FAST_CYCLE),
+        };
+        let probe_count = demand.max(paced_count).max(MIN_PROBES_PER_TICK).min(peers.len().div_ceil(2))
             + PROBES_PER_FAILURE * std::mem::take(&mut self.failure_count);
         if self.remaining.is_empty() {
             self.remaining.extend(peers);

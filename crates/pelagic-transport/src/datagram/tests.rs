@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use super::control::Control;
 use super::endpoint::{Endpoint, StreamEvent};
 use super::fixture::{PEER, check_datagram, open_session, run_handshake};
+use super::link::StreamState;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_DATAGRAM_SIZE, MAX_PLAINTEXT_SIZE, PacketCodec, Rejection};
 use super::sweep::Sweep;
@@ -19,6 +20,7 @@ const SIGNATURE: Delivery =
 const OUTCOME: Delivery =
     Delivery { uses_datagram: true, copied_recipient_count: 0, lossy_recipient_count: 0, is_retry: false };
 const RETRY: Delivery = Delivery::RETRY;
+const INVENTORY: Delivery = Delivery { uses_datagram: false, ..OUTCOME };
 const MESSAGE: [u8; 200] = [0; 200];
 const MILLISECOND: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
@@ -35,6 +37,8 @@ struct Pair {
     queued_datagrams: VecDeque<(Instant, Datagram)>,
     /// How often [`MESSAGE`] was sent in datagrams, and on the stream.
     copy_counts: (usize, usize),
+    /// The messages of any kind that side 0 has put on the stream.
+    stream_message_count: usize,
 }
 
 impl Pair {
@@ -49,9 +53,21 @@ impl Pair {
             datagram_delay: Duration::ZERO,
             queued_datagrams: VecDeque::new(),
             copy_counts: (0, 0),
+            stream_message_count: 0,
         };
         pair.open_session(0);
         pair.advance_time(SECOND);
+        pair
+    }
+
+    /// Returns a pair whose stream was closed for being idle.
+    fn suspend() -> Self {
+        let mut pair = Self::connect();
+        for endpoint in &mut pair.endpoints {
+            let event = StreamEvent::Changed { session_id: 0, state: StreamState::Idle };
+            endpoint.handle_stream_event(pair.now, PEER, event);
+        }
+        pair.stream_message_count = 0;
         pair
     }
 
@@ -72,6 +88,7 @@ impl Pair {
                 datagrams.extend(self.queued_datagrams.drain(..due_count).map(|(_, datagram)| datagram));
             }
             let stream_messages = std::mem::take(&mut self.endpoints[sender].output.stream_messages);
+            self.stream_message_count += if sender == 0 { stream_messages.len() } else { 0 };
             self.now += MILLISECOND / 2;
             let recipient = &mut self.endpoints[1 - sender];
             for datagram in datagrams {
@@ -410,4 +427,99 @@ fn silent_host_causes_one_probe_of_every_peer_within_five_seconds() {
     };
     let counts = [(0..10, true), (10..30, false), (30..50, false)];
     assert_eq!(counts.map(|(ticks, is_congested)| count_probed_peers(ticks, is_congested)), [40, 256, 40]);
+}
+
+#[test]
+fn idle_stream_stays_closed_through_a_retry_a_lost_probe_and_a_queue() {
+    let mut pair = Pair::suspend();
+    pair.send_message(0, SIGNATURE);
+    pair.advance_time(SECOND);
+    assert_eq!([RETRY, OUTCOME, INVENTORY].map(|delivery| pair.send_message(0, delivery)), [(1, 0); 3]);
+    pair.is_blocked[0] = true;
+    pair.advance_time(SECOND / 2);
+    (pair.is_blocked[0], pair.datagram_delay) = (false, 300 * MILLISECOND);
+    pair.advance_time(10 * SECOND);
+    assert_eq!((pair.count_inputs(1).0, pair.stream_message_count), (4, 0));
+}
+
+#[test]
+fn idle_stream_opens_for_the_first_retry_after_datagrams_have_failed() {
+    let mut pair = Pair::suspend();
+    pair.is_blocked = [true; 2];
+    pair.send_message(0, SIGNATURE);
+    pair.advance_time(SECOND / 2);
+    assert_eq!([RETRY, OUTCOME].map(|delivery| pair.send_message(0, delivery)), [(1, 1); 2]);
+}
+
+#[test]
+fn idle_stream_opens_if_probes_stay_unanswered_even_under_congestion() {
+    let mut pair = Pair::suspend();
+    pair.endpoints[0].set_conditions(NetworkConditions { is_congested: true, ..Default::default() });
+    pair.is_blocked = [true; 2];
+    pair.advance_time(2 * SECOND);
+    assert_eq!(pair.send_message(0, OUTCOME), (0, 1));
+}
+
+#[test]
+fn stall_under_congestion_opens_few_idle_streams() {
+    let (now, [cipher, remote]) = (Instant::now(), run_handshake());
+    let (mut endpoint, peers) = (Endpoint::new(now), Vec::from_iter((0..200).map(|byte| PeerId([byte; 32]))));
+    let answer = [&[0, 9], &Control::Answer { sent_at_us: 0 }.encode()[..]].concat();
+    for (peer, session_id) in peers.iter().zip(0..) {
+        let (cipher, address) = (cipher.clone(), ([127, 0, 0, 1], 1).into());
+        endpoint.handle_stream_event(now, *peer, StreamEvent::Opened { session_id, cipher, address });
+        endpoint.handle_stream_event(
+            now,
+            *peer,
+            StreamEvent::Changed { session_id, state: StreamState::Idle },
+        );
+        let datagram = PacketCodec::new(session_id, remote.clone()).encrypt_datagram(&answer);
+        endpoint.handle_datagram(now, &datagram).unwrap();
+    }
+    for (is_congested, expected_count) in [(true, 17), (false, 200)] {
+        endpoint.set_conditions(NetworkConditions { is_congested, is_stalled: true, ..Default::default() });
+        endpoint.send_message(now, peers.clone(), MESSAGE.into(), OUTCOME);
+        assert_eq!(endpoint.output.stream_messages.pop().unwrap().0.len(), expected_count);
+    }
+}
+
+#[test]
+fn messages_of_an_idle_stream_arrive_whole_and_in_order_after_a_loss() {
+    let mut pair = Pair::suspend();
+    let messages = [(1, 8192), (2, 1), (3, 1160)].map(|(byte, size)| vec![byte; size]);
+    pair.is_blocked[0] = true;
+    for message in &messages {
+        pair.endpoints[0].send_message(pair.now, vec![PEER], message.as_slice().into(), INVENTORY);
+    }
+    pair.advance_time(10 * MILLISECOND);
+    pair.is_blocked[0] = false;
+    pair.advance_time(10 * SECOND);
+    let payloads = pair.endpoints[1].output.inputs.drain(..).filter_map(|input| match input {
+        TransportEvent::Message { payload, .. } => Some(payload),
+        _ => None,
+    });
+    assert!(payloads.eq(messages));
+    assert_eq!(pair.stream_message_count, 0);
+}
+
+#[test]
+fn unacknowledged_message_moves_to_the_stream_once_that_opens() {
+    let mut pair = Pair::suspend();
+    pair.is_blocked[0] = true;
+    assert_eq!(pair.send_message(0, INVENTORY), (1, 0));
+    pair.advance_time(10 * SECOND);
+    assert_eq!(pair.copy_counts.1, 1);
+}
+
+#[test]
+fn sweep_of_the_largest_committee_ends_before_the_protocol_polls() {
+    let peers = (0..999u16).map(|index| PeerId(std::array::from_fn(|byte| index.to_le_bytes()[byte % 2])));
+    let (origin, mut probed) = (Instant::now(), std::collections::BTreeSet::new());
+    let mut sweep = Sweep::new(origin);
+    while sweep.get_deadline() < origin + 48 * SECOND {
+        let batch = sweep.poll_tick(sweep.get_deadline(), peers.clone(), false).unwrap();
+        assert!(batch.len() <= 6);
+        probed.extend(batch);
+    }
+    assert_eq!(probed.len(), 999);
 }

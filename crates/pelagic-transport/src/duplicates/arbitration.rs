@@ -7,19 +7,23 @@
 //! ```
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::DuplicateProof;
 use crate::datagram::Control;
 use crate::error::TransportError;
-use crate::session::handshake::Session;
+use crate::session::handshake::{Purpose, Session};
+use crate::stream::dialer::open_session;
 use crate::stream::framing::{Decoder, Encoder};
 use crate::stream::router::Router;
+
+const RESUMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns `session` unless another process with its identity answers on the lane of `certification`.
 pub(crate) async fn admit_session(
@@ -47,8 +51,13 @@ async fn challenge_incumbent(
     peer_id: PeerId,
     instance_id: u64,
 ) -> Option<(u64, DuplicateProof)> {
+    let _ = timeout(
+        router.context.compute_limits().connect_timeout,
+        resume_incumbent(&router, peer_id, instance_id),
+    )
+    .await;
     let connection = router.access_table(|table| table.find_peer(peer_id)?.get_connection().cloned())?;
-    let incumbent_id = Some(connection.instance_id).filter(|id| *id != instance_id)?;
+    let incumbent_id = Some(connection.process.instance_id).filter(|id| *id != instance_id)?;
     let mut proofs = connection.last_proof.subscribe();
     // The channel closes with the connection.
     drop(connection);
@@ -61,7 +70,29 @@ async fn challenge_incumbent(
             }
         }
     };
-    timeout(router.context.limits.acknowledgement_timeout, wait_for_proof).await.ok()?
+    timeout(router.context.compute_limits().acknowledgement_timeout, wait_for_proof).await.ok()?
+}
+
+/// Opens the stream of a suspended session with another process than `instance_id`, if that still answers at the listed
+/// address, to which its datagrams went. Otherwise it ends the session, so a restart costs no timeout.
+async fn resume_incumbent(router: &Arc<Router>, peer_id: PeerId, instance_id: u64) -> Option<()> {
+    let find_suspended = || {
+        router.access_table(|table| {
+            let peer = table.find_peer(peer_id)?;
+            Some((peer.get_suspended()?.instance_id, peer.get_address()?.clone()))
+        })
+    };
+    let (incumbent_id, address) = find_suspended().filter(|(id, _)| *id != instance_id)?;
+    let probe = Box::pin(open_session(&router.context, &address, Purpose::Probe, Some(peer_id)));
+    if !probe.await.is_ok_and(|session| session.announcement.instance_id == incumbent_id) {
+        router.access_table(|table| table.end_suspended(peer_id));
+        return None;
+    }
+    router.send_control(peer_id, Control::Challenge { instance_id });
+    while find_suspended().is_some() {
+        sleep(RESUMPTION_CHECK_INTERVAL).await;
+    }
+    Some(())
 }
 
 /// Sends `proof` over `session`, and returns its proof for `incumbent_id`. Its other messages are discarded.

@@ -6,7 +6,7 @@ use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -18,17 +18,17 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::copies::CopyFilter;
 use super::framing::{Decoder, Encoder};
 use super::lane::LaneContext;
-use super::socket::read_send_state;
+use super::socket::{SendState, read_send_state};
 use crate::datagram::Control;
 use crate::duplicates::DuplicateProof;
 use crate::error::TransportError;
 use crate::limits::MAX_READ_SIZE;
-use crate::peers::{Closure, Direction};
+use crate::peers::{Closure, Direction, RemoteProcess};
 use crate::queue::MessageQueue;
 
 /// Records are added to one write until it has this size, which fits a dealing for 400 members.
@@ -37,14 +37,11 @@ const WRITE_SIZE: usize = 40 << 10;
 const PACED_WRITE_SIZE: usize = 1150;
 /// Linux's least delay of a TCP acknowledgement. Once that has expired, it acknowledges segments at once.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
-/// How often [`Connection::wait_for_stall`] asks the kernel about pending data.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The sending half of a connection.
 pub(crate) struct Connection {
     pub(super) direction: Direction,
-    /// Of the process at the other end.
-    pub(crate) instance_id: u64,
+    pub(crate) process: RemoteProcess,
     /// Its last answer to a challenge (T12).
     pub(crate) last_proof: watch::Sender<Option<DuplicateProof>>,
     /// Wakes the task after a change to the peer's entry in the table, which includes its listed address.
@@ -53,8 +50,12 @@ pub(crate) struct Connection {
     writer: Mutex<Writer>,
     /// Wakes the task after a change to `writer`.
     writer_changed: Notify,
-    /// Wakes [`Self::wait_for_stall`].
+    /// Wakes [`Self::wait_for_write`].
     data_written: Notify,
+    /// Whether bytes were written or read since [`Self::take_activity`].
+    is_active: AtomicBool,
+    /// Whether the socket is readable, and the reader waits for its turn (T2).
+    has_unread_data: AtomicBool,
 }
 
 struct Writer {
@@ -93,7 +94,7 @@ impl Connection {
         ciphertext: Vec<u8>,
         direction: Direction,
         lane: Lane,
-        instance_id: u64,
+        process: RemoteProcess,
     ) -> (Self, Reader) {
         let (read_half, socket) = stream.into_split();
         let encoder = Encoder::new(cipher.clone());
@@ -114,12 +115,14 @@ impl Connection {
         let (writer, writer_changed) = (Mutex::new(writer), Notify::new());
         let connection = Self {
             direction,
-            instance_id,
+            process,
             last_proof: watch::Sender::default(),
             socket,
             writer,
             writer_changed,
             data_written: Notify::new(),
+            is_active: false.into(),
+            has_unread_data: false.into(),
             peer_updated: Notify::new(),
         };
         (connection, Reader { socket: read_half, decoder: Decoder::new(cipher) })
@@ -156,6 +159,7 @@ impl Connection {
             }
             let written_size = self.write_ciphertext(writer, context.stream_rate.load(Ordering::Relaxed))?;
             self.data_written.notify_one();
+            self.is_active.store(true, Ordering::Relaxed);
             writer.written_size += written_size as u64;
             context.metrics.sent_bytes.inc_by(written_size as u64);
             writer.ciphertext.drain(..written_size);
@@ -224,24 +228,37 @@ impl Connection {
         self.socket.writable().await
     }
 
-    /// Returns once the kernel is retransmitting, and nothing has been acknowledged for `timeout`. Unlike
-    /// `TCP_USER_TIMEOUT`, it keeps waiting for a live peer that does not read.
-    pub(super) async fn wait_for_stall(&self, timeout: Duration) -> io::Result<()> {
-        loop {
-            self.data_written.notified().await;
-            let (mut acknowledged_bytes, mut progressed_at) = (None, Instant::now());
-            loop {
-                sleep(STALL_CHECK_INTERVAL).await;
-                let state = read_send_state(self.socket.as_ref())?;
-                if state.pending_bytes == 0 {
-                    break;
-                } else if !state.is_retransmitting || acknowledged_bytes != Some(state.acknowledged_bytes) {
-                    (acknowledged_bytes, progressed_at) = (Some(state.acknowledged_bytes), Instant::now());
-                } else if progressed_at.elapsed() >= timeout {
-                    return Ok(());
-                }
-            }
-        }
+    /// Waits until the socket has accepted bytes since the last call.
+    pub(super) async fn wait_for_write(&self) {
+        self.data_written.notified().await;
+    }
+
+    pub(super) fn get_socket(&self) -> &TcpStream {
+        self.socket.as_ref()
+    }
+
+    pub(super) fn read_send_state(&self) -> io::Result<SendState> {
+        read_send_state(self.socket.as_ref())
+    }
+
+    /// Returns whether bytes are unsent or unacknowledged.
+    pub(super) fn has_pending_data(&self) -> io::Result<bool> {
+        let has_ciphertext = !self.writer.lock().ciphertext.is_empty();
+        Ok(has_ciphertext || self.read_send_state()?.pending_bytes > 0)
+    }
+
+    pub(super) fn has_unread_data(&self) -> bool {
+        self.has_unread_data.load(Ordering::Relaxed)
+    }
+
+    /// Records that the socket has become readable, or that it has been read.
+    pub(super) fn set_unread_data(&self, has_unread_data: bool) {
+        self.has_unread_data.store(has_unread_data, Ordering::Relaxed);
+        self.is_active.store(true, Ordering::Relaxed);
+    }
+
+    pub(super) fn take_activity(&self) -> bool {
+        self.is_active.swap(false, Ordering::Relaxed)
     }
 
     /// Records that an authenticated record has arrived.
@@ -249,23 +266,15 @@ impl Connection {
         self.writer.lock().unanswered_since = None;
     }
 
-    /// Calls `send_probe` if no record has followed a message within `timeout`. Returns if there is still none twice
-    /// that time after TCP has delivered everything, which a proxy can acknowledge without forwarding it (T10).
-    pub(super) async fn wait_for_silence(&self, timeout: Duration, send_probe: impl Fn()) -> io::Result<()> {
-        let get_unanswered_time = || self.writer.lock().unanswered_since;
-        loop {
-            sleep(timeout).await;
-            let Some(time) = get_unanswered_time().filter(|time| time.elapsed() >= timeout) else { continue };
-            send_probe();
-            let has_ciphertext = || !self.writer.lock().ciphertext.is_empty();
-            while has_ciphertext() || read_send_state(self.socket.as_ref())?.pending_bytes > 0 {
-                sleep(STALL_CHECK_INTERVAL).await;
-            }
-            sleep(2 * timeout).await;
-            if get_unanswered_time() == Some(time) {
-                return Ok(());
-            }
-        }
+    /// Returns when the first message of the protocol was written since the last record arrived.
+    pub(super) fn get_unanswered_time(&self) -> Option<Instant> {
+        self.writer.lock().unanswered_since
+    }
+
+    /// Encrypts `control` ahead of the queue. It splits no Certification message, since each has one record.
+    pub(super) fn prepend_control(&self, control: Control) {
+        let writer = &mut *self.writer.lock();
+        writer.encoder.encode_record(&control.encode(), 0, &mut writer.ciphertext);
     }
 
     /// Makes closing send a reset, which unlike a FIN does not wait behind the unacknowledged data.

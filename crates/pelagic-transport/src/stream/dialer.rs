@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::address::Address;
 use super::lane::LaneContext;
 use super::router::Router;
-use super::socket::configure_socket;
+use super::socket::{configure_socket, read_send_state};
 use crate::error::TransportError;
-use crate::limits::HANDSHAKE_TIMEOUT;
+use crate::limits::{HANDSHAKE_TIMEOUT, LaneLimits};
 use crate::peers::{DialPlan, Direction};
 use crate::session::handshake::{Purpose, Session};
 
@@ -61,8 +61,12 @@ impl Dialer {
         let mut stall_changes = context.is_stalled.subscribe();
         loop {
             let (plan, is_stalled) = (self.poll_plan(address)?, *stall_changes.borrow_and_update());
-            let dial_time =
-                plan.backoff.compute_dial_time(&context.limits, plan.has_demand, is_stalled, stagger);
+            let dial_time = plan.backoff.compute_dial_time(
+                &context.compute_limits(),
+                plan.has_demand,
+                is_stalled,
+                stagger,
+            );
             if dial_time <= Instant::now() {
                 break;
             }
@@ -82,6 +86,9 @@ impl Dialer {
             Ok(stream) => stream,
             Err(error) => return Some(Err(error.into())),
         };
+        if let Ok(state) = read_send_state(&stream) {
+            self.router.record_round_trip(self.id, state.round_trip);
+        }
         let mut handshake =
             Box::pin(run_handshake(context, stream, Purpose::Lane(context.lane), Some(self.id)));
         loop {
@@ -110,9 +117,9 @@ impl Dialer {
             let attempt_limit =
                 if has_demand && backoff.has_network_failure() { MAX_CONCURRENT_ATTEMPTS } else { 1 };
             if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
-                next_attempt = Instant::now() + context.limits.attempt_interval;
-                let (spare_sockets, connect_timeout) =
-                    (context.spare_sockets.clone(), context.limits.connect_timeout);
+                let LaneLimits { attempt_interval, connect_timeout, .. } = context.compute_limits();
+                next_attempt = Instant::now() + attempt_interval;
+                let spare_sockets = context.spare_sockets.clone();
                 if let Ok(permit) =
                     spare_sockets.clone().try_acquire_many_owned(u32::from(!attempts.is_empty()))
                 {
@@ -141,7 +148,7 @@ pub(crate) async fn open_session(
     let attempt = address.connect_socket(&context.spare_sockets);
     run_handshake(
         context,
-        timeout(context.limits.connect_timeout, attempt).await.map_err(io::Error::from)??,
+        timeout(context.compute_limits().connect_timeout, attempt).await.map_err(io::Error::from)??,
         purpose,
         expected_peer_id,
     )
@@ -154,7 +161,7 @@ pub(crate) async fn run_handshake(
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    configure_socket(&stream, &context.limits)?;
+    configure_socket(&stream, &context.compute_limits())?;
     let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| TransportError::create_timeout())?
 }

@@ -18,12 +18,13 @@ use crate::TransportEvent;
 use crate::datagram::StreamEvent;
 use crate::duplicates::DuplicateDetector;
 use crate::error::TransportError;
-use crate::limits::{LaneLimits, Rate, RateLimiter};
+use crate::limits::{LaneLimits, Rate, RateLimiter, extend_timeout};
 use crate::metrics::LaneMetrics;
 use crate::own_address::OwnAddress;
 use crate::peer_set::PeerSet;
 use crate::session::announcement::Announcement;
 use crate::session::handshake::Credentials;
+use crate::slowdown::Slowdown;
 
 /// With [`WARNING_COST`], one warning per 10 s after the first three.
 const WARNING_RATE: Rate = Rate { cost_per_second: 1, burst: Duration::from_secs(20) };
@@ -46,7 +47,15 @@ pub(crate) struct LaneContext {
     pub(crate) stream_events: Option<mpsc::UnboundedSender<(PeerId, StreamEvent)>>,
     /// Receives the unverified final certificates that peers with a higher wire version announce.
     pub(crate) announced_certificates: mpsc::Sender<AnnouncedCertificate>,
+    /// The admitted peers that have a stream, or a session that has outlived one.
     pub(crate) connected_peers: PeerSet,
+    /// Those that have a stream.
+    pub(crate) stream_peers: PeerSet,
+    /// Those whose datagrams work in both directions.
+    pub(crate) datagram_peers: Arc<PeerSet>,
+    /// See [`crate::SocketLimits::retained_streams`].
+    pub(crate) retained_stream_count: usize,
+    pub(crate) slowdown: Arc<Slowdown>,
     /// By address, the last announcement of each seed other than this node.
     pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,
     pub(crate) metrics: LaneMetrics,
@@ -58,6 +67,26 @@ pub(crate) struct LaneContext {
 }
 
 impl LaneContext {
+    /// Returns the limits for the round trips that the streams have now (T13).
+    pub(crate) fn compute_limits(&self) -> LaneLimits {
+        let round_trip = self.slowdown.round_trip.get_delay(Instant::now());
+        let attempt_interval = self.limits.attempt_interval.max(2 * round_trip);
+        LaneLimits { attempt_interval, ..self.limits.extend_timeouts(round_trip) }
+    }
+
+    /// Returns how long a stream may make no progress (T13).
+    pub(crate) fn compute_stall_timeout(&self) -> Duration {
+        let recovery_time = self.slowdown.recovery.get_delay(Instant::now());
+        extend_timeout(self.compute_limits().acknowledgement_timeout, recovery_time)
+    }
+
+    /// Does nothing on the Background lane.
+    pub(crate) fn send_stream_event(&self, peer: PeerId, event: StreamEvent) {
+        if let Some(events) = &self.stream_events {
+            let _ = events.send((peer, event));
+        }
+    }
+
     /// Logs a failed connection to or from `address`: a misconfiguration as a rate-limited warning.
     pub(crate) fn log_failure(&self, address: &str, error: &TransportError) {
         if !matches!(error, TransportError::Io(_) | TransportError::Preamble { .. }) && self.admit_warning() {

@@ -110,7 +110,7 @@ async fn answer_handshake(
     purpose: Purpose,
 ) -> Result<(), TransportError> {
     let stream = TcpStream::from_std(stream)?;
-    configure_socket(&stream, &router.context.limits)?;
+    configure_socket(&stream, &router.context.compute_limits())?;
     let mut session = router.context.credentials.answer_handshake(stream, purpose).await?;
     match purpose {
         Purpose::Lane(_) => router.register_session(session, Direction::Inbound, None).await,

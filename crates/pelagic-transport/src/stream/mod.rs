@@ -11,3 +11,4 @@ pub(super) mod router;
 pub(super) mod seeds;
 mod serving;
 pub(super) mod socket;
+mod watchdogs;

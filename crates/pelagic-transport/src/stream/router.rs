@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pelagic_types::identifiers::PeerId;
@@ -16,11 +17,12 @@ use super::serving::serve_connection;
 use super::socket::relax_keepalive;
 use crate::AnnouncedCertificate;
 use crate::TransportEvent;
-use crate::datagram::Control;
+use crate::datagram::{Control, StreamEvent, StreamState};
 use crate::duplicates::arbitration::admit_session;
 use crate::error::TransportError;
-use crate::peers::{Action, DialPlan, Direction, PeerTable};
+use crate::peers::{Action, Closure, DialPlan, Direction, PeerTable, RemoteProcess};
 use crate::session::handshake::Session;
+use crate::slowdown::DelayEstimate;
 
 pub(crate) struct Router {
     pub(crate) context: LaneContext,
@@ -64,6 +66,11 @@ impl Router {
         let (State { table, dialers }, context) = (state, &self.context);
         match action {
             Action::Close(connection, closure) => {
+                if closure == Closure::Idle {
+                    connection.prepend_control(Control::Idle);
+                    let (session_id, state) = (connection.process.session_id, StreamState::Idle);
+                    context.send_stream_event(id, StreamEvent::Changed { session_id, state });
+                }
                 let messages = connection.close_socket(closure);
                 if let Some(peer) = table.find_peer(id) {
                     context
@@ -81,7 +88,10 @@ impl Router {
                 }
             }
             Action::Update => {
-                context.connected_peers.set_member(id, table.is_admitted(id) && table.is_connected(id));
+                let has_stream = table.is_admitted(id) && table.is_connected(id);
+                let is_suspended = table.find_peer(id).is_some_and(|peer| peer.get_suspended().is_some());
+                context.stream_peers.set_member(id, has_stream);
+                context.connected_peers.set_member(id, has_stream || is_suspended);
                 context.metrics.connected_non_members.set(table.count_non_members() as i64);
                 if let Some(peer) = table.find_peer(id) {
                     peer.iterate_connections().for_each(|connection| connection.peer_updated.notify_one());
@@ -94,6 +104,9 @@ impl Router {
                         .handshake_runtime
                         .spawn(Dialer { router: self.clone(), id, plan_changed }.connect_peer());
                 }
+            }
+            Action::EndSession(session_id) => {
+                context.send_stream_event(id, StreamEvent::Closed { session_id })
             }
             Action::ReportLoss => drop(
                 context.inbox.try_send(vec![TransportEvent::PeerConnected { peer: id, lane: context.lane }]),
@@ -130,6 +143,43 @@ impl Router {
 
     pub(crate) fn send_control(self: &Arc<Self>, peer: PeerId, control: Control) {
         self.send_messages(vec![(vec![peer], control.encode().into())]);
+    }
+
+    /// Records TCP's `round_trip` to `peer` (T13).
+    pub(super) fn record_round_trip(self: &Arc<Self>, peer: PeerId, round_trip: Duration) {
+        self.record_delay(&self.context.slowdown.round_trip, peer, round_trip);
+    }
+
+    /// Records that `peer` has acknowledged or answered after `delay` (T13).
+    pub(super) fn record_recovery(self: &Arc<Self>, peer: PeerId, delay: Duration) {
+        self.record_delay(&self.context.slowdown.recovery, peer, delay);
+    }
+
+    fn record_delay(self: &Arc<Self>, estimate: &DelayEstimate, peer: PeerId, delay: Duration) {
+        if self.access_table(|table| table.is_admitted(peer)) {
+            estimate.record_delay(Instant::now(), peer, delay);
+        }
+    }
+
+    /// Closes the idle `connection` if the lane has many, and the session shows that both sides can open another (T14).
+    pub(super) fn close_idle_connection(self: &Arc<Self>, peer: PeerId, connection: &Arc<Connection>) {
+        let context = &self.context;
+        let eligible_peers = match &self.certification {
+            None => &*context.datagram_peers,
+            Some(certification) => &certification.context.connected_peers,
+        };
+        if context.stream_peers.count_peers() > context.retained_stream_count
+            && eligible_peers.list_peers().contains(&peer)
+        {
+            self.suspend_connection(peer, connection);
+        }
+    }
+
+    /// Closes `connection`, which either side has found idle. On the Certification lane, its session remains.
+    pub(super) fn suspend_connection(self: &Arc<Self>, peer: PeerId, connection: &Arc<Connection>) {
+        let is_idle = |other: &Arc<Connection>| Arc::ptr_eq(other, connection);
+        let process = self.certification.is_none().then_some(connection.process);
+        self.access_table(|table| table.close_idle(Instant::now(), peer, is_idle, process));
     }
 
     /// Records the announcement of `session`, and fails if it names another wire version, or is a duplicate's.
@@ -184,7 +234,7 @@ impl Router {
         self.check_announcement(&mut session, direction)?;
         let Session { stream, id: session_id, cipher, peer_id, unsent_bytes, announcement } =
             admit_session(self.certification.as_ref().unwrap_or(self), session).await?;
-        relax_keepalive(&stream, &self.context.limits)?;
+        relax_keepalive(&stream, &self.context.compute_limits())?;
         let _context = self.context.runtime.enter();
         let stream = TcpStream::from_std(stream)?;
         let (connection, reader) = Connection::new(
@@ -193,16 +243,27 @@ impl Router {
             unsent_bytes,
             direction,
             self.context.lane,
-            announcement.instance_id,
+            RemoteProcess { instance_id: announcement.instance_id, session_id },
         );
         let (router, connection) = (self.clone(), Arc::new(connection));
-        if self.access_table(|table| match seed_address {
-            Some(address) => table.add_seed_connection(Instant::now(), peer_id, address, connection.clone()),
-            None => table.add_connection(Instant::now(), peer_id, direction, connection.clone()),
-        }) {
-            tokio::spawn(serve_connection(router, peer_id, connection, reader, (session_id, cipher)));
-        } else {
-            self.context.metrics.refused_connections.inc();
+        let predecessor = self.access_table(|table| {
+            let is_added = match seed_address {
+                Some(address) => {
+                    table.add_seed_connection(Instant::now(), peer_id, address, connection.clone())
+                }
+                None => table.add_connection(Instant::now(), peer_id, direction, connection.clone()),
+            };
+            let predecessor = is_added.then(|| table.take_suspended(peer_id))?;
+            if predecessor.is_some_and(|process| process.instance_id == announcement.instance_id) {
+                connection.prepend_control(Control::Resumed);
+            }
+            Some(predecessor)
+        });
+        match predecessor {
+            Some(predecessor) => {
+                tokio::spawn(serve_connection(router, peer_id, connection, reader, cipher, predecessor));
+            }
+            None => drop(self.context.metrics.refused_connections.inc()),
         }
         Ok(())
     }

@@ -5,53 +5,67 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Reader};
-use super::lane::LaneContext;
 use super::router::Router;
+use super::watchdogs::Watchdogs;
 use crate::TransportEvent;
-use crate::datagram::{Control, SessionId, StreamEvent};
+use crate::datagram::{Control, StreamEvent};
 use crate::error::TransportError;
 use crate::limits::{NON_MEMBER_RATE, NON_MEMBER_READ_SIZE, RECORD_COST, RateLimiter, TOTAL_NON_MEMBER_RATE};
-use crate::peers::{Closure, Direction};
+use crate::peers::{Closure, Direction, RemoteProcess};
 use crate::queue::MessageQueue;
 
-/// Serves `connection` until it fails or either side closes it.
+/// Serves `connection` until it fails or either side closes it. It replaces the session of `predecessor`, whose stream was
+/// closed for being idle.
 pub(super) async fn serve_connection(
     router: Arc<Router>,
     peer: PeerId,
     connection: Arc<Connection>,
     mut reader: Reader,
-    (session_id, cipher): (SessionId, Arc<StatelessTransportState>),
+    cipher: Arc<StatelessTransportState>,
+    predecessor: Option<RemoteProcess>,
 ) {
     let (router, context, connection) = (&router, &router.context, &connection);
+    let (session_id, watchdogs) = (connection.process.session_id, Watchdogs { router, peer, connection });
+    let close_predecessor = || {
+        if let Some(RemoteProcess { session_id, .. }) = predecessor {
+            context.send_stream_event(peer, StreamEvent::Closed { session_id });
+        }
+    };
     let share_session = async {
-        if let Some(events) = &context.stream_events {
+        if context.stream_events.is_some() {
             let mut cipher = Some(cipher);
-            let report_address = |address: Option<SocketAddr>| {
-                let event = match address.and_then(|address| Some((address, cipher.take()?))) {
-                    Some((address, cipher)) => StreamEvent::Opened { session_id, cipher, address },
-                    None => StreamEvent::Moved { session_id, address },
-                };
-                let _ = events.send((peer, event));
+            let report_address = |address: Option<SocketAddr>| match address
+                .and_then(|address| Some((address, cipher.take()?)))
+            {
+                Some((address, cipher)) => {
+                    context.send_stream_event(peer, StreamEvent::Opened { session_id, cipher, address });
+                    close_predecessor();
+                }
+                None => context.send_stream_event(peer, StreamEvent::Moved { session_id, address }),
             };
             follow_datagram_address(router, peer, connection, report_address).await;
         }
         std::future::pending().await
     };
+    let is_resumed = predecessor.is_some_and(|process| process.instance_id == connection.process.instance_id);
     let result = tokio::select! {
         biased;
         result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
         result = share_session => result,
-        result = read_messages(router, peer, connection, &mut reader) => result,
-        result = abort_on_stall(context, peer, connection), if !context.limits.is_thin_stream => result,
-        result = abort_on_silence(router, peer, connection), if !context.limits.is_thin_stream => result,
+        result = read_messages(router, peer, connection, &mut reader, is_resumed) => result,
+        result = watchdogs.abort_on_stall() => result,
+        result = watchdogs.abort_on_silence(), if context.lane == Lane::Background => result,
+        result = watchdogs.close_when_idle() => result,
     };
-    if let Some(events) = &context.stream_events {
-        let _ = events.send((peer, StreamEvent::Closed { session_id }));
+    close_predecessor();
+    if connection.poll_writer().1 != Some(Closure::Idle) {
+        context.send_stream_event(peer, StreamEvent::Closed { session_id });
     }
     if let Err(error) = &result {
         tracing::debug!(%peer, lane = ?context.lane, %error, "a peer connection failed");
@@ -95,18 +109,7 @@ async fn follow_datagram_address(
     }
 }
 
-/// Enforces T10.
-async fn abort_on_silence(
-    router: &Arc<Router>,
-    peer: PeerId,
-    connection: &Connection,
-) -> Result<(), TransportError> {
-    let send_probe = || router.send_control(peer, Control::Probe { sent_at_us: 0 });
-    connection.wait_for_silence(router.context.limits.acknowledgement_timeout, send_probe).await?;
-    Err(TransportError::create_timeout())
-}
-
-fn handle_control(router: &Arc<Router>, peer: PeerId, connection: &Connection, control: Control) {
+fn handle_control(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connection>, control: Control) {
     let duplicates = &router.context.duplicates;
     match (control, &router.context.stream_events) {
         (Control::Challenge { instance_id }, _) => {
@@ -118,22 +121,11 @@ fn handle_control(router: &Arc<Router>, peer: PeerId, connection: &Connection, c
             duplicates.handle_proof(peer, proof);
             connection.last_proof.send_replace(Some(proof));
         }
+        (Control::Idle, Some(_)) => router.suspend_connection(peer, connection),
         (_, Some(events)) => drop(events.send((peer, StreamEvent::Control(control)))),
         (Control::Probe { sent_at_us }, None) => router.send_control(peer, Control::Answer { sent_at_us }),
         _ => {}
     }
-}
-
-/// Enforces `acknowledgement_timeout` where the kernel does not.
-async fn abort_on_stall(
-    context: &LaneContext,
-    peer: PeerId,
-    connection: &Connection,
-) -> Result<(), TransportError> {
-    connection.wait_for_stall(context.limits.acknowledgement_timeout).await?;
-    context.report_stall(peer, connection.get_remote_address());
-    connection.reset_on_close()?;
-    Err(TransportError::create_timeout())
 }
 
 /// Continues the writes that found the socket full, and carries out [`Connection::close_socket`].
@@ -146,7 +138,8 @@ async fn resume_writes(router: &Arc<Router>, peer: PeerId, connection: &Arc<Conn
         match error.map_or_else(|| flush_connection(router, peer, connection), Err) {
             Ok(()) if closure.is_some() => {
                 connection.shut_down_writes()?;
-                sleep(router.context.limits.linger_timeout).await;
+                let context = &router.context;
+                sleep(context.limits.linger_timeout.max(context.compute_stall_timeout())).await;
                 return Ok(());
             }
             Ok(()) => connection.wait_for_change().await,
@@ -169,18 +162,24 @@ fn flush_connection(router: &Arc<Router>, peer: PeerId, connection: &Arc<Connect
     })
 }
 
+/// A connection that `is_resumed` is reported only if the peer's first message shows that it has not kept the session (T4).
 async fn read_messages(
     router: &Arc<Router>,
     peer: PeerId,
-    connection: &Connection,
+    connection: &Arc<Connection>,
     reader: &mut Reader,
+    mut is_resumed: bool,
 ) -> Result<(), TransportError> {
     let (context, lane) = (&router.context, router.context.lane);
     // It applies once the table has removed the peer, and the connection is closing.
     let mut closing_limiter = RateLimiter::new(Instant::now());
-    let _ = context.inbox.send(vec![TransportEvent::PeerConnected { peer, lane }]).await;
+    if !is_resumed {
+        let _ = context.inbox.send(vec![TransportEvent::PeerConnected { peer, lane }]).await;
+    }
     loop {
+        connection.set_unread_data(false);
         reader.wait_until_readable().await?;
+        connection.set_unread_data(true);
         let is_non_member = connection.direction == Direction::Inbound
             && !router.access_table(|table| table.is_admitted(peer));
         let rate = if is_non_member { NON_MEMBER_RATE } else { context.limits.rate };
@@ -224,14 +223,19 @@ async fn read_messages(
         if record_count > 0 {
             connection.record_answer();
         }
-        payloads.retain(|payload| {
-            Control::decode(payload)
-                .map(|control| handle_control(router, peer, connection, control))
-                .is_none()
-        });
-        if !payloads.is_empty() {
-            let create_input = |payload| TransportEvent::Message { peer, lane, payload };
-            permit.send(payloads.into_iter().map(create_input).collect());
+        let mut events = Vec::with_capacity(payloads.len());
+        for payload in payloads {
+            let control = Control::decode(&payload);
+            if std::mem::take(&mut is_resumed) && control != Some(Control::Resumed) {
+                events.push(TransportEvent::PeerConnected { peer, lane });
+            }
+            match control {
+                Some(control) => handle_control(router, peer, connection, control),
+                None => events.push(TransportEvent::Message { peer, lane, payload }),
+            }
+        }
+        if !events.is_empty() {
+            permit.send(events);
         }
     }
 }

@@ -31,7 +31,10 @@ sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; TCP_INFO
 
 /// What the kernel knows about the data written to a socket.
 pub(crate) struct SendState {
-    pub(crate) acknowledged_bytes: u64,
+    /// The bytes that were acknowledged or received.
+    pub(crate) transferred_bytes: u64,
+    /// Smoothed.
+    pub(crate) round_trip: Duration,
     /// The bytes that are unsent or unacknowledged.
     pub(crate) pending_bytes: u64,
     /// Whether the retransmission timer has expired since the last progress. A zero window does not cause that.
@@ -54,12 +57,16 @@ pub(crate) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::R
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(limits.unsent_limit)?;
     socket.set_tcp_thin_linear_timeouts(limits.is_thin_stream)?;
-    // A connection that was opened through a long queue would otherwise wait three of those round trips to repeat a
-    // segment, and check `TCP_USER_TIMEOUT` only then. A kernel without this option lacks `TCP_RTO_MIN_US` too.
+    limit_retransmission_timeout(stream, limits);
+    // A handshake may wait long for a paused process. These probes end the wait if the path fails instead.
+    set_keepalive(&socket, 2 * limits.keepalive_interval, limits.keepalive_interval)
+}
+
+/// Bounds TCP's backoff, on Linux 6.15 or later. A connection that was opened through a long queue would otherwise wait
+/// three of those round trips to repeat a segment, also after the queue has drained.
+pub(crate) fn limit_retransmission_timeout(stream: &TcpStream, limits: &LaneLimits) {
     let max_timeout_ms = (limits.acknowledgement_timeout / 2).as_millis() as usize;
     let _ = setsockopt(stream, MaxRetransmissionTimeout, &max_timeout_ms);
-    // A handshake may wait long for a paused process. These probes end the wait if the path fails instead.
-    set_keepalive(&socket, limits.acknowledgement_timeout, limits.acknowledgement_timeout / 2)
 }
 
 /// Slows the keepalive probes once the handshake is complete.
@@ -67,13 +74,7 @@ pub(crate) fn relax_keepalive(stream: &std::net::TcpStream, limits: &LaneLimits)
     let socket = SockRef::from(stream);
     // The jitter keeps connections that were opened together from probing together.
     let idle_time = limits.keepalive_time.mul_f64(1.0 + fastrand::f64());
-    set_keepalive(&socket, idle_time, limits.acknowledgement_timeout)?;
-    if limits.is_thin_stream {
-        // The kernel's timeout costs the protocol thread nothing. It also expires on a zero window or one lost
-        // probe, and the full mesh then connects again.
-        socket.set_tcp_user_timeout(Some(limits.acknowledgement_timeout))?;
-    }
-    Ok(())
+    set_keepalive(&socket, idle_time, limits.keepalive_interval)
 }
 
 fn set_keepalive(socket: &SockRef<'_>, idle_time: Duration, interval: Duration) -> io::Result<()> {
@@ -96,7 +97,8 @@ pub(crate) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
     let segment_count = read_u32(offset_of!(tcp_info, tcpi_unacked));
     let max_bytes_in_flight = segment_count * read_u32(offset_of!(tcp_info, tcpi_snd_mss));
     Ok(SendState {
-        acknowledged_bytes,
+        transferred_bytes: acknowledged_bytes + read_u64(offset_of!(tcp_info, tcpi_bytes_received)),
+        round_trip: Duration::from_micros(read_u32(offset_of!(tcp_info, tcpi_rtt))),
         pending_bytes: bytes_in_flight.min(max_bytes_in_flight).max(segment_count)
             + read_u32(offset_of!(tcp_info, tcpi_notsent_bytes)),
         is_retransmitting: info[offset_of!(tcp_info, tcpi_retransmits)] > 0,
@@ -117,20 +119,20 @@ mod tests {
     /// Returns how long an idle connection lasts if every probe is lost. The first is sent after 2 s in a handshake
     /// and after 1 s otherwise, and the others at intervals of 1 s.
     async fn measure_lifetime(is_established: bool) -> Duration {
-        let create_limits = |timeout_seconds| LaneLimits {
-            acknowledgement_timeout: Duration::from_secs(timeout_seconds),
+        let limits = LaneLimits {
+            keepalive_interval: Duration::from_secs(1),
             keepalive_time: Duration::from_secs(1),
-            ..*get_limits(Lane::Background)
+            ..*get_limits(Lane::Certification)
         };
         let (listener, start) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Instant::now());
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (remote, _) = listener.accept().await.unwrap();
         let drop_packet = SockFilter::new(libc::BPF_RET as u16, 0, 0, 0);
         SockRef::from(&remote).attach_filter(&[drop_packet]).unwrap();
-        configure_socket(&stream, &create_limits(2)).unwrap();
+        configure_socket(&stream, &limits).unwrap();
         let stream = stream.into_std().unwrap();
         if is_established {
-            relax_keepalive(&stream, &create_limits(1)).unwrap();
+            relax_keepalive(&stream, &limits).unwrap();
         }
         let error = TcpStream::from_std(stream).unwrap().read_u8().await.unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);
