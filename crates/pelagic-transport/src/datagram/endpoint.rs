@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use pelagic_types::delivery::NetworkConditions;
-use pelagic_types::delivery::{Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE, REPLY_TIMEOUT};
+use pelagic_types::delivery::{Delivery, FALLBACK_DURATION, MAX_DATAGRAM_MESSAGE_SIZE};
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use snow::StatelessTransportState;
@@ -22,19 +22,16 @@ use super::loss::LossDetector;
 use super::pacer::{Datagram, Pacer};
 use super::packet::{MAX_PLAINTEXT_SIZE, PacketCodec, Rejection, SessionId, read_session_id};
 use super::path::{COMPARISON_INTERVAL, Medium, Path};
+use super::probe_load::ProbeLoad;
 use super::responsiveness::Responsiveness;
 use super::sweep::Sweep;
 use crate::TransportEvent;
-use crate::limits::{Rate, RateLimiter};
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// The least time between two reports of a silent peer that this validator sends, and between two that it heeds from one
 /// sender. The latter is shorter, so that jitter discards none. `f` peers thus add at most `f` probes in that time.
 const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
-/// Under congestion, datagrams are late but probably work, and a handshake per peer would add to it. So only this many
-/// idle streams are then opened on suspicion.
-const CONGESTED_OPENING_RATE: Rate = Rate { cost_per_second: 8, burst: Duration::from_secs(2) };
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
@@ -89,9 +86,7 @@ pub(super) struct Endpoint {
     next_report_at: Instant,
     compressor: Compressor,
     channel: Channel,
-    opening_limiter: RateLimiter,
-    /// When any peer last answered a probe in a datagram.
-    answered_at: Instant,
+    probe_load: ProbeLoad,
     pacer: Pacer,
     loss_detector: LossDetector,
     overloaded_until: Instant,
@@ -119,8 +114,7 @@ impl Endpoint {
             next_report_at: now,
             compressor: Compressor::default(),
             channel: Channel::default(),
-            opening_limiter: RateLimiter::new(now),
-            answered_at: now,
+            probe_load: ProbeLoad::new(now),
             pacer: Pacer::default(),
             loss_detector: LossDetector::default(),
             overloaded_until: now,
@@ -246,16 +240,6 @@ impl Endpoint {
         }
     }
 
-    /// Returns whether an idle stream may be opened because datagrams might fail.
-    fn admit_opening(&mut self, now: Instant) -> bool {
-        let is_admitted = !self.conditions.is_congested
-            || self.opening_limiter.compute_delay(now, CONGESTED_OPENING_RATE).is_zero();
-        if is_admitted && self.conditions.is_congested {
-            self.opening_limiter.charge_cost(now, CONGESTED_OPENING_RATE, 1);
-        }
-        is_admitted
-    }
-
     fn queue_datagram(&mut self, peer: PeerId, message: Arc<[u8]>) {
         if self.links.get_mut(&peer).is_some_and(|link| link.queue_message(message, false)) {
             self.unflushed_peers.push(peer);
@@ -281,7 +265,8 @@ impl Endpoint {
                 // One direction works, so a probe of the other shares the answer's datagram.
                 let needs_probe = medium == Medium::Datagram
                     && !was_confirmed
-                    && (link.path.is_untested() || link.path.has_probe_expired(now));
+                    && (link.path.is_untested()
+                        || link.path.has_probe_expired(now, self.probe_load.get_probe_timeout()));
                 self.send_control(peer, medium, Control::Answer { sent_at_us });
                 if needs_probe {
                     self.send_probe(now, peer);
@@ -290,11 +275,11 @@ impl Endpoint {
             Control::Answer { sent_at_us } => {
                 self.responsiveness.record_answer(peer);
                 link.is_suspected = false;
-                if medium == Medium::Datagram {
-                    self.answered_at = now;
-                }
                 let round_trip = (now - self.origin).checked_sub(Duration::from_micros(sent_at_us));
                 let Some(round_trip) = round_trip.filter(|time| *time <= MAX_ROUND_TRIP) else { return };
+                if medium == Medium::Datagram {
+                    self.probe_load.record_answer(now, round_trip);
+                }
                 let round_trip = link.path.record_answer(now, medium, round_trip);
                 let sent_at = self.origin + Duration::from_micros(sent_at_us);
                 let is_awaited = link.swept_at.take_if(|swept_at| sent_at <= *swept_at).is_some();
@@ -353,10 +338,17 @@ impl Endpoint {
         let probe = Control::Probe { sent_at_us: (now - self.origin).as_micros() as u64 };
         let is_suspect = now < self.suspect_until;
         if link.path.record_probe(now, is_suspect) {
-            self.responsiveness.record_probe(now, peer, link.path.get_stream_round_trip());
+            let round_trip = link.path.get_stream_round_trip().max(self.probe_load.get_shared_round_trip());
+            self.responsiveness.record_probe(now, peer, round_trip);
             // One lost or slow probe opens no stream. Those that are open anyway show whether only datagrams are queued.
             let is_failing = is_suspect || link.path.is_silent() || link.path.has_failed();
-            if link.get_stream_state() != StreamState::Idle || is_failing && self.admit_opening(now) {
+            if match link.get_stream_state() {
+                StreamState::Idle => {
+                    is_failing && self.probe_load.admit_opening(now, self.conditions.is_congested)
+                }
+                StreamState::Open => is_failing || self.probe_load.admit_comparison(now),
+                StreamState::Pending => is_failing,
+            } {
                 self.send_control(peer, Medium::Stream, probe);
             }
         }
@@ -394,18 +386,18 @@ impl Endpoint {
         compressed: Option<&CompressedMessage>,
         delivery: Delivery,
     ) -> bool {
-        let Some(link) = self.links.get(&peer) else { return true };
+        let Some(link) = self.links.get_mut(&peer) else { return true };
         let stream_state = link.get_stream_state();
         let is_idle = stream_state == StreamState::Idle && link.path.is_confirmed();
         // A distant collector sends this member no outcome, so its silence alone opens no stream.
         let is_unanswered =
-            link.path.is_reply_overdue(now) && (!is_idle || now >= self.answered_at + REPLY_TIMEOUT);
+            link.path.is_reply_overdue(now) && (!is_idle || !self.probe_load.has_recent_answer(now));
         let may_lose_datagrams = self.conditions.is_stalled
             || now < self.overloaded_until
             || link.path.has_failed()
             || (delivery.is_retry && is_unanswered);
-        let may_start_fallback = may_lose_datagrams && (!is_idle || self.admit_opening(now));
-        let link = self.links.get_mut(&peer).expect("`peer` has a link");
+        let may_start_fallback = may_lose_datagrams
+            && (!is_idle || self.probe_load.admit_opening(now, self.conditions.is_congested));
         let requests_fallback = may_start_fallback && link.path.request_fallback(now);
         let needs_probe = delivery.uses_datagram && link.path.is_untested();
         let is_in_fallback = link.path.is_in_fallback(now);
@@ -476,7 +468,9 @@ impl Endpoint {
         }
         for peer in std::mem::take(&mut self.probed_peers) {
             match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
-                Some(path) if path.has_probe_expired(now) => self.send_probe(now, peer),
+                Some(path) if path.has_probe_expired(now, self.probe_load.get_probe_timeout()) => {
+                    self.send_probe(now, peer)
+                }
                 Some(_) => drop(self.probed_peers.insert(peer)),
                 None => {}
             }

@@ -13,6 +13,7 @@ mod loss;
 mod pacer;
 mod packet;
 mod path;
+mod probe_load;
 mod responsiveness;
 #[cfg(test)]
 mod silence_tests;

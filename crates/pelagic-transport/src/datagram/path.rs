@@ -5,8 +5,6 @@ use std::time::Duration;
 use pelagic_types::delivery::{FALLBACK_DURATION, REPLY_TIMEOUT};
 use tokio::time::Instant;
 
-/// How long a probe waits before it is repeated. A later answer still counts.
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(450);
 /// After this many unanswered probes in a row, the stream is probed too.
 const MAX_PROBE_COUNT: u8 = 3;
 /// A round trip is slow if it exceeds the path's lowest one, or the stream's, by this much.
@@ -77,8 +75,8 @@ impl Path {
         (1..=MAX_PROBE_COUNT).contains(&self.probe_count)
     }
 
-    pub(super) fn has_probe_expired(&self, now: Instant) -> bool {
-        self.probed_at.is_some_and(|probed_at| now >= probed_at + PROBE_TIMEOUT)
+    pub(super) fn has_probe_expired(&self, now: Instant, timeout: Duration) -> bool {
+        self.probed_at.is_some_and(|probed_at| now >= probed_at + timeout)
     }
 
     /// Returns whether the stream is probed too: if datagrams are slow or unanswered, or if `is_suspect`.

@@ -18,7 +18,7 @@ pub(super) struct Responsiveness {
 }
 
 impl Responsiveness {
-    /// Records a probe on the stream, which loses none, and whose last answer took `round_trip`.
+    /// Records a repeated or slow probe, whose answer on either medium should take `round_trip`.
     pub(super) fn record_probe(&mut self, now: Instant, peer: PeerId, round_trip: Duration) {
         if !self.silent_peers.contains(&peer) {
             self.deadlines.entry(peer).or_insert(now + ANSWER_TIMEOUT + round_trip * 2);

@@ -523,3 +523,14 @@ fn sweep_of_the_largest_committee_ends_before_the_protocol_polls() {
     }
     assert_eq!(probed.len(), 999);
 }
+
+#[test]
+fn probe_is_not_repeated_within_the_round_trip_that_all_answers_have() {
+    let mut pair = Pair::connect();
+    (pair.datagram_delay, pair.is_stream_blocked) = (2 * SECOND, true);
+    pair.advance_time(60 * SECOND);
+    pair.stream_message_count = 0;
+    pair.advance_time(20 * SECOND);
+    // One comparison per answered probe.
+    assert!(pair.stream_message_count <= 10, "{}", pair.stream_message_count);
+}
