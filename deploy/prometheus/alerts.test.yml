@@ -312,3 +312,21 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="PelagicTransfersStalled",alertstate="firing"})
         eval_time: 30m
         exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_archive_margin{instance="healthy"}', values: 67x60}
+      - {series: 'pelagic_archive_margin{instance="faulty"}', values: 66x60}
+      - {series: 'pelagic_committee_size{instance="healthy"}', values: 400x60}
+      - {series: 'pelagic_committee_size{instance="faulty"}', values: 400x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicArchiveMarginLow",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
+      - {series: 'pelagic_unsealed_segments{instance="healthy"}', values: 900-10x60}
+      - {series: 'pelagic_unsealed_segments{instance="faulty"}', values: 2x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicSealingStalled",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty

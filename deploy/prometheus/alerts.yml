@@ -215,6 +215,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} makes no progress on its missing heights"
 
+      - alert: PelagicArchiveMarginLow
+        expr: pelagic_archive_margin < floor((pelagic_committee_size - 1) / 3) / 2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The members that store the whole history exceed the quorum by only {{ $value }}"
+
+      - alert: PelagicSealingStalled
+        expr: pelagic_unsealed_segments > 1 and delta(pelagic_unsealed_segments[10m]) >= 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the seals of {{ $value }} ended epochs"
+
       - alert: PelagicHistoryCorrupt
         expr: increase(pelagic_http_corrupt_records_total[1h]) > 0
         labels: {severity: warning}

@@ -14,8 +14,8 @@ use rangemap::RangeInclusiveSet;
 fn adopt_seal(history: &History, seal: &Seal, certificates: &[FinalCertificate]) {
     let (chunk, bytes) = (seal.iterate_chunks().next().unwrap(), encode_certificates(certificates));
     let mut rng = RandomGenerator::from_seed([0; 32]);
-    let absent = chunk.accept_bytes(history, history.get_anchor(), &bytes, ChunkTrust::Seal, &mut rng);
-    history.insert(&absent.unwrap().unwrap()).unwrap();
+    let accepted = chunk.accept_bytes(history, history.get_anchor(), &bytes, ChunkTrust::Seal, &mut rng);
+    history.insert(&accepted.unwrap().unwrap().absent).unwrap();
     seal.write_to(history).unwrap();
 }
 

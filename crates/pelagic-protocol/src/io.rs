@@ -75,6 +75,8 @@ pub enum Input {
     CommitteeHint(Arc<Committee>),
     /// These heights turned out to be missing or corrupt in the history; fetch them again.
     HistoryLost(RangeInclusive<u64>),
+    /// The seals of these segments turned out to be corrupt, or not to match the history; fetch them again.
+    SealsLost(RangeInclusive<u64>),
     /// The epochs of the stored rosters that the driver has yet to submit again. They get no default roster. It is sent at
     /// each change.
     PendingRosters(Vec<u64>),

@@ -67,7 +67,7 @@ impl DurableCertificates {
         self.recovered_height
     }
 
-    /// Syncs the history, which must lack no height, with `checkpoint`: once, and again after each backfill (S15).
+    /// Syncs the history, which must lack no height after the archive, with `checkpoint`: once, and again after each backfill (S15).
     pub fn sync_complete_history(
         &mut self,
         wal: &mut WriteAheadLog,

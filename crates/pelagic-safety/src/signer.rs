@@ -1,6 +1,7 @@
 //! Checks each request against the safety rules, records its consequences, and signs.
 
 mod freshness;
+mod manifests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -206,6 +207,11 @@ impl Signer {
 
     pub fn has_intact_journal(&self) -> bool {
         self.has_intact_journal
+    }
+
+    /// Returns how many epochs, from the first, the synced history holds whole.
+    pub fn get_stored_epoch_count(&self) -> u64 {
+        self.certificates.get_stored_epoch_count()
     }
 
     pub fn build_inventory(&self) -> Inventory {

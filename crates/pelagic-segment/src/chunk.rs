@@ -23,6 +23,26 @@ pub struct Chunk {
     pub hash: [u8; 32],
 }
 
+/// Proves that a chunk has only valid final certificates of its heights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckedChunk(Chunk);
+
+/// The result of [`Chunk::accept_bytes`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedChunk {
+    /// It holds whether or not `absent` is inserted.
+    pub proof: CheckedChunk,
+    /// The certificates of the heights that the store lacks, for the caller to insert.
+    pub absent: Vec<FinalCertificate>,
+}
+
+impl CheckedChunk {
+    /// Returns the chunk.
+    pub fn get_chunk(&self) -> Chunk {
+        self.0
+    }
+}
+
 /// What shows that the certificates of a chunk are valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChunkTrust {
@@ -87,7 +107,12 @@ impl Chunk {
         Ok(Some(Vec::from_iter(sealed).concat()).filter(|bytes| self.matches_bytes(bytes)))
     }
 
-    /// Verifies `bytes`, and returns the certificates of the heights that `store` lacks, for the caller to insert.
+    /// Returns a proof if [`Self::read_bytes`] succeeds.
+    pub fn check_records(&self, store: &dyn SegmentStore) -> io::Result<Option<CheckedChunk>> {
+        Ok(self.read_bytes(store)?.map(|_| CheckedChunk(*self)))
+    }
+
+    /// Verifies `bytes`.
     ///
     /// With [`ChunkTrust::Seal`], it stores the variants, after which [`Self::read_bytes`] succeeds. With
     /// [`ChunkTrust::Signatures`], it verifies each certificate that differs from the stored record, and writes nothing.
@@ -98,7 +123,7 @@ impl Chunk {
         bytes: &[u8],
         trust: ChunkTrust,
         rng: &mut RandomGenerator,
-    ) -> io::Result<Result<Vec<FinalCertificate>, ChunkError>> {
+    ) -> io::Result<Result<AcceptedChunk, ChunkError>> {
         let certificates = match self.decode_bytes(bytes) {
             Ok(certificates) => certificates,
             Err(error) => return Ok(Err(error)),
@@ -139,7 +164,7 @@ impl Chunk {
         if trust == ChunkTrust::Seal && variants != earlier {
             write_variants(store, first, &variants)?;
         }
-        Ok(Ok(absent))
+        Ok(Ok(AcceptedChunk { proof: CheckedChunk(*self), absent }))
     }
 
     /// Returns the certificates of `bytes`, if they have its hash and heights. It verifies no signature.

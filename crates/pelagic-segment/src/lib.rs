@@ -15,7 +15,7 @@ mod manifest;
 mod store;
 mod variants;
 
-pub use chunk::{Chunk, ChunkError, ChunkTrust};
+pub use chunk::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, ChunkTrust};
 pub use difference::{Fingerprints, apply_difference, compute_fingerprints, encode_difference};
 pub use layout::{CHUNK_HEIGHT_COUNT, MAX_SEGMENT_HEIGHT_COUNT, SegmentLayout};
 pub use manifest::{MAX_MANIFEST_SIZE, Manifest, ManifestError, Seal, SealedOrUnsealed};

@@ -51,7 +51,10 @@ fn offer_chunk(
 ) -> Result<Vec<FinalCertificate>, ChunkError> {
     let (bytes, mut rng) = (encode_certificates(certificates), RandomGenerator::from_seed([0; 32]));
     let chunk = Chunk { first_height: 1, height_count: 4, hash: compute_sha256(&bytes) };
-    chunk.accept_bytes(store, &TestChain::new(1, 4).anchor, &bytes, ChunkTrust::Signatures, &mut rng).unwrap()
+    chunk
+        .accept_bytes(store, &TestChain::new(1, 4).anchor, &bytes, ChunkTrust::Signatures, &mut rng)
+        .unwrap()
+        .map(|accepted| accepted.absent)
 }
 
 #[test]

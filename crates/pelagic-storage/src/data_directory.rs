@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use pelagic_certificate::TrustAnchor;
 use pelagic_history::History;
+use pelagic_segment::{SegmentFile, SegmentStore};
 use pelagic_types::bytes::Hash;
 use pelagic_types::log_file::LogFile;
 use pelagic_types::store::{SecretStore, Store};
@@ -169,6 +170,11 @@ impl DataDirectory {
         }
     }
 
+    /// The history keeps the blobs of its segments, as that of a relay does.
+    fn find_segment_file(&self, name: &str) -> Option<(&Arc<History>, SegmentFile)> {
+        self.get_history().zip(SegmentFile::parse_name(name))
+    }
+
     /// Marks the directory with this release's version. It must precede every write that a preceding one cannot read.
     fn write_format(&self, owner: Owner) -> Result<(), FileError> {
         format::write_format(&self.disk, &self.path, owner)
@@ -202,12 +208,18 @@ fn is_log(name: &str) -> bool {
 
 impl Store for DataDirectory {
     fn read_blob(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        if let Some((history, file)) = self.find_segment_file(name) {
+            return history.read_file(file);
+        }
         Ok(monitor_access(|| {
             if is_log(name) { self.blobs.read_growing_blob(name) } else { self.blobs.read_blob(name) }
         })?)
     }
 
     fn write_blob(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        if let Some((history, file)) = self.find_segment_file(name) {
+            return history.write_file(file, contents);
+        }
         let write = if is_log(name) { BlobDirectory::write_growing_blob } else { BlobDirectory::write_blob };
         Ok(monitor_access(|| write(&self.blobs, name, contents))?)
     }
@@ -221,10 +233,17 @@ impl Store for DataDirectory {
     }
 
     fn delete_blob(&self, name: &str) -> io::Result<()> {
+        if let Some((history, SegmentFile::Seal { segment })) = self.find_segment_file(name) {
+            return Ok(history.delete_seal(segment)?);
+        }
         Ok(monitor_access(|| self.blobs.delete_blob(name))?)
     }
 
     fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
+        if let Some(history) = self.get_history().filter(|_| prefix == SegmentFile::SEAL_PREFIX) {
+            let segments = history.get_sealed_segments().into_iter().flatten();
+            return Ok(segments.map(|segment| SegmentFile::Seal { segment }.to_string()).collect());
+        }
         Ok(monitor_access(|| self.blobs.list_blobs(prefix))?)
     }
 

@@ -272,6 +272,11 @@ impl Genesis {
 }
 
 impl Schedule {
+    /// Returns the numbering of the history's segments.
+    pub fn get_segment_layout(&self) -> pelagic_segment::SegmentLayout {
+        pelagic_segment::SegmentLayout::new(self.first_height, self.epoch_length)
+    }
+
     /// Returns the epoch of `height`; heights below `first_height` count as epoch 0.
     pub fn compute_epoch(&self, height: u64) -> u64 {
         height.saturating_sub(self.first_height) / self.epoch_length

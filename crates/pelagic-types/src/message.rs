@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::{Certificate, compute_final_size, compute_quorum};
 use pelagic_crypto::bls::HINT_SIZE;
 use pelagic_dkg::{Complaint, Format, compute_bundle_size, compute_encryption_size};
+use pelagic_segment::{Fingerprints, MAX_MANIFEST_SIZE};
 
 use super::bytes::{Bytes, Hash, encode_value};
 use super::committee::Committee;
@@ -65,6 +66,20 @@ pub enum Message {
     /// The sender's chain node submitted the final block of `height` in time, but an outcome had replaced the vote. It
     /// goes to that height's ranked collectors on the Certification lane, and only counts toward participation.
     LateVote { height: Height },
+    /// Between members and joiners, on the Background lane.
+    Segment(Box<SegmentMessage>),
+}
+
+/// A message about the seal of an ended segment of the history.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "`Message` boxes it")]
+pub enum SegmentMessage {
+    /// Asks for a signature on the encoded `manifest`, with a share of `sharing`. The sender serves its chunks.
+    Proposal { segment: u64, manifest: Vec<u8>, sharing: Hash },
+    /// The answer to the proposal whose manifest has this `digest` (S18).
+    Signature { segment: u64, digest: Hash, sharing: Hash, signature: MemberSignature },
+    /// The sender serves a seal of `segment`.
+    Sealed { segment: u64 },
 }
 
 /// The statement that `next_height` was not final before `nonce` existed (S16).
@@ -271,6 +286,10 @@ pub enum Request {
     GenesisSeal,
     /// By dealer, the hash of the first completion of `ceremony` that was announced to the recipient, which is `member`.
     CompletionList { ceremony: CeremonyId, member: u16 },
+    /// A [`pelagic_segment::Seal`] of the segment with this index.
+    SegmentSeal(u64),
+    /// The [`pelagic_segment::Chunk`] with these fields, or its difference from the records that have these `fingerprints`.
+    Chunk { first_height: Height, height_count: u16, hash: Hash, fingerprints: Option<Fingerprints> },
 }
 
 impl Lane {
@@ -295,12 +314,15 @@ impl Request {
         let (member_count, quorum) =
             (usize::from(committee_size), usize::from(compute_quorum(committee_size)));
         match self {
-            Self::History { limit, .. } => usize::from(*limit) * compute_final_size(committee_size),
+            Self::History { limit, .. } | Self::Chunk { height_count: limit, .. } => {
+                usize::from(*limit) * compute_final_size(committee_size)
+            }
             Self::Registration(_) | Self::Contribution(_) => 0,
             Self::Decision(_) => compute_final_size(committee_size),
             Self::Object(ObjectId::Bundle { .. }) => compute_bundle_size(Format::V2, quorum),
             Self::Object(_) | Self::Draft(_) => 160 * member_count,
             Self::GenesisSeal => compute_final_size(committee_size) + 2 * quorum,
+            Self::SegmentSeal(_) => MAX_MANIFEST_SIZE,
             Self::Dealing(_) => 52 * member_count,
             Self::CompletionList { .. } => 4 + 33 * member_count,
             Self::Completion(_) => compute_encryption_size(Format::V2, member_count - quorum),
@@ -324,9 +346,11 @@ impl Message {
         match self {
             Self::Agreement(_) | Self::Inventory(_) | Self::LateVote { .. } => Some(Lane::Certification),
             Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
-            Self::Ceremony(_) | Self::Request(_) | Self::Response { .. } | Self::Refusal(_) => {
-                Some(Lane::Background)
-            }
+            Self::Ceremony(_)
+            | Self::Segment(_)
+            | Self::Request(_)
+            | Self::Response { .. }
+            | Self::Refusal(_) => Some(Lane::Background),
         }
     }
 }
@@ -340,6 +364,12 @@ impl From<AgreementMessage> for Message {
 impl From<CeremonyMessage> for Message {
     fn from(message: CeremonyMessage) -> Self {
         Self::Ceremony(message)
+    }
+}
+
+impl From<SegmentMessage> for Message {
+    fn from(message: SegmentMessage) -> Self {
+        Self::Segment(Box::new(message))
     }
 }
 
@@ -483,12 +513,20 @@ mod tests {
         let member = Fixture::new(4).keys[0].derive_public_identity("a".repeat(MAX_ADDRESS_LENGTH));
         let page_size = usize::from(Config::default().limits.history_batch_size);
         // No request has a longer encoding.
-        let request =
-            Request::Object(ObjectId::Bundle { ceremony_hash: Hash::ZERO, receiver: 0, digest: Hash::ZERO });
+        let request = Request::Chunk {
+            first_height: Height(0),
+            height_count: 0,
+            hash: Hash::ZERO,
+            fingerprints: Some(Fingerprints::default()),
+        };
         for (item, payload_size) in [
             ("bundle", build_bundle(Format::V2, absent[0], encryptions).len()),
             ("completion", MAX_INLINE_COMPLETION_SIZE + encryption.len()),
             ("committee", encode_value(&vec![member; MAX_COMMITTEE_SIZE.into()]).len()),
+            (
+                "chunk",
+                4 + pelagic_segment::CHUNK_HEIGHT_COUNT as usize * compute_final_size(MAX_COMMITTEE_SIZE),
+            ),
             ("history page", page_size * compute_final_size(MAX_COMMITTEE_SIZE)),
         ] {
             let size = Message::Response { request, payload: vec![0; payload_size] }.encode().len();

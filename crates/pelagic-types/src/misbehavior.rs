@@ -28,6 +28,12 @@ pub enum Misbehavior {
     InvalidEndorsement,
     #[error("invalid signature on a challenge")]
     InvalidAttestation,
+    #[error("invalid signature on the manifest of segment {0}")]
+    InvalidSegmentSignature(u64),
+    #[error(transparent)]
+    InvalidManifest(#[from] pelagic_segment::ManifestError),
+    #[error("invalid chunk: {0}")]
+    InvalidChunk(#[from] pelagic_segment::ChunkError),
     #[error("invalid registration of an encryption key")]
     InvalidRegistration,
     #[error("response that does not match {0:?}")]

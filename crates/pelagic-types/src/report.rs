@@ -63,6 +63,12 @@ pub struct StatusReport {
     pub sealed_epoch: Option<u64>,
     /// The number of heights that are still to be backfilled.
     pub missing_height_count: u64,
+    /// The present members that claim every epoch before the last two, minus the quorum. Only a member has one.
+    #[serde(default)]
+    pub archive_margin: Option<i32>,
+    /// The ended epochs, or segments of longer ones, of which this validator stores no seal.
+    #[serde(default)]
+    pub unsealed_segment_count: u64,
     /// The running ceremony, or else the last one that this process saw.
     pub ceremony: Option<CeremonyReport>,
     /// The ceremonies that this process saw, newest first.

@@ -3,6 +3,7 @@
 use std::io::{self, SeekFrom};
 
 use pelagic_certificate::Certificate;
+use pelagic_segment::{SegmentFile, SegmentStore};
 use zeroize::Zeroizing;
 
 /// Public files and certificate history. Names match `[a-z0-9-]+`; each namespace is separate.
@@ -46,6 +47,28 @@ pub trait SecretStore: Store {
     /// Returns whether a record that outlasts a rollback of the store shows that this secret has been erased.
     fn has_erased_secret(&self, _name: &str, _contents: &[u8]) -> bool {
         false
+    }
+}
+
+/// The history of a store, whose seals and variants are the blobs that [`SegmentFile`] names.
+pub struct StoredSegments<'a>(pub &'a dyn Store);
+
+impl SegmentStore for StoredSegments<'_> {
+    fn visit_records(
+        &self,
+        from_height: u64,
+        limit: usize,
+        visit: &mut dyn FnMut(&[u8]),
+    ) -> io::Result<usize> {
+        Ok(self.0.read_history(from_height, limit)?.iter().map(|record| visit(record)).count())
+    }
+
+    fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {
+        read_intact_blob(self.0, &file.to_string())
+    }
+
+    fn write_file(&self, file: SegmentFile, contents: &[u8]) -> io::Result<()> {
+        self.0.write_blob(&file.to_string(), contents)
     }
 }
 

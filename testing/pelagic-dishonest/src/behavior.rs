@@ -13,6 +13,7 @@ use crate::delivery::{DeliveryFault, MessageClass, PacedCollector};
 use crate::noise::{Flood, MalformedFrames, Replays};
 use crate::registrations::{ConflictingRegistrations, RefreshRequests};
 use crate::replies::{FalseStatus, UselessReplies};
+use crate::segments::ForgedSegments;
 use crate::signatures::{BadSignatures, DoubleVotes, FalseAcknowledgements, OldShares};
 use crate::strategy::Strategy;
 use crate::views::{DeadlockTarget, FalseDeadlocks, ForkingProposer, LateLocks, ObstructingProposer};
@@ -48,6 +49,8 @@ pub enum Behavior {
     UselessReplies,
     /// Answers polls without certificates or vote quorums, and with a false head of the log.
     FalseStatus,
+    /// Proposes manifests with an invalid certificate, signs none validly, and serves corrupted seals and chunks.
+    ForgedSegments,
     /// Complains about every dealer.
     FalseComplaints,
     /// Sends valid curve points that are not its partial signatures.
@@ -153,6 +156,7 @@ pub fn list_behaviors() -> Vec<Behavior> {
         Behavior::Replays,
         Behavior::MalformedFrames,
         Behavior::Flood { messages_per_second: 100 },
+        Behavior::ForgedSegments,
         Behavior::Mixed,
     ]
 }
@@ -202,6 +206,7 @@ impl Behavior {
             }
             Self::UselessReplies => box_all![UselessReplies::default()],
             Self::FalseStatus => box_all![FalseStatus],
+            Self::ForgedSegments => box_all![ForgedSegments::default()],
             Self::FalseComplaints => box_all![FalseComplaints::default()],
             Self::BadPartials => box_all![BadSignatures::Random(Partials)],
             Self::CancellingPartials => box_all![BadSignatures::Cancelling],

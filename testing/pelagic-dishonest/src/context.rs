@@ -15,6 +15,7 @@ use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::message::{AgreementMessage, MemberSignature, Message, Request, Subject};
 use pelagic_protocol::types::object::{ObjectKind, Origin};
 use pelagic_protocol::types::statement::Value;
+use pelagic_protocol::types::store::StoredSegments;
 use pelagic_protocol::{
     Block, Bytes, Committee, Effect, Genesis, Hash, IdentityKeys, PeerId, SecretName, SecretStore, Startup,
     load_ceremony,
@@ -98,6 +99,11 @@ impl Context {
             shares: BTreeMap::new(),
             committees: BTreeMap::from([(ControlLogId::GENESIS, startup.genesis.committee.clone())]),
         }
+    }
+
+    /// Returns the bytes of `chunk`, if the history has them.
+    pub fn read_chunk(&self, chunk: &pelagic_segment::Chunk) -> Option<Vec<u8>> {
+        chunk.read_bytes(&StoredSegments(&*self.store)).expect(STORE_IS_READABLE)
     }
 
     pub fn forward_message(&mut self, outgoing: Outgoing) {

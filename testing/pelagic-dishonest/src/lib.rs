@@ -13,6 +13,7 @@ mod delivery;
 mod noise;
 mod registrations;
 mod replies;
+mod segments;
 mod signatures;
 mod strategy;
 mod validator;

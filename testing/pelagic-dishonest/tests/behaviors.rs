@@ -15,7 +15,8 @@ use pelagic_protocol::types::completion::Completion;
 use pelagic_protocol::types::entry::{Draft, ReceiverKey};
 use pelagic_protocol::types::identifiers::{InstanceId, LogPosition};
 use pelagic_protocol::types::message::{
-    AgreementMessage, CeremonyMessage, Contribution, MemberSignature, Message, Outcome, Request, Subject,
+    AgreementMessage, CeremonyMessage, Contribution, MemberSignature, Message, Outcome, Request,
+    SegmentMessage, Subject,
 };
 use pelagic_protocol::types::statement::Statement;
 use pelagic_simulator::{Parameters, Role, Simulation};
@@ -247,6 +248,10 @@ impl Run {
                     .collect(),
                 true,
             ),
+            Behavior::ForgedSegments => {
+                let mut claims = self.iterate_sent().filter(|sent| matches!(&sent.message, Some(Message::Segment(message)) if matches!(**message, SegmentMessage::Sealed { .. })));
+                claims.next().is_some() && count("invalid_messages") > 0 || count("forged_chunks") > 0
+            }
             Behavior::FalseComplaints => {
                 count("disqualifications") == 0
                     && messages.filter_map(get_contribution).any(|sent| sent.complaints.len() >= 2)

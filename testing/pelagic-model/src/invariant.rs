@@ -33,4 +33,8 @@ pub enum Invariant {
     RecoveredHeights,
     /// P6: any `q` correct members of the next height's committee can recover without an answer from anyone else.
     Progress,
+    /// S18: no seal covers an invalid certificate, and no correct member stores one.
+    ValidRecords,
+    /// A server that keeps its disk never replaces a certificate by another variant.
+    StableRecords,
 }

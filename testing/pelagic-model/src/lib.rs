@@ -1,9 +1,10 @@
-//! Four models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
-//! compaction, of the recovery poll, and of retired members that delete their data.
+//! Models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
+//! compaction, of the recovery poll, of retired members that delete their data, and of sealed segments.
 //!
 //! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
 mod agreement;
+mod archive;
 mod ceremony;
 mod checker;
 mod committee;
@@ -14,6 +15,7 @@ mod rules;
 mod set;
 
 pub use agreement::{AgreementBounds, AgreementModel, Subject};
+pub use archive::ArchiveModel;
 pub use ceremony::{CeremonyBounds, CeremonyModel};
 pub use checker::{DesignModel, Report, Search, Violation, check_model};
 pub use invariant::Invariant;

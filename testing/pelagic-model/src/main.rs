@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use pelagic_model::{
-    AgreementBounds, AgreementModel, CeremonyBounds, CeremonyModel, RecoveryBounds, RecoveryModel,
-    RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
+    AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel, RecoveryBounds,
+    RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
 };
 
 /// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
@@ -38,6 +38,11 @@ enum ModelCommand {
         #[command(subcommand)]
         search: Search,
     },
+    /// Checks the seals and copies of an ended epoch
+    Archive {
+        #[command(subcommand)]
+        search: Search,
+    },
     /// Checks the recovery poll around a handoff
     Recovery {
         #[command(flatten)]
@@ -64,6 +69,7 @@ fn main() -> ExitCode {
         ModelCommand::Agreement { bounds, search } => {
             check_model(AgreementModel { rules, bounds }, search, thread_count, None)
         }
+        ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
         ModelCommand::Recovery { bounds, search } => {
             check_model(RecoveryModel { rules, bounds }, search, thread_count, None)
         }

@@ -93,6 +93,14 @@ pub enum Rule {
     /// Once the handoff height is final, the seal applies after answers from the staying members of any quorum of the
     /// next committee. Without: after `q` answers.
     EndedEpochAnswers,
+    /// S18: a member verifies each proposed record that differs from its own before it signs a manifest.
+    SealVerification,
+    /// A record is accepted without its signatures only if a seal lists its hash.
+    SealedHash,
+    /// A server keeps its own variant beside the sealed one. Without: the sealed one replaces it.
+    OwnVariant,
+    /// S12: a leaver counts the successors that claim every height. Without: it counts those that are ready.
+    ArchiveClaims,
 }
 
 /// The rules in force. The default is all of them.

@@ -178,6 +178,9 @@ fn find_node_defect(simulation: &Simulation, index: usize) -> Option<String> {
         if ranges != [simulation.parameters.first_height..=final_height] {
             return Some(format!("P4: the history of node {index} is {ranges:?} after backfill"));
         }
+        if let count @ 1.. = node.get_status()?.unsealed_segment_count {
+            return Some(format!("liveness: node {index} lacks the seals of {count} segments"));
+        }
     }
     if let Some(name) = simulation.checker.find_obsolete_secret(borrow_cluster!(simulation), index) {
         return Some(format!("S10: node {index} never erased {name}"));

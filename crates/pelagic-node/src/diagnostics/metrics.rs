@@ -48,6 +48,7 @@ impl Collector for DiagnosisCollector {
                 (status.carried_over == Some(true)).into(),
             ),
             ("missing_heights", "Heights still to be backfilled.", status.missing_height_count),
+            ("unsealed_segments", "Ended epochs without a stored seal.", status.unsealed_segment_count),
             (
                 "background_rate_bytes_per_second",
                 "The rate that background downloads may use.",
@@ -86,6 +87,10 @@ impl Collector for DiagnosisCollector {
             ),
         ] {
             encode_metric(&mut encoder, name, help, ConstGauge::new(duration.as_secs_f64()))?;
+        }
+        if let Some(margin) = status.archive_margin {
+            let help = "Members that store the archive, minus the quorum.";
+            encode_metric(&mut encoder, "archive_margin", help, ConstGauge::new(i64::from(margin)))?;
         }
         if let Some(margin) = status.share_holder_margin {
             let help = "Members that can vote and sign, minus the quorum.";

@@ -10,6 +10,7 @@ use crate::ceremony::reconfiguration::Scrubber;
 use crate::context::{Context, RootContext};
 use crate::io::{Effect, Event};
 use crate::replica::{ControlState, Replica};
+use crate::segments::Segments;
 use crate::sync::{Download, Downloader, GenesisSealSync, HistorySync, Priority, Progress, Recovery};
 use crate::timer::Timer;
 
@@ -37,6 +38,7 @@ enum Publication {
 
 pub(super) struct CatchUp {
     pub history: HistorySync,
+    pub segments: Segments,
     pub genesis_seal: GenesisSealSync,
     pub scrubber: Scrubber,
     recovery: Option<Recovery>,
@@ -47,8 +49,9 @@ pub(super) struct CatchUp {
 }
 
 impl CatchUp {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context, segments: Segments) -> Self {
         Self {
+            segments,
             history: HistorySync::default(),
             genesis_seal: GenesisSealSync::default(),
             scrubber: Scrubber::default(),
@@ -129,10 +132,11 @@ impl CatchUp {
             downloader.sources.clear_contacts();
         }
         self.history.fetch_missing(context, downloader, replica.get_ledger());
-        if !self.recovery.as_ref().is_some_and(Recovery::is_connecting)
-            && self.history.backfill_history(context, downloader, replica.get_ledger())
-        {
-            replica.reopen_missing();
+        if !self.recovery.as_ref().is_some_and(Recovery::is_connecting) {
+            self.history.set_reserved(self.segments.advance_segments(context, replica, downloader));
+            if self.history.backfill_history(context, downloader, replica.get_ledger()) {
+                replica.reopen_missing();
+            }
         }
         let (ControlState { signer, ledger, log, objects }, now) =
             (replica.borrow_control_state(), context.now);

@@ -66,6 +66,7 @@ impl Validator {
     /// Updates the claim to be ready, and polls the peers whose answers it or the retirement awaits.
     fn advance_readiness(&mut self) {
         self.readiness.follow_progress(&self.context, &mut self.replica);
+        self.readiness.observe_archive(&self.context, &self.replica, &self.peers);
         self.update_claim();
         let is_leaving = self.membership.awaits_successors(&self.borrow_membership_view());
         self.peers

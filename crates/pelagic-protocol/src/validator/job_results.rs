@@ -12,6 +12,7 @@ use crate::io::{Effect, Event, StartError};
 use crate::job::{JobQueue, JobResult, SecretResult};
 use crate::monitoring::EvidenceStored;
 use crate::replica::adopt_group_key;
+use crate::segments::SegmentResult;
 use crate::sync::SyncResult;
 use crate::timer::Timer;
 
@@ -31,6 +32,7 @@ impl Validator {
             .downcast::<()>()
             .or_else(|result| result.downcast().map(|result| self.handle_sync_result(result)))
             .or_else(|result| result.downcast().map(|result| self.handle_ceremony_result(result)))
+            .or_else(|result| result.downcast().map(|result| self.handle_segment_result(result)))
             .or_else(|result| result.downcast().map(|result| self.handle_checked_draft(result)))
             .or_else(|result| result.downcast().map(|result| self.handle_secret_result(result)))
             .or_else(|result| result.downcast().map(|LogWritten| self.handle_written_log()))
@@ -54,6 +56,9 @@ impl Validator {
                 if let (Request::Object(id), None) = (request, &response) {
                     replica.get_objects().restore_object(context, id, replica.get_log().iterate_committees());
                 }
+                if let (Request::SegmentSeal(segment), None) = (request, &response) {
+                    self.catch_up.segments.forget_seals(segment..=segment);
+                }
                 self.server.handle_read(context, peer, request, response)
             }
             SyncResult::Audited(conflict) => {
@@ -69,6 +74,13 @@ impl Validator {
                 }
             }
             SyncResult::GenesisSealStored(group_key) => self.handle_stored_seal(group_key),
+        }
+    }
+
+    fn handle_segment_result(&mut self, result: SegmentResult) {
+        let Self { context, replica, catch_up, .. } = self;
+        if let Some(certificates) = catch_up.segments.handle_job_result(context, replica, result) {
+            self.halt_on_conflict(certificates);
         }
     }
 

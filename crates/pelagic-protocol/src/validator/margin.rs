@@ -47,6 +47,15 @@ pub(super) fn list_margins(context: &Context, replica: &Replica, peers: &Peers) 
     margins
 }
 
+/// Returns the present members that claim the archive, minus the quorum. As in S12, a claim counts only with a share.
+pub(super) fn compute_archive_margin(context: &Context, replica: &Replica, peers: &Peers) -> i32 {
+    let (committee, epoch_count) =
+        (&replica.get_certifying_epoch().committee, replica.get_ledger().count_archive_epochs());
+    let holds_archive =
+        |_: &PeerId, claim: &Inventory| claim.stored_epoch_count >= epoch_count && !claim.sharings.is_empty();
+    compute_margin(context, replica, peers, committee, holds_archive).value
+}
+
 /// Counts the present members of `committee`, with this validator, whose current inventory satisfies `predicate`.
 fn compute_margin(
     context: &Context,

@@ -15,6 +15,7 @@ pub(super) fn describe_progress(replica: &Replica, lacks_bundles: bool) -> Chain
         running_ceremony: open.map(|open| open.header.kind),
         is_backfilling: lacks_bundles || ledger.get_highest_missing().is_some(),
         missing_height_count: ledger.count_missing(),
+        missing_recent_count: ledger.count_missing_recent(),
         final_height: ledger.get_final_height(),
         pending_height: blocks.iterate_blocks().map(|block| Height(block.height)).max(),
     }

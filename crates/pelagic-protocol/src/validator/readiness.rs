@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 
 use pelagic_safety::readiness::{
-    KeyFacts, LogFacts, ReadinessFacts, RunningCeremony, Settlement, SettlementFacts, StorageFacts,
+    ArchiveCustody, KeyFacts, LogFacts, ReadinessFacts, RunningCeremony, Settlement, SettlementFacts,
+    StorageFacts,
 };
 use pelagic_types::identifiers::{ControlLogId, PeerId};
 use pelagic_types::message::{Inventory, PeerStatus};
 use pelagic_types::report::{FeedFault, State, UnreadyReason};
 use pelagic_types::sharing_with_open::SharingWithOpen;
 
+use super::margin::compute_archive_margin;
 use super::observer::has_final_height;
 use crate::ceremony::dkg::Ceremonies;
 use crate::ceremony::reconfiguration::{ControlLog, is_registration_scheduled, list_entry_candidates};
@@ -32,6 +34,7 @@ pub(super) struct ReadinessView<'a> {
 #[derive(Default)]
 pub(super) struct Readiness {
     settlement: Settlement,
+    archive_custody: ArchiveCustody,
     /// The log for which each peer's roster lists this validator, by its newest answer.
     roster_logs: BTreeMap<PeerId, Option<ControlLogId>>,
     /// Whether the last [`Self::update_claim`] found [`UnreadyReason::UnsyncedHistory`].
@@ -90,8 +93,17 @@ impl Readiness {
             window_size: context.height_limits.window_size,
         });
         let ControlState { signer, ledger, .. } = replica.borrow_control_state();
-        if self.settlement.get_phase().has_settled_locks() && ledger.get_highest_missing().is_none() {
+        if self.settlement.get_phase().has_settled_locks() && ledger.count_missing_recent() == 0 {
             signer.sync_complete_history(ledger);
+        }
+    }
+
+    /// Notes whether this validator holds the archive, or a quorum of the others claims it.
+    pub fn observe_archive(&mut self, context: &Context, replica: &Replica, peers: &Peers) {
+        if replica.get_signer().can_sign() {
+            let has_quorum_of_claims = || compute_archive_margin(context, replica, peers) >= 0;
+            self.archive_custody =
+                self.archive_custody.advance_custody(holds_archive(replica), has_quorum_of_claims);
         }
     }
 
@@ -104,7 +116,7 @@ impl Readiness {
             lacks_blocks: view.feed_fault.is_some() && has_final_height(view.replica),
             log: self.collect_log_facts(view),
             keys: self.collect_key_facts(view),
-            storage: collect_storage_facts(view),
+            storage: collect_storage_facts(view, self.archive_custody),
         }
     }
 
@@ -176,6 +188,8 @@ impl Readiness {
         let is_implied = matches!(reasons.first(), Some(UnreadyReason::MissingShare { .. }));
         if (self.claim.is_ready != previous.is_ready && !is_implied)
             || self.claim.lacks_blocks != previous.lacks_blocks
+            // The step at the end of each epoch reaches the peers with the next share.
+            || !(previous.stored_epoch_count..=previous.stored_epoch_count + 1).contains(&self.claim.stored_epoch_count)
             || self.claim.sharings.iter().any(|root| !previous.sharings.contains(root))
         {
             context.announce_inventory(signer);
@@ -183,13 +197,22 @@ impl Readiness {
     }
 }
 
-fn collect_storage_facts(view: &ReadinessView) -> StorageFacts {
+/// Returns whether the synced history has every height of the archive.
+fn holds_archive(replica: &Replica) -> bool {
+    let (ledger, synced_count) = (replica.get_ledger(), replica.get_signer().get_stored_epoch_count());
+    synced_count.min(ledger.count_complete_epochs()) >= ledger.count_archive_epochs()
+}
+
+fn collect_storage_facts(view: &ReadinessView, custody: ArchiveCustody) -> StorageFacts {
+    let is_delegated = custody == ArchiveCustody::Delegated;
     let ReadinessView { replica, ceremonies, peers, .. } = view;
     let (signer, ledger, log) = (replica.get_signer(), replica.get_ledger(), replica.get_log());
     StorageFacts {
         stall: view.disk_stall,
-        lacks_heights: ledger.get_highest_missing().is_some(),
-        has_synced_history: signer.has_synced_complete_history(ledger),
+        lacks_heights: ledger.count_missing_recent() > 0
+            || (ledger.get_highest_missing().is_some() && !is_delegated),
+        has_synced_history: signer.has_synced_complete_history(ledger)
+            && (is_delegated || holds_archive(replica)),
         has_intact_blobs: view.has_intact_blobs,
         lacks_bundles: !ceremonies.has_restored_bundles(signer, log, peers),
     }

@@ -211,7 +211,7 @@ impl Ledger {
         if height <= self.final_height {
             if self.missing.contains(&height.0) {
                 self.missing.remove(height.0..=height.0);
-                self.backfill_count += 1;
+                self.backfill_count += u64::from(height.0 >= self.compute_recent_start());
                 self.unlinked.push((*certificate).clone());
                 self.unstored.push(certificate);
             }
@@ -240,6 +240,19 @@ impl Ledger {
         let highest_height = self.get_highest_final_height().max(*window.end());
         self.early_finals.retain(|height, _| window.contains(height) || *height == highest_height);
         self.certified.retain(|height, _| height >= window.start());
+    }
+
+    /// Takes in the ascending `certificates` of a chunk, which have been compared with their stored neighbors.
+    pub fn insert_chunk(&mut self, mut certificates: Vec<FinalCertificate>) {
+        certificates.retain(|certificate| self.missing.contains(&certificate.body.height));
+        for run in certificates.chunk_by(|lower, upper| lower.body.height + 1 == upper.body.height) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            self.missing.remove(first.body.height..=last.body.height);
+            self.backfill_count += u64::from(last.body.height >= self.compute_recent_start());
+            // A neighbor may have arrived since that comparison.
+            self.unlinked.extend([first, last].map(|certificate| (**certificate).clone()));
+        }
+        self.unstored.append(&mut certificates);
     }
 
     fn get_last_stored_above(&self) -> Height {
@@ -305,6 +318,28 @@ impl Ledger {
         self.schedule.compute_first_height(self.schedule.compute_epoch(self.get_highest_final_height().0))
     }
 
+    /// Returns how many epochs form the *archive*: all but that of the highest final height and the one before it.
+    pub fn count_archive_epochs(&self) -> u64 {
+        self.schedule.compute_epoch(self.get_highest_final_height().0).saturating_sub(1)
+    }
+
+    /// Returns the first height after the archive.
+    pub fn compute_recent_start(&self) -> u64 {
+        self.schedule.compute_first_height(self.count_archive_epochs())
+    }
+
+    /// Returns how many heights after the archive are missing.
+    pub fn count_missing_recent(&self) -> u64 {
+        let recent_start = self.compute_recent_start();
+        let ranges = self.missing.overlapping(recent_start..=u64::MAX);
+        ranges.map(|range| range.end() - recent_start.max(*range.start()) + 1).sum()
+    }
+
+    /// Returns whether [`Self::is_stored`] holds for each of `heights`.
+    pub fn stores_heights(&self, heights: &RangeInclusive<u64>) -> bool {
+        *heights.end() <= self.final_height.0 && !self.missing.overlaps(heights)
+    }
+
     /// Lowers the final height below the highest missing range of the newest final epoch, as a start without those
     /// records does. S7 does not cover that epoch, so this validator may have to sign their receipts again.
     pub fn reopen_missing(&mut self) {
@@ -366,7 +401,7 @@ impl Ledger {
         self.missing.iter().map(|range| range.end() - range.start() + 1).sum::<u64>() + reopened_count
     }
 
-    /// Returns how often missing heights have been filled in or reopened.
+    /// Returns how often missing heights after the archive have been filled in or reopened.
     pub fn get_backfill_count(&self) -> u64 {
         self.backfill_count
     }

@@ -4,6 +4,7 @@
 //! follows the instances in which an earlier process may have signed. [`ReadinessFacts::list_unready_reasons`] is a
 //! pure function of that and of what the disk holds.
 
+mod archive;
 mod settlement;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod tests;
 use pelagic_types::identifiers::LogPosition;
 use pelagic_types::report::{CeremonyKind, State, UnreadyReason};
 
+pub use self::archive::ArchiveCustody;
 pub use self::settlement::{Settlement, SettlementFacts, SettlementPhase};
 
 /// Everything on which readiness depends.
@@ -68,8 +70,9 @@ pub struct KeyFacts {
 pub struct StorageFacts {
     /// The verdict of the disk watchdog.
     pub stall: Option<UnreadyReason>,
+    /// Whether a height is missing, other than one of an archive that is [`ArchiveCustody::Delegated`].
     pub lacks_heights: bool,
-    /// Whether the whole history has been synced, with a checkpoint, since the start and the last backfill.
+    /// Whether that part of the history has been synced, with a checkpoint, since the start and the last backfill.
     pub has_synced_history: bool,
     /// Whether R6 has found the live blobs intact.
     pub has_intact_blobs: bool,

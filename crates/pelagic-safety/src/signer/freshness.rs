@@ -48,11 +48,14 @@ impl Signer {
             return Vec::new();
         };
         let digest = compute_freshness_digest(&self.genesis.chain_id, &observed.nonce.0, next_height.0);
-        let sign_with_share = |root: &Hash| {
-            let (share, share_key) = self.keys.find_share(root)?;
-            let point = Bytes(sign_message(share, &HashedMessage::hash(&digest)).to_uncompressed());
-            Some((*root, MemberSignature { point, share_key: Some(share_key) }))
-        };
+        let sign_with_share = |root: &Hash| Some((*root, self.sign_public_digest(root, &digest)?));
         epoch.get_live_sharings().iter().filter_map(sign_with_share).collect()
+    }
+
+    /// Signs a statement that depends on no journal record.
+    pub(super) fn sign_public_digest(&self, sharing: &Hash, digest: &[u8; 32]) -> Option<MemberSignature> {
+        let (share, share_key) = self.keys.find_share(sharing)?;
+        let point = Bytes(sign_message(share, &HashedMessage::hash(digest)).to_uncompressed());
+        Some(MemberSignature { point, share_key: Some(share_key) })
     }
 }

@@ -127,6 +127,7 @@ fn violates_an_invariant_without_each_rule() {
         let bounds = CeremonyBounds { entry_count: 8, omit_any_registration: true, ..DISHONEST_MEMBER };
         let (model, search) = match rule {
             _ if agreement::DEPENDENCIES.iter().any(|(other, ..)| *other == rule) => continue,
+            _ if crate::archive::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if recovery::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if retirement::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             Rule::ContiguousReplay => (create_model(&[rule], TWO_RESTARTS), Search::BreadthFirst),

@@ -1,6 +1,7 @@
 //! The invariants hold under all rules, each rule is necessary, and the rules of version 0.2 are insufficient.
 
 mod agreement;
+mod archive;
 mod ceremony;
 mod recovery;
 mod retirement;

@@ -7,6 +7,7 @@ mod durability;
 mod endorsements;
 mod events;
 mod journal;
+mod manifests;
 mod publications;
 mod restarts;
 mod secrets;
@@ -23,6 +24,7 @@ use costs::Costs;
 use durability::Durability;
 use endorsements::Endorsements;
 use events::check_event;
+use manifests::Manifests;
 use pelagic_protocol::types::identifiers::{ControlLogId, InstanceId};
 use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
 use pelagic_protocol::types::record::Record;
@@ -47,6 +49,7 @@ pub(crate) struct Checker {
     publications: Publications,
     signatures: Signatures,
     endorsements: Endorsements,
+    manifests: Manifests,
     secrets: Secrets,
     restarts: Restarts,
     timing: Timing,
@@ -62,6 +65,7 @@ impl Checker {
             publications: Publications::default(),
             signatures: Signatures::default(),
             endorsements: Endorsements::default(),
+            manifests: Manifests::default(),
             secrets: Secrets::default(),
             restarts: Restarts::new(seed),
             timing: Timing::default(),
@@ -244,6 +248,12 @@ impl Checker {
         let Ok(message) = message else { return };
         self.costs.check_message(cluster, &self.log, index, recipients, &message);
         self.endorsements.check_message(cluster, &self.log, index, &message);
+        if let Some((hash, certificates)) = Manifests::decode_chunk(&message)
+            && !certificates.iter().all(|certificate| self.check_certificate(cluster, &certificate.encode()))
+        {
+            self.manifests.record_forged_chunk(cluster, index, hash);
+        }
+        self.manifests.check_message(cluster, index, &message);
         let certificate = match &message {
             Message::Agreement(message) => match &**message {
                 AgreementMessage::Outcome { outcome: Outcome::Certificate(certificate), .. }

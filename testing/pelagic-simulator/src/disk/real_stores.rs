@@ -207,11 +207,12 @@ impl RealStores {
     }
 
     fn import_contents(&mut self, contents: &Contents, anchor: Option<&TrustAnchor>) -> StoreResult<()> {
+        // The history keeps the blobs of its segments.
+        anchor.map(|anchor| self.directory.bind_anchor(anchor)).transpose()?;
         contents.blobs.iter().try_for_each(|(name, blob)| self.directory.write_blob(name, blob))?;
         contents.secrets.iter().try_for_each(|(name, secret)| self.directory.write_secret(name, secret))?;
         self.journal.commit_records(&contents.journal, true)?;
-        let Some(anchor) = anchor else { return Ok(()) };
-        let history = self.directory.bind_anchor(anchor)?;
+        let Some(history) = self.directory.get_history() else { return Ok(()) };
         for encoded in contents.history.values() {
             history.insert(&[FinalCertificate::from_verified_unchecked(Certificate::decode(encoded)?)])?;
         }

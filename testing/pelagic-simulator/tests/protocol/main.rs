@@ -19,4 +19,5 @@ mod refusals;
 mod reserves;
 mod restarts;
 mod seeds;
+mod segments;
 mod support;

@@ -128,6 +128,8 @@ impl StateMachine for ScriptedMachine {
             carried_over: Some(false),
             sealed_epoch: Some(0),
             missing_height_count: 0,
+            archive_margin: None,
+            unsealed_segment_count: 0,
             ceremony: None,
             recent_ceremonies: Vec::new(),
             diagnostics: Default::default(),

@@ -1,0 +1,183 @@
+//! Fetches seals, and the chunks under them that the history lacks or holds in other variants (G3).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pelagic_certificate::TrustAnchor;
+use pelagic_safety::finality::Ledger;
+use pelagic_segment::{ChunkTrust, Seal, SegmentLayout};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::Request;
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::store::StoredSegments;
+use rangemap::RangeInclusiveSet;
+
+use super::jobs::SegmentResult;
+use super::schedule::Selection;
+use super::transfer::{DownloadWindow, Transfer};
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::sync::{Download, Downloader, Priority, Progress};
+use crate::timer::Timer;
+
+/// How many incomplete segments are copied at once, and how many chunks are in flight or being verified.
+const WINDOW_SIZE: usize = 8;
+/// After this many unanswered attempts, an incomplete segment counts as unsealed.
+const MAX_SEAL_ATTEMPT_COUNT: u32 = 4;
+/// Below this many bytes per second, one chunk would queue ahead of the votes. The backfill has smaller pages.
+const MIN_COPY_RATE: u32 = 128_000;
+/// For this many `max_round_trip` after a copy, the backfill by signatures leaves the older epochs to the next one.
+const RESERVATION_ROUND_TRIP_COUNT: u32 = 4;
+/// A source is asked again if it has served a whole chunk within this many `max_round_trip`.
+const FAST_ROUND_TRIP_COUNT: u32 = 4;
+
+/// The search for the seal of one segment.
+#[derive(Default)]
+struct Search {
+    /// The first peer that has claimed the seal. It is trusted once, since it may withhold the chunks.
+    hint: Option<PeerId>,
+    has_used_hint: bool,
+    is_active: bool,
+    copy: Option<(Seal, Transfer)>,
+    is_storing: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Copier {
+    searches: BTreeMap<u64, Search>,
+    selection: Selection,
+    fast_sources: Vec<PeerId>,
+    /// Absent while no segment is incomplete.
+    reserved_until: Option<Duration>,
+}
+
+impl Copier {
+    pub fn record_hint(&mut self, segment: u64, peer: PeerId) {
+        let search = self.searches.entry(segment).or_default();
+        search.hint = search.hint.or(Some(peer)).filter(|_| !search.has_used_hint);
+    }
+
+    pub fn has_hint(&self, segment: u64) -> bool {
+        self.searches.get(&segment).is_some_and(|search| search.hint.is_some() || search.has_used_hint)
+    }
+
+    pub fn is_copying(&self, segment: u64) -> bool {
+        self.searches.get(&segment).is_some_and(|search| search.copy.is_some())
+    }
+
+    pub fn remove_segment(&mut self, segment: u64) {
+        self.searches.remove(&segment);
+    }
+
+    pub fn iterate_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.searches.values_mut().filter_map(|search| Some(&mut search.copy.as_mut()?.1))
+    }
+
+    /// Works on the newest `incomplete` segments, and on the complete `unsealed` ones. Returns the heights that the backfill
+    /// by signatures must leave to it.
+    pub fn advance_copies(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        downloader: &mut Downloader,
+        layout: SegmentLayout,
+        incomplete: &RangeInclusiveSet<u64>,
+        unsealed: &[u64],
+    ) -> RangeInclusiveSet<u64> {
+        // One page of the backfill is quicker than a seal and its chunks.
+        let copies_heights = ledger.count_missing() > context.config.limits.history_batch_size.into()
+            && context.pace.get_download_rate().cost_per_second >= MIN_COPY_RATE;
+        let candidates = if copies_heights { incomplete } else { &RangeInclusiveSet::new() };
+        let selected = self.selection.select_segments(context.now, candidates, (WINDOW_SIZE, Duration::MAX));
+        self.retain_searches(selected.iter().chain(unsealed).copied().collect());
+        let mut reserved = RangeInclusiveSet::new();
+        let mut window = DownloadWindow { chunk_count: WINDOW_SIZE, fast_sources: &mut self.fast_sources };
+        for (&segment, search) in self.searches.iter_mut().rev().filter(|(_, search)| search.is_active) {
+            if !search.advance_copy(context, downloader, segment, &mut window) && selected.contains(&segment)
+            {
+                self.selection.postpone_segment(segment);
+            }
+            if search.copy.is_some() && selected.contains(&segment) {
+                reserved.extend(layout.compute_heights(segment));
+            }
+        }
+        let deadline = context.now + context.config.max_round_trip * RESERVATION_ROUND_TRIP_COUNT;
+        let earlier_deadline = self.reserved_until.filter(|_| reserved.is_empty());
+        self.reserved_until = (!selected.is_empty()).then(|| earlier_deadline.unwrap_or(deadline));
+        if self.reserved_until.is_some_and(|deadline| !context.poll_deadline(Timer::Control, deadline)) {
+            reserved.extend(ledger.compute_recent_start().checked_sub(1).map(|last_height| 0..=last_height));
+        }
+        reserved
+    }
+
+    /// Verifies the `payload` that `peer` has served as the seal of `segment`.
+    pub fn handle_seal(
+        &mut self,
+        context: &mut Context,
+        anchor: &TrustAnchor,
+        peer: PeerId,
+        segment: u64,
+        payload: &[u8],
+    ) -> Result<(), Misbehavior> {
+        if let Some(search) =
+            self.searches.get_mut(&segment).filter(|search| search.is_active && search.copy.is_none())
+        {
+            let seal = Seal::verify_encoding(anchor, segment, payload)?;
+            let transfer = Transfer::new(context.get_rng().generate_u64(), &seal, ChunkTrust::Seal, peer);
+            search.has_used_hint |= search.hint.take().is_some();
+            search.copy = Some((seal, transfer));
+        }
+        Ok(())
+    }
+
+    /// Records that `peer` has answered `request` in `duration`.
+    pub fn record_response(&mut self, context: &Context, peer: PeerId, request: Request, duration: Duration) {
+        if matches!(request, Request::Chunk { fingerprints: None, .. })
+            && duration <= context.config.max_round_trip * FAST_ROUND_TRIP_COUNT
+            && !self.fast_sources.contains(&peer)
+        {
+            self.fast_sources.insert(0, peer);
+            self.fast_sources.truncate(WINDOW_SIZE);
+        }
+    }
+
+    /// Activates the searches of `segments`. Any other copy continues only if its chunks are all checked.
+    fn retain_searches(&mut self, segments: Vec<u64>) {
+        segments.iter().for_each(|segment| _ = self.searches.entry(*segment).or_default());
+        self.searches.retain(|segment, search| {
+            let is_complete =
+                search.copy.as_ref().is_some_and(|(_, transfer)| transfer.find_proofs().is_some());
+            search.is_active = is_complete || segments.contains(segment);
+            search.copy.take_if(|_| !search.is_active);
+            search.is_active || search.hint.is_some() || search.has_used_hint
+        });
+    }
+}
+
+impl Search {
+    /// Returns `false` if no peer serves the seal, or a chunk under it.
+    fn advance_copy(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        segment: u64,
+        window: &mut DownloadWindow,
+    ) -> bool {
+        let Some((seal, transfer)) = &mut self.copy else {
+            let download =
+                Download::new(context, Request::SegmentSeal(segment), Priority::Backfill, self.hint);
+            return downloader.require_item(download)
+                < Progress::Failed { attempt_count: MAX_SEAL_ATTEMPT_COUNT };
+        };
+        if transfer.find_proofs().is_some() && !std::mem::replace(&mut self.is_storing, true) {
+            let seal = seal.clone();
+            context.spawn_job(JobQueue::Storage, move |store| {
+                seal.write_to(&StoredSegments(store)).map(|()| SegmentResult::SealStored { segment })
+            });
+        }
+        let is_served = transfer.require_chunks(context, downloader, window);
+        // The next seal may be another one.
+        self.copy.take_if(|_| !is_served);
+        is_served
+    }
+}

@@ -1,0 +1,40 @@
+//! The results of this component's background jobs.
+
+use pelagic_segment::{AcceptedChunk, CheckedChunk, Chunk, ChunkError, Fingerprints};
+use pelagic_types::identifiers::PeerId;
+
+use crate::job::JobResult;
+
+/// One job reads at most this many chunks, so that it delays the other storage jobs by a few milliseconds.
+pub(super) const JOB_CHUNK_COUNT: usize = 8;
+
+pub(crate) enum SegmentResult {
+    /// The next chunks of an own proposal, unless a record is missing.
+    Hashed {
+        segment: u64,
+        chunks: Option<Vec<Chunk>>,
+    },
+    /// `is_stored` says whether the valid signatures were a quorum, whose seal is durable.
+    Combined {
+        segment: u64,
+        invalid_senders: Vec<PeerId>,
+        is_stored: bool,
+    },
+    /// A copied seal is durable.
+    SealStored {
+        segment: u64,
+    },
+    Transferred {
+        transfer_id: u64,
+        outcome: TransferOutcome,
+    },
+}
+
+pub(crate) enum TransferOutcome {
+    /// The chunks that the store holds, and the others, with the fingerprints of its own records if it has them all.
+    Compared { held: Vec<CheckedChunk>, absent: Vec<(Chunk, Option<Fingerprints>)> },
+    /// The verdict on the response of `peer`. There is none if a difference does not yield the chunk.
+    Verified { peer: PeerId, first_height: u64, verdict: Option<Result<AcceptedChunk, ChunkError>> },
+}
+
+impl JobResult for SegmentResult {}

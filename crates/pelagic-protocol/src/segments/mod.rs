@@ -1,0 +1,226 @@
+//! Seals each ended epoch, and copies sealed ones by their hashes (`docs/protocol/segments.md`).
+//!
+//! Nothing here is journaled, and no height waits for it. Every step is repeated until the segment has a stored seal.
+
+mod copier;
+mod jobs;
+mod proposer;
+mod reviewer;
+mod schedule;
+mod transfer;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use copier::Copier;
+pub(crate) use jobs::SegmentResult;
+use pelagic_certificate::Certificate;
+use pelagic_safety::finality::Ledger;
+use pelagic_segment::{SegmentFile, SegmentLayout};
+use pelagic_types::identifiers::PeerId;
+use pelagic_types::message::{Request, SegmentMessage};
+use pelagic_types::misbehavior::Misbehavior;
+use pelagic_types::store::Store;
+use proposer::Proposer;
+use rangemap::RangeInclusiveSet;
+use reviewer::Reviewer;
+use schedule::{Selection, Turns};
+use transfer::Transfer;
+
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::sync::Downloader;
+use crate::timer::Timer;
+
+/// How many complete segments are being sealed at once, and how long each may keep an older one waiting.
+const SEALING_WINDOW: (usize, Duration) = (4, Duration::from_secs(600));
+
+pub(crate) struct Segments {
+    layout: SegmentLayout,
+    /// The segments with a stored seal.
+    sealed: RangeInclusiveSet<u64>,
+    /// Since when each unsealed segment has been selected, or proposed by a peer.
+    start_times: BTreeMap<u64, Duration>,
+    selection: Selection,
+    copier: Copier,
+    proposer: Proposer,
+    reviewer: Reviewer,
+}
+
+impl Segments {
+    pub fn read_from(context: &Context, store: &dyn Store) -> io::Result<Self> {
+        let names = store.list_blobs(SegmentFile::SEAL_PREFIX)?;
+        let sealed = names.iter().filter_map(|name| match SegmentFile::parse_name(name)? {
+            SegmentFile::Seal { segment } => Some(segment..=segment),
+            SegmentFile::Variants { .. } => None,
+        });
+        Ok(Self {
+            layout: context.genesis.schedule.get_segment_layout(),
+            sealed: sealed.collect(),
+            start_times: BTreeMap::new(),
+            selection: Selection::default(),
+            copier: Copier::default(),
+            proposer: Proposer::default(),
+            reviewer: Reviewer::default(),
+        })
+    }
+
+    /// Returns how many ended segments have no stored seal.
+    pub fn count_unsealed(&self, ledger: &Ledger) -> u64 {
+        let unsealed = self.list_ended_except(ledger, &self.sealed);
+        unsealed.iter().map(|segments| segments.end() - segments.start() + 1).sum()
+    }
+
+    /// Records that the seals of `segments` are missing or corrupt.
+    pub fn forget_seals(&mut self, segments: RangeInclusive<u64>) {
+        self.sealed.remove(segments);
+    }
+
+    /// Records that the seal of `segment` is stored, with its variants.
+    pub fn record_seal(&mut self, segment: u64) {
+        self.sealed.insert(segment..=segment);
+        self.start_times.remove(&segment);
+        self.copier.remove_segment(segment);
+        self.reviewer.remove_segment(segment);
+    }
+
+    /// Continues the copies, proposals and reviews. Returns the heights that the backfill by signatures must leave to it.
+    pub fn advance_segments(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        downloader: &mut Downloader,
+    ) -> RangeInclusiveSet<u64> {
+        let (ledger, incomplete) = (replica.get_ledger(), self.list_incomplete(replica.get_ledger()));
+        let ended_count = self.layout.count_ended_segments(ledger.get_final_height().0);
+        let unsealed = self.list_ended_except(ledger, &(&self.sealed | &incomplete));
+        let selected = self.selection.select_segments(context.now, &unsealed, SEALING_WINDOW);
+        let (turns, mut sought, mut due) =
+            (Turns::new(context, replica, self.layout), Vec::new(), Vec::new());
+        for segment in selected {
+            let start_time = *self.start_times.entry(segment).or_insert(context.now);
+            // Nobody can have sealed the newest segment before the first turn has ended.
+            let delay = if segment + 1 == ended_count { turns.get_turn_duration() } else { Duration::ZERO };
+            if self.copier.has_hint(segment) || context.poll_deadline(Timer::Control, start_time + delay) {
+                sought.push(segment);
+            }
+            let has_rival =
+                self.reviewer.has_foreign_proposal(context, segment) || self.copier.is_copying(segment);
+            let delay = turns.compute_proposal_delay(&context.own_peer, segment, has_rival);
+            if self.proposer.is_proposing(segment)
+                || delay.is_some_and(|delay| context.poll_deadline(Timer::Control, start_time + delay))
+            {
+                due.push(segment);
+            }
+        }
+        self.proposer.advance_proposals(context, replica, &turns, &due);
+        self.reviewer.advance_reviews(context, replica, downloader);
+        let copyable = &incomplete & &self.list_ended_except(ledger, &RangeInclusiveSet::new());
+        self.copier.advance_copies(context, ledger, downloader, self.layout, &copyable, &sought)
+    }
+
+    /// Handles a `message` of an admitted `peer`.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        peer: PeerId,
+        message: SegmentMessage,
+    ) -> Result<(), Misbehavior> {
+        match message {
+            SegmentMessage::Proposal { segment, .. } if self.sealed.contains(&segment) => {
+                context.send_message([peer], SegmentMessage::Sealed { segment })
+            }
+            SegmentMessage::Proposal { segment, manifest, sharing } => {
+                let (manifest, _) = pelagic_segment::Manifest::decode(&self.layout, segment, &manifest)?;
+                if !manifest.is_whole() || !replica.get_ledger().stores_heights(&manifest.get_heights()) {
+                    return Ok(());
+                }
+                let start_time = *self.start_times.entry(segment).or_insert(context.now);
+                let delay = Turns::new(context, replica, self.layout).compute_review_delay(&peer, segment);
+                if peer == context.own_peer || delay.is_some_and(|delay| context.now >= start_time + delay) {
+                    self.reviewer.handle_proposal(peer, manifest, sharing);
+                }
+            }
+            SegmentMessage::Signature { segment, digest, sharing, signature } => {
+                self.proposer.handle_signature(peer, segment, (digest, sharing), signature)
+            }
+            SegmentMessage::Sealed { segment } if self.start_times.contains_key(&segment) => {
+                self.copier.record_hint(segment, peer)
+            }
+            SegmentMessage::Sealed { .. } => {}
+        }
+        context.schedule_control();
+        Ok(())
+    }
+
+    /// Handles the `payload` that `peer` served in `duration`.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        (peer, duration): (PeerId, Duration),
+        request: Request,
+        payload: Vec<u8>,
+    ) -> Result<(), Misbehavior> {
+        let Some(anchor) = ledger.get_anchor() else { return Ok(()) };
+        if let Request::SegmentSeal(segment) = request {
+            return self.copier.handle_seal(context, anchor, peer, segment, &payload);
+        }
+        self.copier.record_response(context, peer, request, duration);
+        if let Some(transfer) = self.iterate_transfers().find(|transfer| transfer.awaits_response(request)) {
+            transfer.handle_response(context, anchor.clone(), peer, request, payload);
+        }
+        Ok(())
+    }
+
+    /// Returns two conflicting certificates, if the job has found them.
+    pub fn handle_job_result(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        result: SegmentResult,
+    ) -> Option<[Certificate; 2]> {
+        context.schedule_control();
+        match result {
+            SegmentResult::Hashed { segment, chunks } => self.proposer.handle_chunks(segment, chunks),
+            SegmentResult::Combined { segment, invalid_senders, is_stored } => {
+                self.proposer.handle_combination(context, segment, invalid_senders);
+                if is_stored {
+                    self.record_seal(segment);
+                    context.send_paced(context.admitted_peers.to_vec(), SegmentMessage::Sealed { segment });
+                }
+            }
+            SegmentResult::SealStored { segment } => self.record_seal(segment),
+            SegmentResult::Transferred { transfer_id, outcome } => {
+                let mut transfers = self.iterate_transfers();
+                return transfers
+                    .find(|transfer| transfer.get_id() == transfer_id)?
+                    .handle_outcome(context, replica, outcome);
+            }
+        }
+        None
+    }
+
+    fn iterate_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.copier.iterate_transfers().chain(self.reviewer.iterate_transfers())
+    }
+
+    fn list_incomplete(&self, ledger: &Ledger) -> RangeInclusiveSet<u64> {
+        let convert_range = |heights: &RangeInclusive<u64>| {
+            self.layout.compute_segment(*heights.start())..=self.layout.compute_segment(*heights.end())
+        };
+        ledger.iterate_missing().map(convert_range).collect()
+    }
+
+    fn list_ended_except(
+        &self,
+        ledger: &Ledger,
+        excluded: &RangeInclusiveSet<u64>,
+    ) -> RangeInclusiveSet<u64> {
+        let last_segment = self.layout.count_ended_segments(ledger.get_final_height().0).checked_sub(1);
+        last_segment.map(|last| excluded.gaps(&(0..=last)).collect()).unwrap_or_default()
+    }
+}

@@ -1,0 +1,217 @@
+//! Checks every chunk of one manifest: by the stored records where they have its hash, and by a download elsewhere.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use pelagic_certificate::{Certificate, TrustAnchor, compute_final_size};
+use pelagic_segment::{
+    CheckedChunk, Chunk, ChunkError, ChunkTrust, Fingerprints, Manifest, SegmentStore, apply_difference,
+    compute_fingerprints, read_records,
+};
+use pelagic_types::bytes::Bytes;
+use pelagic_types::identifiers::{Height, PeerId};
+use pelagic_types::message::Request;
+use pelagic_types::store::StoredSegments;
+
+use super::jobs::{JOB_CHUNK_COUNT, SegmentResult, TransferOutcome};
+use crate::context::Context;
+use crate::job::JobQueue;
+use crate::replica::Replica;
+use crate::sync::{Download, Downloader, Priority, Progress};
+
+/// A difference is expected to have the size of its chunk divided by this.
+const DIFFERENCE_SIZE_DIVISOR: usize = 16;
+/// After this many unanswered attempts, no peer may hold a chunk.
+const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// A chunk that the store cannot read.
+struct AbsentChunk {
+    chunk: Chunk,
+    fingerprints: Option<Fingerprints>,
+    /// The peer to ask first, once it has been chosen.
+    holder: Option<Option<PeerId>>,
+    is_verifying: bool,
+}
+
+pub(super) struct Transfer {
+    id: u64,
+    trust: ChunkTrust,
+    /// The peer that has supplied the manifest.
+    source: PeerId,
+    uncompared: Vec<Chunk>,
+    is_comparing: bool,
+    /// By first height.
+    absent: BTreeMap<u64, AbsentChunk>,
+    checked: Vec<CheckedChunk>,
+}
+
+/// How many more chunks this pass may require, and the peers that have recently served one in time.
+pub(super) struct DownloadWindow<'a> {
+    pub chunk_count: usize,
+    pub fast_sources: &'a mut Vec<PeerId>,
+}
+
+impl AbsentChunk {
+    fn build_request(&self) -> Request {
+        let Chunk { first_height, height_count, hash } = self.chunk;
+        let (first_height, height_count) = (Height(first_height), height_count as u16);
+        Request::Chunk { first_height, height_count, hash: Bytes(hash), fingerprints: self.fingerprints }
+    }
+}
+
+impl Transfer {
+    pub fn new(id: u64, manifest: &Manifest, trust: ChunkTrust, source: PeerId) -> Self {
+        let uncompared = manifest.iterate_chunks().collect();
+        Self {
+            id,
+            trust,
+            source,
+            uncompared,
+            is_comparing: false,
+            absent: BTreeMap::new(),
+            checked: Vec::new(),
+        }
+    }
+
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    /// Returns the proof of each chunk, once all are checked.
+    pub fn find_proofs(&self) -> Option<&[CheckedChunk]> {
+        (self.uncompared.is_empty() && !self.is_comparing && self.absent.is_empty()).then_some(&self.checked)
+    }
+
+    /// Compares and requires the next chunks, newest first. Returns `false` if no peer serves one.
+    pub fn require_chunks(
+        &mut self,
+        context: &mut Context,
+        downloader: &mut Downloader,
+        window: &mut DownloadWindow,
+    ) -> bool {
+        if self.absent.len() <= window.chunk_count && !self.is_comparing && !self.uncompared.is_empty() {
+            let chunks = self.uncompared.split_off(self.uncompared.len().saturating_sub(JOB_CHUNK_COUNT));
+            self.is_comparing = true;
+            self.spawn_job(context, move |store| compare_chunks(store, chunks));
+        }
+        let (certificate_size, mut is_served) =
+            (compute_final_size(context.get_certifying_committee().get_size()), true);
+        for absent in self.absent.values_mut().rev().take(window.chunk_count) {
+            window.chunk_count -= 1;
+            if absent.is_verifying {
+                continue;
+            }
+            let is_difference = absent.fingerprints.is_some();
+            let is_spread = self.trust == ChunkTrust::Seal && !is_difference;
+            let holder = *absent
+                .holder
+                .get_or_insert_with(|| if is_spread { window.fast_sources.pop() } else { Some(self.source) });
+            let divisor = if is_difference { DIFFERENCE_SIZE_DIVISOR } else { 1 };
+            let download = Download {
+                size: absent.chunk.height_count * certificate_size / divisor,
+                ..Download::new(context, absent.build_request(), Priority::Backfill, holder)
+            };
+            if let Progress::Failed { attempt_count } = downloader.require_item(download) {
+                absent.holder = Some(Some(self.source));
+                is_served &= attempt_count < MAX_ATTEMPT_COUNT;
+            }
+        }
+        is_served
+    }
+
+    pub fn awaits_response(&self, request: Request) -> bool {
+        self.absent.values().any(|absent| !absent.is_verifying && absent.build_request() == request)
+    }
+
+    /// Verifies the `payload` that it awaits.
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        anchor: Arc<TrustAnchor>,
+        peer: PeerId,
+        request: Request,
+        payload: Vec<u8>,
+    ) {
+        let Some(absent) = self.absent.values_mut().find(|absent| absent.build_request() == request) else {
+            return;
+        };
+        absent.is_verifying = true;
+        let (chunk, is_difference) = (absent.chunk, absent.fingerprints.is_some());
+        let (trust, mut rng) = (self.trust, context.get_rng().fork());
+        self.spawn_job(context, move |store| {
+            let bytes = match is_difference {
+                true => read_records(store, chunk.get_heights())?
+                    .and_then(|records| apply_difference(&records, &payload))
+                    .filter(|bytes| chunk.matches_bytes(bytes)),
+                false => Some(payload),
+            };
+            let verdict =
+                bytes.map(|bytes| chunk.accept_bytes(store, &anchor, &bytes, trust, &mut rng)).transpose()?;
+            Ok(TransferOutcome::Verified { peer, first_height: chunk.first_height, verdict })
+        });
+    }
+
+    /// Returns two conflicting certificates, if the job has found them.
+    pub fn handle_outcome(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        outcome: TransferOutcome,
+    ) -> Option<[Certificate; 2]> {
+        match outcome {
+            TransferOutcome::Compared { held, absent } => {
+                self.is_comparing = false;
+                self.checked.extend(held);
+                self.absent.extend(absent.into_iter().map(|(chunk, fingerprints)| {
+                    (
+                        chunk.first_height,
+                        AbsentChunk { chunk, fingerprints, holder: None, is_verifying: false },
+                    )
+                }));
+            }
+            TransferOutcome::Verified { first_height, verdict: Some(Ok(accepted)), .. } => {
+                self.absent.remove(&first_height);
+                self.checked.push(accepted.proof);
+                replica.insert_chunk(accepted.absent);
+            }
+            TransferOutcome::Verified { verdict: Some(Err(ChunkError::Conflict(pair))), .. } => {
+                return Some(*pair);
+            }
+            TransferOutcome::Verified { peer, first_height, verdict } => {
+                let absent = self.absent.get_mut(&first_height)?;
+                // A fingerprint can collide, so only the whole chunk shows whether a source lies.
+                (absent.fingerprints, absent.holder, absent.is_verifying) = (None, None, false);
+                if let Some(Err(error)) = verdict {
+                    context.report_misbehavior(peer, error.into());
+                }
+            }
+        }
+        None
+    }
+
+    fn spawn_job(
+        &self,
+        context: &mut Context,
+        task: impl FnOnce(&dyn SegmentStore) -> io::Result<TransferOutcome> + Send + 'static,
+    ) {
+        let transfer_id = self.id;
+        context.spawn_job(JobQueue::Storage, move |store| {
+            Ok(SegmentResult::Transferred { transfer_id, outcome: task(&StoredSegments(store))? })
+        });
+    }
+}
+
+fn compare_chunks(store: &dyn SegmentStore, chunks: Vec<Chunk>) -> io::Result<TransferOutcome> {
+    let (mut held, mut absent) = (Vec::new(), Vec::new());
+    for chunk in chunks {
+        match chunk.check_records(store)? {
+            Some(proof) => held.push(proof),
+            None => absent.push((
+                chunk,
+                read_records(store, chunk.get_heights())?.as_deref().map(compute_fingerprints),
+            )),
+        }
+    }
+    Ok(TransferOutcome::Compared { held, absent })
+}

@@ -1,0 +1,144 @@
+//! The seals of ended epochs, the copy by hashes, and readiness without the archive.
+
+use std::time::Duration;
+
+use pelagic_dishonest::Behavior;
+use pelagic_protocol::types::message::{Message, Request};
+use pelagic_protocol::types::store::StoredSegments;
+use pelagic_protocol::{StatusReport, UnreadyReason};
+use pelagic_segment::Seal;
+use pelagic_simulator::{Parameters, Role, Simulation};
+
+use crate::support::*;
+
+/// The last height of the archive, once the chain is in epoch 6.
+const ARCHIVE_END: u64 = 5 * HANDOFF_HEIGHT;
+
+/// A backfill of more than one page is copied by hashes, so the pages are small.
+fn create_simulation(role: Role) -> Simulation {
+    let mut parameters = Parameters::new_fault_free(1);
+    parameters.config.limits.history_batch_size = 4;
+    let mut simulation = Simulation::new(parameters);
+    simulation.nodes[3].role = role;
+    simulation
+}
+
+fn get_status(simulation: &Simulation, index: usize) -> StatusReport {
+    simulation.nodes[index].get_status().unwrap()
+}
+
+fn wait_for_seals(simulation: &mut Simulation, indices: &[usize]) {
+    wait_until(simulation, |simulation| {
+        indices.iter().all(|index| get_status(simulation, *index).unsealed_segment_count == 0)
+    });
+}
+
+fn replace_disk(simulation: &mut Simulation, index: usize) {
+    simulation.crash_node(index);
+    simulation.wipe_disk(index);
+    simulation.start_node(index);
+}
+
+/// Asserts that node `index` has a valid seal of `segment`, and serves each chunk under it.
+fn assert_served_seal(simulation: &Simulation, index: usize, segment: u64) {
+    let (node, layout) = (&simulation.nodes[index], simulation.genesis.schedule.get_segment_layout());
+    let store = StoredSegments(node.get_store());
+    let seal = Seal::read_from(&store, &layout, segment).unwrap().unwrap();
+    Seal::verify_encoding(node.anchor.as_ref().unwrap(), segment, &seal.encode()).unwrap();
+    assert!(seal.iterate_chunks().all(|chunk| chunk.read_bytes(&store).unwrap().is_some()));
+}
+
+#[test]
+fn members_with_different_variants_seal_each_epoch_and_keep_their_own() {
+    let mut simulation = create_simulation(Role::Dishonest(Behavior::EquivocatingCollector));
+    let traffic = record_traffic(&mut simulation, |_| true);
+    stop_chain_at(&mut simulation, ARCHIVE_END);
+    wait_for_seals(&mut simulation, &[0, 1, 2]);
+    let has_variants = |height| {
+        (0..2).any(|index| {
+            simulation.nodes[index].read_certificate(height) != simulation.nodes[2].read_certificate(height)
+        })
+    };
+    assert!((1..=ARCHIVE_END).any(has_variants));
+    (0..3).for_each(|index| (0..5).for_each(|segment| assert_served_seal(&simulation, index, segment)));
+    let is_whole_chunk =
+        |message: &Message| matches!(message, Message::Request(Request::Chunk { fingerprints: None, .. }));
+    assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
+}
+
+#[test]
+fn forger_neither_blocks_a_seal_nor_gets_one_nor_spoils_a_copy() {
+    let mut simulation = create_simulation(Role::Dishonest(Behavior::ForgedSegments));
+    stop_chain_at(&mut simulation, 2 * ARCHIVE_END);
+    wait_for_seals(&mut simulation, &[0, 1, 2]);
+    assert!(simulation.get_counter("forged_chunks") > 0);
+    let joiner = simulation.add_joiner();
+    wait_until(&mut simulation, |simulation| simulation.nodes[joiner].get_published_height().is_some());
+    wait_for_seals(&mut simulation, &[joiner]);
+    (0..10).for_each(|segment| assert_served_seal(&simulation, joiner, segment));
+}
+
+#[test]
+fn unsealed_epochs_delay_no_height_and_are_sealed_by_a_later_quorum() {
+    let mut simulation = create_simulation(Role::Correct);
+    record_traffic(&mut simulation, |message| !matches!(message, Message::Segment(_)));
+    stop_chain_at(&mut simulation, 2 * ARCHIVE_END);
+    assert_eq!(
+        (get_status(&simulation, 0).unsealed_segment_count, simulation.get_counter("late_heights")),
+        (10, 0)
+    );
+    simulation.crash_node(3);
+    record_traffic(&mut simulation, |_| true);
+    wait_for_seals(&mut simulation, &[0, 1, 2]);
+    (0..10).for_each(|segment| assert_served_seal(&simulation, 0, segment));
+}
+
+#[test]
+fn new_disk_copies_the_archive_without_its_signatures() {
+    let mut simulation = create_simulation(Role::UnreliableDisk);
+    wait_for_height(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    record_traffic(
+        &mut simulation,
+        |message| !matches!(message, Message::Request(Request::History { from_height, .. }) if from_height.0 <= ARCHIVE_END),
+    );
+    replace_disk(&mut simulation, 3);
+    wait_until(&mut simulation, |simulation| {
+        (1..=ARCHIVE_END).all(|height| simulation.nodes[3].has_durable_certificate(height))
+    });
+    wait_for_seals(&mut simulation, &[3]);
+    (0..5).for_each(|segment| assert_served_seal(&simulation, 3, segment));
+}
+
+#[test]
+fn member_is_ready_without_the_archive_only_while_a_quorum_holds_it() {
+    let mut simulation = create_simulation(Role::UnreliableDisk);
+    simulation.nodes[2].role = Role::UnreliableDisk;
+    wait_for_height(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    assert_eq!(get_status(&simulation, 0).archive_margin, Some(1));
+    record_traffic(&mut simulation, |message| match message {
+        Message::Request(
+            Request::History { from_height: height, .. } | Request::Chunk { first_height: height, .. },
+        ) => height.0 > HANDOFF_HEIGHT,
+        _ => true,
+    });
+    replace_disk(&mut simulation, 3);
+    wait_until(&mut simulation, |simulation| get_status(simulation, 3).diagnostics.is_ready());
+    assert_eq!(get_status(&simulation, 3).missing_height_count, HANDOFF_HEIGHT);
+    assert_eq!(get_status(&simulation, 0).archive_margin, Some(0));
+    replace_disk(&mut simulation, 2);
+    let lacks_only_heights = |simulation: &Simulation| {
+        let status = get_status(simulation, 2);
+        status.diagnostics.unready_reasons == [UnreadyReason::MissingHeights]
+            && status.missing_height_count == HANDOFF_HEIGHT
+    };
+    wait_until(&mut simulation, lacks_only_heights);
+    assert!(
+        !simulation.run_until(Duration::from_secs(20), |simulation| get_status(simulation, 2)
+            .diagnostics
+            .is_ready())
+    );
+    assert_eq!(get_status(&simulation, 0).archive_margin, Some(-1));
+    record_traffic(&mut simulation, |_| true);
+    wait_until(&mut simulation, |simulation| get_status(simulation, 0).archive_margin == Some(1));
+    wait_until(&mut simulation, |simulation| get_status(simulation, 2).diagnostics.is_ready());
+}
