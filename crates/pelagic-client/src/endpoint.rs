@@ -50,6 +50,7 @@ const API_ERROR_CODES: &[&str] = &[
     "unknown_epoch",
     "unknown_evidence",
     "unknown_path",
+    "unknown_segment",
     "upstream_unavailable",
     "upstreams_lost",
 ];
@@ -154,7 +155,7 @@ impl Endpoint {
     }
 
     /// Fetches the body at `path`, unless it makes no progress for `timeout` (Q7).
-    pub(crate) async fn download_body(
+    pub async fn download_body(
         &self,
         path: &str,
         media_type: &'static str,

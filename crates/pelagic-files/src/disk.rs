@@ -103,12 +103,17 @@ impl Disk {
                     if matches!(cause.kind(), ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem) => {}
                 // A directory that this user may only traverse cannot be opened.
                 Err(FileError::Io { cause, .. }) if cause.kind() == ErrorKind::PermissionDenied => {
-                    self.open_file(path, OpenOptions::READ)?.sync_changes(SyncScope::FileSystem)?;
+                    self.sync_file_system(path)?;
                 }
                 result => result?,
             }
         }
         Ok(())
+    }
+
+    /// Makes every change to the file system of `path` durable.
+    pub fn sync_file_system(&self, path: &Path) -> Result<(), FileError> {
+        self.open_file(path, OpenOptions::READ)?.sync_changes(SyncScope::FileSystem)
     }
 
     /// Makes the creation, renaming or removal of `path` durable.

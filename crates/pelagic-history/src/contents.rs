@@ -19,9 +19,9 @@ pub(crate) struct Contents {
 }
 
 impl Contents {
-    /// Returns the maximal ranges of missing heights up to `last_height`, in ascending order.
-    pub(crate) fn list_gaps(&self, last_height: u64) -> Vec<RangeInclusive<u64>> {
-        let heights = self.directory.anchor.get_first_height()..=last_height;
+    /// Returns the maximal ranges of missing heights among `heights`, in ascending order.
+    pub(crate) fn list_gaps(&self, heights: RangeInclusive<u64>) -> Vec<RangeInclusive<u64>> {
+        let heights = self.directory.anchor.get_first_height().max(*heights.start())..=*heights.end();
         if heights.is_empty() { Vec::new() } else { self.index.read().get_stored().gaps(&heights).collect() }
     }
 

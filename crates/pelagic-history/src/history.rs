@@ -6,6 +6,7 @@ mod segments;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_files::{DirectoryLock, Disk};
@@ -26,6 +27,7 @@ pub struct History {
     /// Absent if the history is read-only.
     writer: Option<Writer>,
     segment_files: SegmentFiles,
+    first_retained_height: AtomicU64,
     _directory_lock: DirectoryLock,
 }
 
@@ -63,7 +65,13 @@ impl History {
         let (index, segment_files) = (Index::new(snapshot, scanned).into(), SegmentFiles::open(&directory)?);
         let contents = Arc::new(Contents { directory, index, records });
         let writer = digests.map(|digests| Writer::new(contents.clone(), digests));
-        Ok(Self { contents, writer, segment_files, _directory_lock: directory_lock })
+        Ok(Self {
+            contents,
+            writer,
+            segment_files,
+            first_retained_height: 0.into(),
+            _directory_lock: directory_lock,
+        })
     }
 
     /// Returns whether `directory` has a record file, of any chain.
@@ -109,9 +117,9 @@ impl History {
         if is_due { writer.sync_records(Caller::Reader) } else { Ok(()) }
     }
 
-    /// Makes `heights` missing, durably, and frees their disk space. After a restart, a few at either end are stored again.
-    pub fn prune_heights(&self, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
-        self.get_writer()?.prune_heights(heights)
+    /// Makes the heights of `ranges` missing, durably, and frees their disk space. After a restart, a few at either end are stored again.
+    pub fn prune_heights(&self, ranges: &[RangeInclusive<u64>]) -> Result<(), HistoryError> {
+        self.get_writer()?.prune_heights(ranges)
     }
 
     /// Reads the next missing heights that the file may hold, and stores those that are valid: a read error may have been
@@ -187,9 +195,19 @@ impl History {
         self.contents.index.read().get_stored().iter().cloned().collect()
     }
 
-    /// Returns the maximal ranges of missing heights up to `last_height`, in ascending order.
+    /// Makes the heights below `height` count as neither gaps nor missing. It prunes nothing, and is not stored.
+    pub fn set_first_retained_height(&self, height: u64) {
+        self.first_retained_height.store(height, Ordering::Relaxed);
+    }
+
+    /// Returns the value of [`Self::set_first_retained_height`], which starts as 0.
+    pub fn get_first_retained_height(&self) -> u64 {
+        self.first_retained_height.load(Ordering::Relaxed)
+    }
+
+    /// Returns the maximal ranges of missing retained heights up to `last_height`, in ascending order.
     pub fn get_gaps(&self, last_height: u64) -> Vec<RangeInclusive<u64>> {
-        self.contents.list_gaps(last_height)
+        self.contents.list_gaps(self.get_first_retained_height()..=last_height)
     }
 
     /// Returns the number of missing heights below the highest stored one.

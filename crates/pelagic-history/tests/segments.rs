@@ -56,7 +56,7 @@ fn served_variant_survives_sealing_and_pruning() {
         let chunk = seal.find_chunk(50).unwrap();
         assert_eq!(chunk.read_bytes(&history).unwrap(), Some(encode_certificates(&sealed)));
         let block_count = count_blocks();
-        history.prune_heights(1..=100).unwrap();
+        history.prune_heights(&[1..=100]).unwrap();
         history.reread_missing_records().unwrap();
         assert_eq!(history.get_ranges(), [101..=101]);
         assert!(count_blocks() <= block_count / 4, "{} of {block_count} blocks remain", count_blocks());

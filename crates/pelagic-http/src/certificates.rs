@@ -86,7 +86,13 @@ pub(crate) async fn serve_range(
 pub(crate) async fn serve_round(state: &State, round: u64, format: Format) -> Result<ApiResponse, ApiError> {
     let history = state.chain.get_history()?;
     let location = match state.chain.get_progress().final_height {
-        Some(final_height) => history.find_round(round, final_height)?,
+        Some(final_height) => match history.find_round(round, final_height)? {
+            RoundLocation::Unknown => {
+                state.host.restore_round(round).await;
+                history.find_round(round, final_height)?
+            }
+            location => location,
+        },
         None => RoundLocation::Pending,
     };
     match location {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pelagic_history::{History, HistoryError};
 use tokio::sync::{Mutex, watch};
 
-use crate::ApiError;
+use crate::{ApiError, Host};
 
 /// How far the host has got.
 #[derive(Clone, Copy, Default)]
@@ -21,8 +21,8 @@ pub(crate) struct Progress {
     pub(crate) is_ready: bool,
 }
 
-#[derive(Default)]
 pub(crate) struct ChainView {
+    host: Arc<dyn Host>,
     history: OnceLock<Arc<History>>,
     progress: watch::Sender<Progress>,
     /// Lets concurrent requests for an unsynced height share one `fsync`.
@@ -32,6 +32,11 @@ pub(crate) struct ChainView {
 }
 
 impl ChainView {
+    pub(crate) fn new(host: Arc<dyn Host>) -> Self {
+        let (history, progress, sync_lock, is_host_unready) = Default::default();
+        Self { host, history, progress, sync_lock, is_host_unready }
+    }
+
     pub(crate) fn attach_history(&self, history: Arc<History>) {
         let highest_height = history.get_highest_height();
         assert!(self.history.set(history).is_ok(), "a history is already attached");
@@ -96,6 +101,9 @@ impl ChainView {
         let Some(final_height) = self.get_progress().final_height.filter(|&height| height >= from) else {
             return Ok(None);
         };
+        if from < history.get_first_retained_height() {
+            self.host.restore_heights(from..=from.saturating_add(limit - 1).min(final_height)).await;
+        }
         let stored = history.find_range(from).ok_or_else(|| ApiError::history_unavailable(from))?;
         let heights = from..=from.saturating_add(limit - 1).min(final_height).min(*stored.end());
         if history.needs_sync(&heights) {

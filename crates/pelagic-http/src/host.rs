@@ -1,5 +1,7 @@
 //! What the server needs from the node or relay that embeds it.
 
+use std::ops::RangeInclusive;
+
 use pelagic_progress::{ClientUrls, Progress, ProgressRequest};
 use serde_json::Value;
 
@@ -25,6 +27,12 @@ pub trait Host: Send + Sync + 'static {
 
     /// Returns the body of `GET /v1/epochs/{epoch}`.
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError>;
+
+    /// Tries to store the final `heights`, which start below the history's first retained height. The default does nothing.
+    async fn restore_heights(&self, _heights: RangeInclusive<u64>) {}
+
+    /// Tries to store the heights around `round`, of which the history lacks one. The default does nothing.
+    async fn restore_round(&self, _round: u64) {}
 
     /// Returns the body of `GET /v1/members`. The default is a 404.
     async fn get_members(&self) -> Result<Value, ApiError> {

@@ -35,6 +35,7 @@ mod request_threads;
 mod response;
 mod response_cache;
 mod routes;
+mod segments;
 mod server;
 mod socket;
 mod state;

@@ -10,6 +10,7 @@ use hyper::header::{
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use pelagic_progress::ProgressRequest;
+use pelagic_segment::{CHUNK_HEIGHT_COUNT, MANIFEST_NAME};
 use serde_json::json;
 
 use crate::ApiError;
@@ -22,6 +23,7 @@ use crate::headers::{IMMUTABLE, JSON, NO_STORE, SHARED_ONE_SECOND, TEXT};
 use crate::limits::ConnectionPermit;
 use crate::request::{BINARY_SUFFIX, Format, parse_integer, parse_query_integer};
 use crate::response::{ApiResponse, build_full_response};
+use crate::segments::serve_segment_file;
 use crate::state::State;
 use crate::stream::{StreamRequest, build_stream_response};
 
@@ -208,6 +210,12 @@ async fn route_resource(
             Ok(build_full_response(JSON, SHARED_ONE_SECOND, json!(urls).to_string()))
         }
         ("history", "") => serve_stored_ranges(state),
+        ("segments", suffix) => {
+            if !suffix.ends_with(MANIFEST_NAME) {
+                permit.add_request_cost((CHUNK_HEIGHT_COUNT / CERTIFICATES_PER_REQUEST) as usize);
+            }
+            serve_segment_file(state.chain.get_history()?, request.uri.path(), suffix)
+        }
         ("status", "") => Ok(serve_status(state).await),
         ("members", "") => {
             require_operator(permit, request)?;

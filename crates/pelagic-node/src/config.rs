@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use pelagic_archive::Source;
 use pelagic_certificate::{MAX_COMMITTEE_SIZE, MIN_COMMITTEE_SIZE};
 use pelagic_client::{Endpoint, redact_url};
 use pelagic_progress::{MAX_CLIENT_URL_LENGTH, is_valid_client_url};
@@ -48,6 +49,11 @@ pub struct NodeConfig {
     pub seeds: Vec<String>,
     /// URLs of relays or nodes to poll for final certificates while catching up.
     pub relays: Vec<String>,
+    /// URLs of relays, nodes or exports from which to copy ended epochs, besides the peers.
+    // They spare the peers, and exceed their 5 MB/s. There are none by default, because these downloads are not paced. Set
+    // them if the archive takes too long (journal/design/sealed-segments.md).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub history_sources: Vec<String>,
     /// Whether to keep every dealing of recent ceremonies, for offline verification of their transcripts.
     pub retain_transcripts: bool,
     /// The longest normal pause between the chain node's blocks. By default it is one round.
@@ -109,6 +115,7 @@ impl Default for NodeConfig {
             chain_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
             seeds: Vec::new(),
             relays: Vec::new(),
+            history_sources: Vec::new(),
             retain_transcripts: false,
             max_block_interval_ms: None,
             committee_size_range: None,
@@ -143,6 +150,7 @@ impl NodeConfig {
                     let key = error.path().to_string();
                     let reason = match key.split('.').next() {
                         Some("relays") => "`relays`: expected an array of URLs".into(),
+                        Some("history_sources") => "`history_sources`: expected an array of URLs".into(),
                         Some("seeds") => "`seeds`: expected an array of host:port addresses".into(),
                         Some("wrapping_key_command") => {
                             "`wrapping_key_command`: expected an array of the program and its arguments"
@@ -220,6 +228,14 @@ impl NodeConfig {
         self.committee_size_range.map(|[min_size, max_size]| min_size..=max_size)
     }
 
+    /// Returns `history_sources` as sources.
+    pub(crate) fn parse_history_sources(&self) -> Result<Vec<Source>, String> {
+        let parse_source = |url: &String| {
+            url.parse().map(Source::Server).map_err(|error| format!("`history_sources`: {error}"))
+        };
+        self.history_sources.iter().map(parse_source).collect()
+    }
+
     /// Returns the protocol's parameters for `max_round_trip_ms`.
     pub(crate) fn build_protocol_config(&self) -> Config {
         Config {
@@ -265,6 +281,7 @@ impl NodeConfig {
             return Err("`unwrap_secrets` needs `wrapping_key_command`".into());
         }
         self.parse_relays()?;
+        self.parse_history_sources()?;
         for (key, path) in [("identity_file", &self.identity_file), ("anchor_file", &self.anchor_file)] {
             let (path, data_directory) =
                 (std::path::absolute(path), std::path::absolute(&self.data_directory));

@@ -75,6 +75,10 @@ pub enum Input {
     CommitteeHint(Arc<Committee>),
     /// These heights turned out to be missing or corrupt in the history; fetch them again.
     HistoryLost(RangeInclusive<u64>),
+    /// The ascending certificates of a chunk that the driver has verified, and compared with the history.
+    VerifiedChunk(Vec<FinalCertificate>),
+    /// The driver has stored the seal of this segment, with its variants.
+    SealStored(u64),
     /// The seals of these segments turned out to be corrupt, or not to match the history; fetch them again.
     SealsLost(RangeInclusive<u64>),
     /// The epochs of the stored rosters that the driver has yet to submit again. They get no default roster. It is sent at

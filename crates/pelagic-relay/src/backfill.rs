@@ -31,6 +31,7 @@ pub(crate) async fn backfill_history(
         backoff.wait_for_attempt().await;
         let final_height = store.freshness.lock().get_final_height();
         let gaps = final_height.map(|height| store.history.get_gaps(height)).unwrap_or_default();
+        let gaps = store.segments.subtract_reserved(gaps);
         if !gaps.is_empty() && upstream.is_connected() {
             let pages = plan_pages(&gaps, &fetch_stored_ranges(&upstream.endpoint).await);
             if store_pages(store, source, pages, &mut backoff).await? {
@@ -74,7 +75,9 @@ async fn store_pages(
     loop {
         while !has_failed
             && downloads.len() < source.get_concurrent_page_count()
-            && let Some(page) = pages.find(|page| source.claim_page(page))
+            && let Some(page) = pages.find(|page| {
+                !store.segments.subtract_reserved(vec![page.clone()]).is_empty() && source.claim_page(page)
+            })
         {
             downloads.push(source.fetch_page(page).then(async |result| match result {
                 Ok(certificates) if !certificates.is_empty() => {

@@ -1,5 +1,6 @@
 //! The relay's status, readiness, proxied documents and metrics.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use serde_json::{Value, json};
 use crate::document_proxy::{DocumentProxy, DocumentSource, ProxyError};
 use crate::epochs::{find_committee_root, validate_document};
 use crate::freshness::{Freshness, LIVENESS_TIMEOUT};
+use crate::retention::{Demand, Retention};
 use crate::upstream::{Upstream, Upstreams};
 use crate::upstream_status::{BEHIND, DISK_STALLED, Problem, UPSTREAMS_LOST, UpstreamStatus, select_status};
 
@@ -24,6 +26,7 @@ pub(crate) struct RelayHost {
     history: Arc<History>,
     freshness: Arc<Mutex<Freshness>>,
     upstreams: Arc<Upstreams>,
+    retention: Option<Arc<Retention>>,
     epochs: DocumentProxy,
     members: DocumentProxy,
 }
@@ -59,11 +62,13 @@ impl RelayHost {
         history: Arc<History>,
         freshness: Arc<Mutex<Freshness>>,
         upstreams: Arc<Upstreams>,
+        retention: Option<Arc<Retention>>,
     ) -> Self {
         Self {
             history,
             freshness,
             upstreams,
+            retention,
             epochs: DocumentProxy::new("unknown_epoch"),
             members: DocumentProxy::new("unknown_path"),
         }
@@ -125,6 +130,18 @@ impl Host for RelayHost {
         Ok(self.freshness.lock().handle_request(&request, Instant::now()))
     }
 
+    async fn restore_heights(&self, heights: RangeInclusive<u64>) {
+        if let Some(retention) = &self.retention {
+            retention.request_demand(&self.history, Demand::Heights(heights)).await;
+        }
+    }
+
+    async fn restore_round(&self, round: u64) {
+        if let Some(retention) = &self.retention {
+            retention.request_demand(&self.history, Demand::Round(round)).await;
+        }
+    }
+
     async fn get_epoch(&self, epoch: u64) -> Result<Value, ApiError> {
         let snapshot = self.capture_snapshot();
         let unknown_epoch =
@@ -132,6 +149,9 @@ impl Host for RelayHost {
         // A committee is sealed during the preceding epoch, so no upstream knows a later one.
         if snapshot.has_caught_up && epoch > self.compute_next_epoch().saturating_add(1) {
             return Err(unknown_epoch);
+        }
+        if let Some(height) = self.history.get_anchor().compute_start_height(epoch) {
+            self.restore_heights(height..=height).await;
         }
         let certified_root = find_committee_root(&self.history, epoch)?;
         let is_valid = |document: &Value| {

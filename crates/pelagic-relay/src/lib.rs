@@ -25,6 +25,8 @@ mod monitor;
 mod options;
 mod pages;
 mod relay;
+mod retention;
+mod segments;
 mod store;
 mod upstream;
 mod upstream_status;

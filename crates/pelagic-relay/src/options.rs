@@ -1,9 +1,10 @@
 //! The relay's settings, which are also its command-line options.
 
 use std::net::SocketAddr;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use pelagic_archive::Source;
 use pelagic_client::Endpoint;
 use pelagic_http::{IpNet, LOOPBACK_NETWORKS, ServerConfig, TlsAcceptor};
 
@@ -53,6 +54,22 @@ pub struct RelayOptions {
     #[arg(long, value_name = "DIR")]
     pub data_directory: PathBuf,
 
+    /// Keep only this many ended epochs, and fetch older heights when a client asks for them [default: all]
+    // It bounds the disk. It is off because old heights then depend on another server, and take a round trip longer. Turn it
+    // on in the tiers below relays that keep everything (journal/design/sealed-segments.md).
+    #[arg(long, value_name = "COUNT")]
+    pub retained_epochs: Option<NonZeroU64>,
+
+    /// The URL or directory of an exported history, to copy ended epochs from besides the upstreams; repeats
+    #[arg(
+        long = "history-source",
+        value_name = "SOURCE",
+        env = "PELAGIC_HISTORY_SOURCE",
+        hide_env_values = true,
+        value_delimiter = ','
+    )]
+    pub history_sources: Vec<Source>,
+
     /// Threads for requests, and as many for streams [default: the core count, at most 4]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
@@ -86,6 +103,8 @@ impl RelayOptions {
             discover_validators: None,
             listen,
             data_directory,
+            retained_epochs: None,
+            history_sources: Vec::new(),
             tls_certificate: None,
             tls_key: None,
             threads: None,
@@ -103,8 +122,8 @@ impl RelayOptions {
             rlimit::increase_nofile_limit(MAX_DESCRIPTOR_COUNT).map_err(RelayError::Start)?;
         let core_count = std::thread::available_parallelism().map_err(RelayError::Start)?;
         let thread_count = self.threads.unwrap_or(core_count.min(MAX_DEFAULT_THREAD_COUNT));
-        let upstream_count =
-            self.upstreams.len().saturating_add(self.discover_validators.map_or(0, NonZeroUsize::get));
+        let upstream_count = (self.upstreams.len() + self.history_sources.len())
+            .saturating_add(self.discover_validators.map_or(0, NonZeroUsize::get));
         let capacity = (descriptor_limit as usize)
             .saturating_sub(FIXED_DESCRIPTOR_COUNT)
             .saturating_sub(DESCRIPTORS_PER_UPSTREAM.saturating_mul(upstream_count))

@@ -25,6 +25,8 @@ use crate::freshness::Freshness;
 use crate::host::RelayHost;
 use crate::monitor::{poll_progress, poll_status};
 use crate::pages::{PageClaims, PageSource};
+use crate::retention::{DemandQueue, Retention};
+use crate::segments::SegmentCopy;
 use crate::store::Store;
 use crate::upstream::{Upstream, Upstreams};
 use crate::{RelayError, RelayOptions};
@@ -38,6 +40,7 @@ pub async fn run_relay(anchor: TrustAnchor, options: RelayOptions) -> Result<Inf
 pub struct Relay {
     store: Store,
     discovery: Option<Discovery>,
+    demands: Option<DemandQueue>,
 }
 
 impl Relay {
@@ -57,13 +60,26 @@ impl Relay {
         let freshness = Freshness::new(anchor.clone(), nonce, final_height, synced_height, Instant::now());
         let (freshness, upstreams) =
             (Arc::new(Mutex::new(freshness)), Arc::new(Upstreams::new(anchor, &options.upstreams)));
-        let host = RelayHost::new(Arc::clone(&history), Arc::clone(&freshness), Arc::clone(&upstreams));
+        let (retention, demands) = options.retained_epochs.map(Retention::new).unzip();
+        let retention = retention.inspect(|retention| retention.update_first_height(&history)).map(Arc::new);
+        let segments =
+            SegmentCopy::new(Arc::clone(&history), Arc::clone(&upstreams), options.history_sources.clone());
+        let host = RelayHost::new(
+            Arc::clone(&history),
+            Arc::clone(&freshness),
+            Arc::clone(&upstreams),
+            retention.clone(),
+        );
         let server = Server::start(listener, config, Arc::new(host)).map_err(RelayError::Start)?;
         server.attach_history(Arc::clone(&history));
         tracing::info!(address = %server.get_local_address(), final_height, "relay is listening");
         let discovery =
             options.discover_validators.map(|count| Discovery::open(&options.data_directory, count.get()));
-        Ok(Self { store: Store { history, server, freshness, upstreams }, discovery })
+        Ok(Self {
+            store: Store { history, server, freshness, upstreams, segments, retention },
+            discovery,
+            demands,
+        })
     }
 
     /// Returns the address of the client API.
@@ -72,17 +88,19 @@ impl Relay {
     }
 
     /// Follows the upstreams and backfills the history until storage fails.
-    pub async fn run(self) -> Result<Infallible, RelayError> {
+    pub async fn run(mut self) -> Result<Infallible, RelayError> {
+        let demands = self.demands.take();
         let (store, claims) = (&self.store, &PageClaims::default());
         let run_upstream = |upstream| self.run_upstream(claims, upstream);
         let mut tasks: FuturesUnordered<_> =
             store.upstreams.list_upstreams().into_iter().map(run_upstream).collect();
-        let (mut scrub, mut ticks) = (pin!(store.scrub_history()), tokio::time::interval(UPDATE_INTERVAL));
+        let (mut maintenance, mut ticks) =
+            (pin!(maintain_history(store, demands)), tokio::time::interval(UPDATE_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(result) = tasks.next() => result?,
-                Err(error) = &mut scrub => return Err(error.into()),
+                Err(error) = &mut maintenance => return Err(error.into()),
                 _ = ticks.tick(), if self.discovery.is_some() => {
                     let upstream = self.discovery.as_ref().and_then(|discovery| discovery.update_upstreams(store, Instant::now()));
                     tasks.extend(upstream.map(run_upstream));
@@ -106,5 +124,18 @@ impl Relay {
             Some(never) = collection => match never {},
             () = upstream.removal.notified() => Ok(()),
         }
+    }
+}
+
+/// Scrubs, copies and prunes the history until storage fails.
+async fn maintain_history(store: &Store, demands: Option<DemandQueue>) -> Result<Infallible, HistoryError> {
+    let retention = store.retention.as_deref();
+    let serve_demands =
+        retention.zip(demands).map(|(retention, demands)| retention.serve_demands(store, demands));
+    tokio::select! {
+        result = store.scrub_history() => result,
+        result = store.segments.copy_history() => result,
+        Some(result) = OptionFuture::from(serve_demands) => result,
+        Some(result) = OptionFuture::from(retention.map(|retention| retention.prune_history(store))) => result,
     }
 }

@@ -13,6 +13,8 @@ use pelagic_progress::Progress;
 use tokio::task::{JoinError, spawn_blocking};
 
 use crate::freshness::{Freshness, Poll};
+use crate::retention::Retention;
+use crate::segments::SegmentCopy;
 use crate::upstream::{Upstream, Upstreams};
 
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(5);
@@ -22,6 +24,9 @@ pub(crate) struct Store {
     pub(crate) server: Server,
     pub(crate) freshness: Arc<Mutex<Freshness>>,
     pub(crate) upstreams: Arc<Upstreams>,
+    pub(crate) segments: SegmentCopy,
+    /// Absent if the relay keeps every height.
+    pub(crate) retention: Option<Arc<Retention>>,
 }
 
 impl Store {
@@ -36,6 +41,7 @@ impl Store {
         let history = Arc::clone(&self.history);
         let write = move || history.insert(&certificates).and_then(|()| history.sync());
         access_disk(write).await.expect("the write does not panic")?;
+        self.retention.iter().for_each(|retention| retention.update_first_height(&self.history));
         self.server.publish_height(height);
         self.update_freshness(|freshness| freshness.handle_stored_height(height, Instant::now()));
         Ok(())

@@ -4,8 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use pelagic_certificate::{
-    Certificate, CertificateError, FinalCertificate, MAX_COMMITTEE_SIZE, TrustAnchor, compute_final_size,
-    verify_final_certificates,
+    Certificate, CertificateError, FinalCertificate, TrustAnchor, verify_final_certificates,
 };
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::sha256::compute_sha256;
@@ -68,21 +67,21 @@ pub enum ChunkError {
 }
 
 impl Chunk {
+    /// Returns the chunk whose contents are `bytes`.
+    pub fn from_bytes(first_height: u64, height_count: usize, bytes: &[u8]) -> Self {
+        Self { first_height, height_count, hash: compute_sha256(bytes) }
+    }
+
     /// Returns the chunk of the stored records of `heights`, unless one is missing.
     pub fn hash_records(store: &dyn SegmentStore, heights: RangeInclusive<u64>) -> io::Result<Option<Self>> {
         let (first_height, height_count) = (*heights.start(), heights.clone().count());
         let bytes = read_records(store, heights)?;
-        Ok(bytes.map(|bytes| Self { first_height, height_count, hash: compute_sha256(&bytes) }))
+        Ok(bytes.map(|bytes| Self::from_bytes(first_height, height_count, &bytes)))
     }
 
     /// Returns the heights of its certificates.
     pub fn get_heights(&self) -> RangeInclusive<u64> {
         self.first_height..=self.first_height + (self.height_count as u64 - 1)
-    }
-
-    /// Returns its size in bytes with the largest committee.
-    pub fn get_max_size(&self) -> usize {
-        self.height_count * compute_final_size(MAX_COMMITTEE_SIZE)
     }
 
     /// Returns whether `bytes` have its hash.
@@ -110,6 +109,29 @@ impl Chunk {
     /// Returns a proof if [`Self::read_bytes`] succeeds.
     pub fn check_records(&self, store: &dyn SegmentStore) -> io::Result<Option<CheckedChunk>> {
         Ok(self.read_bytes(store)?.map(|_| CheckedChunk(*self)))
+    }
+
+    /// Returns the stored certificates of a chunk that a verified seal lists, if they are all valid. It relies on no earlier
+    /// check of the store, and verifies the signatures of only those that differ from the sealed ones.
+    pub fn audit_records(
+        &self,
+        store: &dyn SegmentStore,
+        anchor: &TrustAnchor,
+        rng: &mut RandomGenerator,
+    ) -> io::Result<Option<Vec<FinalCertificate>>> {
+        let Some(bytes) = read_records(store, self.get_heights())? else { return Ok(None) };
+        let records = match self.decode_bytes(&bytes) {
+            Ok(records) => Some(records),
+            Err(_) => self.read_bytes(store)?.and_then(|sealed| {
+                let (sealed, records) =
+                    (self.decode_bytes(&sealed).ok()?, Certificate::decode_final_sequence(&bytes).ok()?);
+                let variants = records.iter().zip(&sealed).filter(|(record, sealed)| record != sealed);
+                let variants = variants.map(|(record, _)| record.clone()).collect();
+                verify_final_certificates(variants, anchor, rng).is_ok().then_some(records)
+            }),
+        };
+        Ok(records
+            .map(|records| records.into_iter().map(FinalCertificate::from_verified_unchecked).collect()))
     }
 
     /// Verifies `bytes`.
@@ -168,7 +190,7 @@ impl Chunk {
     }
 
     /// Returns the certificates of `bytes`, if they have its hash and heights. It verifies no signature.
-    pub fn decode_bytes(&self, bytes: &[u8]) -> Result<Vec<Certificate>, ChunkError> {
+    fn decode_bytes(&self, bytes: &[u8]) -> Result<Vec<Certificate>, ChunkError> {
         let first_height = self.first_height;
         if !self.matches_bytes(bytes) {
             return Err(ChunkError::WrongHash { first_height });

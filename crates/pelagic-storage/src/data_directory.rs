@@ -141,7 +141,9 @@ impl DataDirectory {
             self.disk.sync_directory(&self.path)?;
         }
         self.secrets.repair_secrets()?;
-        self.write_format(owner)
+        // A preceding release would not find the blobs there.
+        self.write_format(owner)?;
+        self.blobs.limit_file_count()
     }
 
     pub(crate) fn lock(disk: &Disk, path: &Path) -> Result<Self, StorageError> {
@@ -197,6 +199,7 @@ impl DataDirectory {
         // This also covers the entries that a killed process created or renamed.
         self.disk.sync_directory(&self.path)?;
         self.blobs.recover_directory(Disk::delete_file)?;
+        self.blobs.recover_overflow()?;
         self.rosters.recover_directory(Disk::delete_file)?;
         self.secrets.files.recover_directory(recover_temporary_file)
     }
@@ -212,7 +215,8 @@ impl Store for DataDirectory {
             return history.read_file(file);
         }
         Ok(monitor_access(|| {
-            if is_log(name) { self.blobs.read_growing_blob(name) } else { self.blobs.read_blob(name) }
+            let blobs = self.blobs.locate_blob(name)?;
+            if is_log(name) { blobs.read_growing_blob(name) } else { blobs.read_blob(name) }
         })?)
     }
 
@@ -221,22 +225,22 @@ impl Store for DataDirectory {
             return history.write_file(file, contents);
         }
         let write = if is_log(name) { BlobDirectory::write_growing_blob } else { BlobDirectory::write_blob };
-        Ok(monitor_access(|| write(&self.blobs, name, contents))?)
+        Ok(monitor_access(|| write(&self.blobs.prepare_write(name)?, name, contents))?)
     }
 
     fn read_blob_range(&self, name: &str, start: io::SeekFrom, size: usize) -> io::Result<Option<Vec<u8>>> {
-        Ok(monitor_access(|| self.blobs.read_blob_range(name, start, size))?)
+        Ok(monitor_access(|| self.blobs.locate_blob(name)?.read_blob_range(name, start, size))?)
     }
 
     fn write_blob_parts(&self, name: &str, parts: &mut dyn Iterator<Item = Vec<u8>>) -> io::Result<()> {
-        Ok(monitor_access(|| self.blobs.write_blob_parts(name, parts.map(Into::into)))?)
+        Ok(monitor_access(|| self.blobs.prepare_write(name)?.write_blob_parts(name, parts.map(Into::into)))?)
     }
 
     fn delete_blob(&self, name: &str) -> io::Result<()> {
         if let Some((history, SegmentFile::Seal { segment })) = self.find_segment_file(name) {
             return Ok(history.delete_seal(segment)?);
         }
-        Ok(monitor_access(|| self.blobs.delete_blob(name))?)
+        Ok(monitor_access(|| self.blobs.locate_blob(name)?.delete_blob(name))?)
     }
 
     fn list_blobs(&self, prefix: &str) -> io::Result<Vec<String>> {
@@ -244,7 +248,7 @@ impl Store for DataDirectory {
             let segments = history.get_sealed_segments().into_iter().flatten();
             return Ok(segments.map(|segment| SegmentFile::Seal { segment }.to_string()).collect());
         }
-        Ok(monitor_access(|| self.blobs.list_blobs(prefix))?)
+        Ok(monitor_access(|| self.blobs.list_with_overflow(prefix))?)
     }
 
     fn read_history(&self, from_height: u64, limit: usize) -> io::Result<Vec<Vec<u8>>> {

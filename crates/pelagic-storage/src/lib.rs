@@ -26,6 +26,7 @@ pub mod initial_key;
 mod initial_key_files;
 mod journal;
 mod migrations;
+mod overflow;
 mod secrets;
 mod stopped_node;
 pub mod transfer;
@@ -43,4 +44,5 @@ pub use secrets::{KeyVault, Wrapping, WrappingKey, WrappingKeys};
 pub use stopped_node::StoppedNode;
 pub use upgrade_record::UpgradeRecord;
 
-const HISTORY_DIRECTORY: &str = "history";
+/// The subdirectory of a data directory that holds the history.
+pub const HISTORY_DIRECTORY: &str = "history";

@@ -1,9 +1,9 @@
-//! `pelagic audit`: verifies every certificate on a stopped node's disk.
+//! `pelagic audit`: verifies every certificate on a stopped node's or relay's disk.
 
 use std::collections::BTreeMap;
 use std::io::{BufWriter, Write, stdout};
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,10 +15,13 @@ use pelagic_history::History;
 use pelagic_node::files::read_anchor_file;
 use pelagic_node::{StoppedNode, create_random_generator};
 use pelagic_protocol::{EvidenceId, are_conflicting, list_evidence, read_journal_certificates};
+use pelagic_segment::{Chunk, Seal};
+use pelagic_storage::{HISTORY_DIRECTORY, StorageError};
 use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 
 use crate::exit::{UsageContext, UsageError, print_notice};
+use crate::history::open_stored_history;
 
 /// The certificates in one batch check.
 const BATCH_SIZE: usize = 1024;
@@ -27,7 +30,7 @@ const PARALLEL_BATCH_COUNT: usize = 32;
 
 #[derive(Args)]
 pub struct AuditArguments {
-    /// The data directory of a stopped node
+    /// The data directory of a stopped node or relay
     #[arg(long, value_name = "DIR")]
     data_directory: PathBuf,
     /// Verify against this trust anchor instead of the copy in the data directory
@@ -80,11 +83,21 @@ pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
     if !directory.is_dir() {
         return Err(UsageError(format!("{} is not a directory", directory.display())).into());
     }
-    let node = StoppedNode::open_with_anchor(directory, pinned_anchor.as_ref())?;
+    let node = match StoppedNode::open_with_anchor(directory, pinned_anchor.as_ref()) {
+        Err(StorageError::NotDataDirectory { .. }) if is_relay_directory(directory) => {
+            return audit_relay(arguments, pinned_anchor.as_ref());
+        }
+        result => result?,
+    };
     let has_journal_certificates = !read_journal_certificates(node.get_journal_records())?.is_empty();
     let mut output = BufWriter::new(stdout().lock());
     let summary = match pinned_anchor.as_ref().or(node.get_anchor()) {
-        Some(anchor) => audit_node(&node, anchor, arguments.list.then_some(&mut output))?,
+        Some(anchor) => audit_history(
+            node.get_history(),
+            node.get_journal_records(),
+            anchor,
+            arguments.list.then_some(&mut output),
+        )?,
         None if !has_journal_certificates => "no certificates: the data directory has no history".into(),
         None => bail!(
             "the journal has certificates, but the history and the trust anchor are missing; pass --anchor"
@@ -102,22 +115,41 @@ pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
     if node.get_history().is_none() && (node.get_anchor().is_some() || has_journal_certificates) {
         bail!("{} is missing or empty, but the node has had a history", directory.join("history").display());
     }
+    print_summary(arguments, &mut output, &summary)
+}
+
+/// A node that has lost its `format.json` still has its other subdirectories.
+fn is_relay_directory(directory: &Path) -> bool {
+    directory.join(HISTORY_DIRECTORY).is_dir() && !directory.join("blobs").exists()
+}
+
+fn audit_relay(arguments: &AuditArguments, pinned_anchor: Option<&TrustAnchor>) -> Result<()> {
+    let (history, mut output) =
+        (open_stored_history(&arguments.data_directory, pinned_anchor)?, BufWriter::new(stdout().lock()));
+    let anchor = pinned_anchor.unwrap_or(history.get_anchor());
+    let summary = audit_history(Some(&history), &[], anchor, arguments.list.then_some(&mut output))?;
+    output.flush()?;
+    print_summary(arguments, &mut output, &summary)
+}
+
+fn print_summary(arguments: &AuditArguments, output: &mut dyn Write, summary: &str) -> Result<()> {
     if arguments.list {
-        print_notice(&summary);
+        print_notice(summary);
     } else {
         writeln!(output, "{summary}")?;
     }
     Ok(output.flush()?)
 }
 
-fn audit_node<'a>(
-    node: &StoppedNode,
+fn audit_history<'a>(
+    history: Option<&History>,
+    journal_records: &[Vec<u8>],
     anchor: &'a TrustAnchor,
     listing: Option<&'a mut dyn Write>,
 ) -> Result<String> {
     // The journal holds certificates that the node acknowledged, whether or not their receipt arrived.
     let mut acknowledged = BTreeMap::new();
-    for certificate in read_journal_certificates(node.get_journal_records())? {
+    for certificate in read_journal_certificates(journal_records)? {
         let body =
             certificate.verify(anchor).context("the journal has an invalid certificate")?.into_inner().body;
         acknowledged.insert((body.height, body.encode()), body);
@@ -125,15 +157,15 @@ fn audit_node<'a>(
 
     let mut checker = ChainChecker::new(anchor, listing);
     let (mut final_count, mut acknowledged_count) = (0u64, 0u64);
-    let ranges = node.get_history().map(History::get_ranges).unwrap_or_default();
-    if let Some(history) = node.get_history() {
+    let ranges = history.map(History::get_ranges).unwrap_or_default();
+    if let Some(history) = history {
         if !history.find_damaged_heights()?.is_empty() {
             report_damage(history)?;
         }
         let stored_heights =
             ranges.iter().flat_map(|range| split_range(range, BATCH_SIZE * PARALLEL_BATCH_COUNT));
         for heights in stored_heights {
-            let certificates = verify_heights(slice::from_ref(history), anchor, &heights)
+            let certificates = verify_by_seals(history, anchor, &heights)
                 .or_else(|error| report_damage(history).and(Err(error)))?;
             for certificate in certificates {
                 let body = &certificate.body;
@@ -164,6 +196,39 @@ fn audit_node<'a>(
     Ok(summary + &format!(", and {acknowledged_count} acknowledged certificates without a receipt"))
 }
 
+/// Returns the verified certificates of the stored `heights`. Only those that no valid seal covers need their signatures.
+fn verify_by_seals(
+    history: &History,
+    anchor: &TrustAnchor,
+    heights: &RangeInclusive<u64>,
+) -> Result<Vec<FinalCertificate>> {
+    let layout = history.get_segment_layout();
+    let list_chunks = |segment| -> Result<Vec<Chunk>> {
+        let seal = history
+            .read_seal(segment)?
+            .and_then(|seal| Seal::verify_encoding(anchor, segment, &seal.encode()).ok());
+        let is_overlapping = |chunk: &Chunk| {
+            chunk.first_height <= *heights.end() && chunk.get_heights().end() >= heights.start()
+        };
+        Ok(seal.iter().flat_map(|seal| seal.iterate_chunks()).filter(is_overlapping).collect())
+    };
+    let segments = layout.compute_segment(*heights.start())..=layout.compute_segment(*heights.end());
+    let chunks = segments.into_par_iter().map(list_chunks).collect::<Result<Vec<_>>>()?.concat();
+    let audit_chunk =
+        |chunk: Chunk| Ok(chunk.audit_records(history, anchor, &mut create_random_generator())?);
+    let mut runs = Vec::from_iter(
+        chunks.into_par_iter().map(audit_chunk).collect::<Result<Vec<_>>>()?.into_iter().flatten(),
+    );
+    let verified = RangeInclusiveSet::from_iter(
+        runs.iter().map(|run| run[0].body.height..=run[run.len() - 1].body.height),
+    );
+    for gap in verified.gaps(heights) {
+        runs.push(verify_heights(slice::from_ref(history), anchor, &gap)?);
+    }
+    runs.sort_by_key(|run| run[0].body.height);
+    Ok(runs.into_iter().flatten().filter(|certificate| heights.contains(&certificate.body.height)).collect())
+}
+
 /// Fails if records have a wrong checksum or signature, and then makes the next start fetch all of them again.
 fn report_damage(history: &History) -> Result<()> {
     let mut damaged = RangeInclusiveSet::from_iter(history.find_damaged_heights()?);
@@ -185,7 +250,7 @@ fn report_damage(history: &History) -> Result<()> {
 /// Bisects `heights` for the records that the history's own anchor rejects.
 fn find_invalid_heights(history: &History, heights: RangeInclusive<u64>) -> Vec<u64> {
     let (first, last) = heights.clone().into_inner();
-    if verify_heights(slice::from_ref(history), history.get_anchor(), &heights).is_ok() {
+    if verify_by_seals(history, history.get_anchor(), &heights).is_ok() {
         return Vec::new();
     }
     if first == last {

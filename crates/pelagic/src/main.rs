@@ -9,6 +9,7 @@ mod devnet;
 mod evidence;
 mod exit;
 mod explain;
+mod history;
 mod hosts;
 mod keygen;
 mod keys;
@@ -84,8 +85,11 @@ enum Command {
     Explain(explain::ExplainArguments),
     /// List the evidence of misbehavior that a node holds, or print one proof
     Evidence(evidence::EvidenceArguments),
-    /// Verify the history that a stopped node has stored
+    /// Verify the history that a stopped node or relay has stored
     Audit(audit::AuditArguments),
+    /// Export a history as static files, or import one from untrusted sources
+    #[command(subcommand)]
+    History(history::HistoryCommand),
     /// Commit to a stored history by hashes, so that it stays verifiable without the group key
     Checkpoint(checkpoint::CheckpointArguments),
     /// Verify offline that a certificate of a retired trust anchor is in its checkpoint
@@ -164,6 +168,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Evidence(arguments) => evidence::run_evidence(&arguments),
         Command::VerifyEvidence(arguments) => evidence::run_verify_evidence(&arguments),
         Command::Audit(arguments) => audit::run_audit(&arguments),
+        Command::History(command) => history::run_history(command),
         Command::Checkpoint(arguments) => checkpoint::run_checkpoint(&arguments),
         Command::VerifyCheckpoint(arguments) => checkpoint::run_verify_checkpoint(&arguments),
         Command::Provision(arguments) => hosts::run_provision(arguments),

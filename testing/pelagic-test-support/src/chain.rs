@@ -29,6 +29,11 @@ impl TestChain {
     pub fn new(seed: u8, committee_size: u16) -> Self {
         let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([seed; 32]));
         let anchor = TrustAnchor::new("test-chain".into(), PublicKey::from_secret(&secret), 1, 100).unwrap();
+        Self::from_secret(anchor, secret, committee_size)
+    }
+
+    /// Creates a chain of `anchor`, whose key must have this `secret`.
+    pub fn from_secret(anchor: TrustAnchor, secret: SecretScalar, committee_size: u16) -> Self {
         Self { anchor, committee_root: compute_sha256(b"committee"), committee_size, secret }
     }
 

@@ -131,6 +131,14 @@ impl Origin {
         self.publish_certificates(&[]);
     }
 
+    /// Like [`Self::publish_certificates`], and seals each segment. `certificates` must start one.
+    pub fn publish_sealed_certificates(&self, chain: &TestChain, certificates: &[FinalCertificate]) {
+        self.publish_certificates(certificates);
+        for segment in certificates.chunks_exact(chain.anchor.get_epoch_length() as usize) {
+            chain.seal_certificates(segment).write_to(&*self.history).unwrap();
+        }
+    }
+
     /// Stores `certificates`, and publishes the highest stored height.
     pub fn publish_certificates(&self, certificates: &[FinalCertificate]) {
         self.history.insert(certificates).unwrap();

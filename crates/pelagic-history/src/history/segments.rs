@@ -1,6 +1,7 @@
 //! The seals of a history.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use pelagic_segment::{Seal, SegmentFile, SegmentLayout, SegmentStore};
 use rangemap::RangeInclusiveSet;
@@ -17,6 +18,28 @@ impl History {
     /// Returns the segments that have a stored seal. Their heights may be missing.
     pub fn get_sealed_segments(&self) -> RangeInclusiveSet<u64> {
         self.segment_files.get_sealed()
+    }
+
+    /// Returns the segments that have a stored seal, and all their heights.
+    pub fn list_complete_segments(&self) -> RangeInclusiveSet<u64> {
+        let layout = self.get_segment_layout();
+        let list_enclosed = |heights: RangeInclusive<u64>| {
+            let (first, last) = heights.into_inner();
+            let starts_segment = layout.compute_heights(layout.compute_segment(first))?.start() == &first;
+            let segments = layout.compute_segment(first) + u64::from(!starts_segment)
+                ..=layout.count_ended_segments(last).checked_sub(1)?;
+            (!segments.is_empty()).then_some(segments)
+        };
+        &RangeInclusiveSet::from_iter(self.get_ranges().into_iter().filter_map(list_enclosed))
+            & &self.get_sealed_segments()
+    }
+
+    /// Returns the ended segments from `first_segment` on that lack their seal or a height.
+    pub fn list_incomplete_segments(&self, first_segment: u64) -> RangeInclusiveSet<u64> {
+        let ended_count =
+            self.get_segment_layout().count_ended_segments(self.get_highest_height().unwrap_or(0));
+        let segments = (first_segment < ended_count).then(|| first_segment..=ended_count - 1);
+        segments.map(|segments| self.list_complete_segments().gaps(&segments).collect()).unwrap_or_default()
     }
 
     /// Returns the segments whose seals were found corrupt, or not to match the records, since the last call.

@@ -82,11 +82,8 @@ impl Writer {
     /// Returns the next missing heights outside the holes of `file`, and starts again after the last.
     fn select_missing_heights(&self, file: &GrowingFile) -> Result<Vec<RangeInclusive<u64>>, HistoryError> {
         let mut next_height = file.reread_height.swap(0, Ordering::Relaxed);
-        let gaps = file
-            .reader
-            .get_extent()?
-            .map(|extent| self.contents.list_gaps(*extent.end()))
-            .unwrap_or_default();
+        let gaps =
+            file.reader.get_extent()?.map(|extent| self.contents.list_gaps(extent)).unwrap_or_default();
         let (mut ranges, mut remaining_count) = (Vec::new(), REREAD_BATCH_SIZE);
         for (first, last) in gaps.into_iter().map(RangeInclusive::into_inner) {
             while let Some(first) = file.reader.find_allocated_height(first.max(next_height)..=last)? {

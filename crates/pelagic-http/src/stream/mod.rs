@@ -81,7 +81,9 @@ fn resolve_start_height(chain: &ChainView, from: Option<u64>) -> Result<u64, Api
             chain.check_ready().map(|()| final_height.unwrap_or(history.get_anchor().get_first_height()))?
         }
     };
-    if Some(height) <= final_height && history.find_range(height).is_none() {
+    // A pruned height is fetched once the stream has started.
+    let is_retained = height >= history.get_first_retained_height();
+    if Some(height) <= final_height && is_retained && history.find_range(height).is_none() {
         return Err(ApiError::history_unavailable(height));
     }
     Ok(height)

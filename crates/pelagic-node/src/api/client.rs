@@ -10,6 +10,7 @@ use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::{EvidenceId, Genesis, Store, list_evidence, read_epoch_report, read_evidence};
 use pelagic_storage::DataDirectory;
 use pelagic_transport::{Credentials, PeerMonitor};
+use pelagic_types::identifiers::ControlLogId;
 use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
@@ -152,7 +153,7 @@ impl Host for ClientApiHost {
         let read_report = move |store: &dyn Store, genesis: &Genesis| {
             Ok(match read_epoch_report(store, &genesis.schedule, epoch)? {
                 Some(report) => Ok(json!(report)),
-                None if LogFile::list_logs(store)?.iter().any(|log| log.get_epoch() == Some(epoch)) => {
+                None if epoch < u64::MAX && LogFile::has_blob(store, ControlLogId::from_epoch(epoch))? => {
                     let message = format!("the record of epoch {epoch} is still being fetched; retry later");
                     Err(ApiError::unavailable("history_unavailable", message))
                 }

@@ -20,6 +20,7 @@ use crate::api::rosters::Rosters;
 use crate::diagnostics::{ChainFeed, HealthMonitor, MemberProber};
 use crate::runtime::challenges::Challenges;
 use crate::runtime::commands::DriverHandle;
+use crate::runtime::history_sources::copy_from_sources;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
 use crate::runtime::upgrade::{MembershipProver, Upgrade, UpgradeProblems, Upgrader};
@@ -199,6 +200,10 @@ impl<'a> Services<'a> {
         rosters.start_resubmission()?;
         for relay in self.config.parse_relays().map_err(NodeError::Config)? {
             background.spawn(poll_relay(relay, driver.clone()));
+        }
+        let sources = self.config.parse_history_sources().map_err(NodeError::Config)?;
+        if !sources.is_empty() {
+            background.spawn(copy_from_sources(sources, self.local.directory.clone(), driver.clone()));
         }
         Ok(rosters)
     }

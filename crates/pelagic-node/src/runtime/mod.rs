@@ -4,6 +4,7 @@ pub(crate) mod challenges;
 pub(crate) mod commands;
 pub(crate) mod committer;
 pub(crate) mod driver;
+pub(crate) mod history_sources;
 pub(crate) mod peer_checks;
 pub(crate) mod relays;
 pub(crate) mod scrub;

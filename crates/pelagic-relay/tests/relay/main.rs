@@ -2,6 +2,7 @@
 
 mod discovery;
 mod freshness;
+mod segments;
 mod upstreams;
 
 use std::fs::File;

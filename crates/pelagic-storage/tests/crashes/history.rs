@@ -223,7 +223,7 @@ impl Workload for HistoryWorkload {
                 history.sync()?;
                 disk.clear_interceptor();
             }
-            Step::Prune(heights) => history.prune_heights(heights.clone())?,
+            Step::Prune(heights) => history.prune_heights(std::slice::from_ref(heights))?,
             Step::Reread => history.reread_missing_records()?,
         }
         self.acknowledge_synced_heights(history);

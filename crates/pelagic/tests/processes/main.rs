@@ -1,6 +1,7 @@
 //! Runs the `pelagic` binary as its users do: real processes, sockets and disks.
 
 mod absence;
+mod archive;
 mod certification;
 mod clients;
 mod commands;

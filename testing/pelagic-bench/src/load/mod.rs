@@ -33,6 +33,8 @@ pub enum Command {
     Endpoints,
     /// Measure verified backfill
     Backfill(benchmarks::backfill::BackfillOptions),
+    /// Measure the export, import, audit and copy of an old chain, and a validator that joins it
+    Joining(benchmarks::joining::JoiningOptions),
     /// Measure a large history
     History(benchmarks::history::HistoryOptions),
     /// One process of `clients`: reads its plan from stdin and writes its report to stdout
@@ -53,6 +55,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Reads(options) => benchmarks::reads::run_benchmark(&options),
         Command::Endpoints => benchmarks::endpoints::run_benchmark(),
         Command::Backfill(options) => benchmarks::backfill::run_benchmark(&options),
+        Command::Joining(options) => benchmarks::joining::run_benchmark(&options),
         Command::History(options) => benchmarks::history::run_benchmark(&options),
         Command::Worker => clients::run_worker(),
     }

@@ -111,7 +111,6 @@ fn find_damage(
         file.write_to(store, *log)?;
         damage.live_objects.extend(list_damaged_objects(store, list_named_objects(file), &mut search)?);
     }
-    let stored_logs = LogFile::list_logs(store)?;
     let mut past_logs = (next_log.0..oldest_live_log.0).map(ControlLogId);
     for log in past_logs.by_ref().take(PAST_LOG_COUNT) {
         if let Some(file) = LogFile::read_from(store, log)? {
@@ -123,7 +122,7 @@ fn find_damage(
                 damage.past_logs.extend(LogRepair::read_from(store, genesis, log)?);
             }
         } else if let Some(repair) = LogRepair::read_from(store, genesis, log)?
-            && (stored_logs.contains(&log) || repair.has_followed_log(store)?)
+            && (LogFile::has_blob(store, log)? || repair.has_followed_log(store)?)
         {
             damage.past_logs.push(repair);
         }

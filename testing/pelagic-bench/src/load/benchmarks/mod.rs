@@ -5,6 +5,7 @@ pub mod bare_writer;
 pub mod endpoints;
 pub mod fanout;
 pub mod history;
+pub mod joining;
 pub mod reads;
 mod source;
 pub mod tree;

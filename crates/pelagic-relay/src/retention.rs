@@ -1,0 +1,236 @@
+//! Prunes the epochs that `--retained-epochs` excludes, and fetches their heights again when a client asks for them.
+//!
+//! Only a sealed segment is pruned. Its seal and variants stay, so the relay gets back the same bytes that it has served.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use pelagic_archive::{CopyError, Scope};
+use pelagic_client::{EndpointError, PAGE_SIZE};
+use pelagic_history::{History, HistoryError, RoundLocation};
+use pelagic_segment::{Chunk, ChunkTrust, MAX_SEGMENT_HEIGHT_COUNT};
+use rangemap::RangeInclusiveSet;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::store::{Store, access_disk};
+use crate::upstream::Upstream;
+
+const PRUNING_INTERVAL: Duration = Duration::from_millis(500);
+/// How many of the most recently requested chunks are not pruned.
+const CACHED_CHUNK_COUNT: usize = 64;
+/// How many requests fetch at once, and how many more may wait. The others get a 503.
+const REQUEST_COUNTS: (usize, usize) = (8, 256);
+/// After this long, a request gets a 503. Its download continues for as long again.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a client needs.
+pub(crate) enum Demand {
+    Heights(RangeInclusive<u64>),
+    Round(u64),
+}
+
+type QueuedDemand = (Demand, oneshot::Sender<()>);
+
+/// The part that the request threads share.
+pub(crate) struct Retention {
+    epoch_count: NonZeroU64,
+    /// The heights of each, newest first.
+    cached_chunks: Mutex<VecDeque<RangeInclusive<u64>>>,
+    demands: mpsc::Sender<QueuedDemand>,
+}
+
+/// The demands that [`Retention::serve_demands`] takes.
+pub(crate) struct DemandQueue(mpsc::Receiver<QueuedDemand>);
+
+impl Retention {
+    pub(crate) fn new(epoch_count: NonZeroU64) -> (Self, DemandQueue) {
+        let (demands, receiver) = mpsc::channel(REQUEST_COUNTS.1);
+        (Self { epoch_count, cached_chunks: Mutex::default(), demands }, DemandQueue(receiver))
+    }
+
+    /// Makes `history` retain the epoch of its highest height, and `epoch_count` before it.
+    pub(crate) fn update_first_height(&self, history: &History) {
+        let anchor = history.get_anchor();
+        let epoch = history.get_highest_height().and_then(|height| anchor.compute_epoch(height)).unwrap_or(0);
+        let height = anchor.compute_start_height(epoch.saturating_sub(self.epoch_count.get())).unwrap_or(0);
+        history.set_first_retained_height(height.max(history.get_first_retained_height()));
+    }
+
+    /// Returns once `history` can answer `demand`, or the attempt to fetch it has failed.
+    pub(crate) async fn request_demand(&self, history: &History, demand: Demand) {
+        if let Demand::Heights(heights) = &demand
+            && self.list_absent_chunks(history, heights).is_empty()
+        {
+            return;
+        }
+        let (sender, receiver) = oneshot::channel();
+        if self.demands.try_send((demand, sender)).is_ok() {
+            let _ = tokio::time::timeout(REQUEST_TIMEOUT, receiver).await;
+        }
+    }
+
+    /// Runs until storage fails.
+    pub(crate) async fn serve_demands(
+        &self,
+        store: &Store,
+        DemandQueue(mut queue): DemandQueue,
+    ) -> Result<Infallible, HistoryError> {
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some((demand, reply)) = queue.recv(), if running.len() < REQUEST_COUNTS.0 => running.push(async move {
+                    if reply.is_closed() {
+                        return Ok(());
+                    }
+                    tokio::time::timeout(REQUEST_TIMEOUT * 2, self.fetch_demand(store, demand)).await.unwrap_or(Ok(()))
+                }),
+                Some(result) = running.next() => result?,
+            }
+        }
+    }
+
+    /// Runs until storage fails.
+    pub(crate) async fn prune_history(&self, store: &Store) -> Result<Infallible, HistoryError> {
+        loop {
+            tokio::time::sleep(PRUNING_INTERVAL).await;
+            let (history, ranges) = (store.history.clone(), self.list_prunable(&store.history));
+            if !ranges.is_empty() {
+                access_disk(move || history.prune_heights(&ranges)).await.expect("pruning does not panic")?;
+            }
+        }
+    }
+
+    /// Returns the lowest heights to prune. They are few enough that new heights hardly wait for the file system.
+    fn list_prunable(&self, history: &History) -> Vec<RangeInclusive<u64>> {
+        let layout = history.get_segment_layout();
+        let sealed = history.get_sealed_segments().into_iter().filter_map(|segments| {
+            Some(
+                *layout.compute_heights(*segments.start())?.start()
+                    ..=*layout.compute_heights(*segments.end())?.end(),
+            )
+        });
+        let mut prunable =
+            &RangeInclusiveSet::from_iter(sealed) & &RangeInclusiveSet::from_iter(history.get_ranges());
+        prunable.remove(history.get_first_retained_height()..=u64::MAX);
+        self.cached_chunks.lock().iter().for_each(|heights| prunable.remove(heights.clone()));
+        let limit_range = |remaining_count: &mut u64, heights: RangeInclusive<u64>| {
+            let last = *heights.end().min(&(heights.start() + remaining_count.checked_sub(1)?));
+            *remaining_count -= last - heights.start() + 1;
+            Some(*heights.start()..=last)
+        };
+        prunable.into_iter().scan(MAX_SEGMENT_HEIGHT_COUNT, limit_range).collect()
+    }
+
+    /// Marks the pruned chunks that overlap `heights` as just requested, and returns those that lack one of `heights`.
+    fn list_absent_chunks(
+        &self,
+        history: &History,
+        heights: &RangeInclusive<u64>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let (layout, mut cached) = (history.get_segment_layout(), self.cached_chunks.lock());
+        let find_next = |chunk: &RangeInclusive<u64>| layout.compute_chunk_heights(chunk.end() + 1);
+        let end = heights.end().saturating_add(1).min(history.get_first_retained_height());
+        let chunks = std::iter::successors(layout.compute_chunk_heights(*heights.start()), find_next);
+        let mut chunks =
+            Vec::from_iter(chunks.take_while(|chunk| *chunk.start() < end).take(CACHED_CHUNK_COUNT));
+        cached.retain(|chunk| !chunks.contains(chunk));
+        chunks.iter().for_each(|chunk| cached.push_front(chunk.clone()));
+        cached.truncate(CACHED_CHUNK_COUNT);
+        chunks.retain(|chunk| {
+            let stored = history.find_range(*chunk.start().max(heights.start()));
+            !stored.is_some_and(|stored| stored.contains(chunk.end().min(heights.end())))
+        });
+        chunks
+    }
+
+    async fn fetch_demand(&self, store: &Store, demand: Demand) -> Result<(), HistoryError> {
+        store.segments.update_sources();
+        let round = match demand {
+            Demand::Heights(heights) => return self.fetch_heights(store, heights).await,
+            Demand::Round(round) => round,
+        };
+        // An upstream's answer only says where to look.
+        for upstream in list_connected(store) {
+            let height =
+                match upstream.endpoint.fetch_json(&format!("/v1/rounds/{round}"), ROUND_TIMEOUT).await {
+                    Ok(document) => document["height"].as_u64(),
+                    Err(EndpointError::Status { next_height, .. }) => next_height,
+                    Err(_) => None,
+                };
+            let (history, first_height) =
+                (store.history.clone(), store.history.get_anchor().get_first_height());
+            let Some(height) = height.filter(|height| *height >= first_height) else { continue };
+            self.fetch_heights(store, first_height.max(height - 1)..=height).await?;
+            let find_round = move || history.find_round(round, history.get_highest_height().unwrap_or(0));
+            if access_disk(find_round).await.expect("the search does not panic")? != RoundLocation::Unknown {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch_heights(&self, store: &Store, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
+        for chunk in self.list_absent_chunks(&store.history, &heights) {
+            match fetch_sealed_chunk(store, &chunk).await {
+                Ok(()) => {}
+                Err(CopyError::Storage(error)) => return Err(error),
+                Err(_) => fetch_unsealed_chunk(store, chunk).await?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_connected(store: &Store) -> impl Iterator<Item = std::sync::Arc<Upstream>> {
+    store.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected())
+}
+
+async fn fetch_sealed_chunk(store: &Store, heights: &RangeInclusive<u64>) -> Result<(), CopyError> {
+    let (history, copier) = (store.history.clone(), &store.segments.copier);
+    let segment = history.get_segment_layout().compute_segment(*heights.start());
+    if !history.get_sealed_segments().contains(&segment) {
+        copier.copy_segment(segment, Scope::StoredChunks).await?;
+    }
+    let seal = access_disk(move || history.read_seal(segment)).await.expect("the read does not panic")?;
+    let create_error =
+        || CopyError::Unavailable { subject: format!("segment {segment}"), failures: Vec::new() };
+    let chunk = seal.and_then(|seal| seal.find_chunk(*heights.start())).ok_or_else(create_error)?;
+    copier.copy_chunk(chunk, ChunkTrust::Seal).await
+}
+
+/// Fetches `heights` by their signatures, from an upstream that has no seal, or another one.
+async fn fetch_unsealed_chunk(store: &Store, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
+    let (first_height, height_count) = (*heights.start(), heights.clone().count());
+    for upstream in list_connected(store) {
+        let mut bytes = Vec::new();
+        for from in heights.clone().step_by(PAGE_SIZE) {
+            let page = upstream.client.get_range(from, (from..=*heights.end()).take(PAGE_SIZE).count()).await;
+            let Ok(certificates) = page else { break };
+            bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
+        }
+        let chunk = Chunk::from_bytes(first_height, height_count, &bytes);
+        match store.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await {
+            Err(CopyError::Storage(error)) => return Err(error),
+            Err(_) | Ok(Err(_)) => continue,
+            Ok(Ok(())) => {}
+        }
+        // These records are not pruned before a seal has recorded their variants.
+        let history = store.history.clone();
+        let check_seal = move || {
+            let segment = history.get_segment_layout().compute_segment(first_height);
+            match history.read_seal(segment)?.and_then(|seal| seal.find_chunk(first_height)) {
+                Some(sealed) if sealed.check_records(&*history)?.is_none() => history.delete_seal(segment),
+                _ => Ok(()),
+            }
+        };
+        return access_disk(check_seal).await.expect("the check does not panic");
+    }
+    Ok(())
+}

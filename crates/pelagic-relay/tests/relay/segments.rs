@@ -1,0 +1,87 @@
+//! The copy by hashes, and relays that keep only recent epochs.
+
+use std::num::NonZeroU64;
+
+use pelagic_history::History;
+
+use super::*;
+
+const LAST_HEIGHT: u64 = 6050;
+
+/// Only a copy by hashes accepts the sealed epochs, whose signatures are placeholders.
+fn start_sealed_origin() -> Origin {
+    let (origin, _) = Origin::start_validator(&CHAIN);
+    let certificates = [CHAIN.build_unsigned_range(1..=6000), CHAIN.sign_range(6001..=LAST_HEIGHT)].concat();
+    origin.publish_sealed_certificates(&CHAIN, &certificates);
+    origin
+}
+
+fn fetch_stored_ranges(relay: &RunningRelay) -> Value {
+    relay.fetch_path("/v1/history").parse_json()["ranges"].clone()
+}
+
+fn build_pruned_options(directory: &Path, upstream_urls: &[&str]) -> RelayOptions {
+    RelayOptions { retained_epochs: NonZeroU64::new(1), ..build_options(directory, upstream_urls) }
+}
+
+#[test]
+fn copies_sealed_epochs_through_a_tier_despite_a_lying_source() {
+    let origin = start_sealed_origin();
+    let origin_url = origin.url.clone();
+    let liar = MockServer::start(move |path| match path.ends_with(".json") {
+        true => MockResponse::from_body(json!({"sealed": [[0, 1_000_000]]}).to_string()),
+        false => MockResponse::from_body(
+            fetch_url(format!("{origin_url}{path}")).body.iter().rev().copied().collect::<Vec<_>>(),
+        ),
+    });
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let first = RunningRelay::start_with(&RelayOptions {
+        history_sources: vec![liar.url.parse().unwrap()],
+        ..build_options(directories[0].path(), &[&origin.url])
+    });
+    let second = RunningRelay::start(&directories[1], &[&first.url]);
+    wait_until(|| second.fetch_path("/v1/segments/index.json").parse_json() == json!({"sealed": [[0, 59]]}));
+    let path = "/v1/certificates.bin?from=1&limit=1000";
+    assert!(second.fetch_path(path).body == fetch_url(format!("{}{path}", origin.url)).body);
+    second.fetch_path("/v1/segments/60/manifest.bin").assert_error(404, "unknown_segment");
+    second
+        .fetch_path(&format!("/v1/segments/0/1-{}.bin", "0".repeat(64)))
+        .assert_error(404, "unknown_segment");
+    second.fetch_path("/v1/segments/0/other").assert_error(404, "unknown_path");
+}
+
+#[test]
+fn pruned_relay_fetches_old_heights_on_demand_and_never_calls_them_not_final() {
+    let (origin, directory) = (start_sealed_origin(), TempDir::new().unwrap());
+    let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
+    wait_until(|| fetch_stored_ranges(&relay) == json!([[5901, LAST_HEIGHT]]));
+    assert_eq!(fetch_metric(&relay.url, "pelagic_http_missing_heights"), 0);
+    let [certified_path, skipped_path] = [TestChain::compute_round(4321), TestChain::compute_round(5000) - 1]
+        .map(|round| format!("/v1/rounds/{round}"));
+    for path in ["/v1/certificates/7", "/v1/certificates?from=250&limit=1000", &certified_path, &skipped_path]
+    {
+        let [actual, expected] = [&relay.url, &origin.url].map(|url| fetch_url(format!("{url}{path}")));
+        assert!((actual.status, actual.body) == (expected.status, expected.body), "{path}");
+    }
+    relay.open_stream(2050).assert_heights(2050..=2350);
+    drop(origin);
+    relay.fetch_path("/v1/certificates/3333").assert_error(503, "history_unavailable");
+}
+
+#[test]
+fn pruned_relay_serves_its_own_variant_again_and_reaches_an_unsealed_upstream() {
+    let (directory, variant) = (TempDir::new().unwrap(), CHAIN.sign_variant(50));
+    let history = History::open(directory.path().join("history"), &CHAIN.anchor).unwrap();
+    history.insert(std::slice::from_ref(&variant)).unwrap();
+    drop(history);
+    let (sealing, unsealed) = (Origin::start_validator(&CHAIN).0, start_origin(310));
+    sealing.publish_sealed_certificates(&CHAIN, &CHAIN.sign_range(1..=310));
+    for origin in [&sealing, &unsealed] {
+        let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
+        wait_until(|| {
+            relay.fetch_path("/readyz").status == 200 && fetch_stored_ranges(&relay) == json!([[201, 310]])
+        });
+        assert_eq!(relay.fetch_path("/v1/certificates/50.bin").body, variant.encode());
+        assert_eq!(relay.fetch_path("/v1/certificates/51.bin").body, CHAIN.sign_height(51).encode());
+    }
+}
