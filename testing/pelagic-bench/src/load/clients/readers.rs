@@ -48,9 +48,10 @@ pub async fn run_readers(context: Rc<Context>) {
 async fn run_reader(context: Rc<Context>, kind: RequestKind, index: usize, interval_microseconds: i64) {
     let window = context.plan.get_window();
     let mut scheduled_time = get_unix_microseconds() + fastrand::i64(0..interval_microseconds);
+    let mut served_height = 0;
     while scheduled_time < window.end {
         sleep(compute_time_until(scheduled_time)).await;
-        match timeout(REQUEST_TIMEOUT, send_request(&context, kind, index))
+        match timeout(REQUEST_TIMEOUT, send_request(&context, kind, index, &mut served_height))
             .await
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
         {
@@ -70,7 +71,13 @@ async fn run_reader(context: Rc<Context>, kind: RequestKind, index: usize, inter
     }
 }
 
-async fn send_request(context: &Context, kind: RequestKind, index: usize) -> Result<(), Failure> {
+/// `served_height` is the highest of this reader's ranges.
+async fn send_request(
+    context: &Context,
+    kind: RequestKind,
+    index: usize,
+    served_height: &mut u64,
+) -> Result<(), Failure> {
     let endpoint = &context.servers[index % context.servers.len()].endpoint;
     let latest_height = context.latest_height.get();
     let height = choose_height(context);
@@ -92,10 +99,15 @@ async fn send_request(context: &Context, kind: RequestKind, index: usize) -> Res
             let path =
                 format!("/v1/certificates?from={height}&limit={}", [10, 100, 1000][fastrand::usize(..3)]);
             let body = endpoint.fetch_body(&path, "application/octet-stream").await?;
-            let certificates = Certificate::decode_final_sequence(&body).unwrap_or_default();
-            if certificates.is_empty() {
-                return Err(Failure::Violation("a range of final heights is empty or malformed".into()));
+            let certificates = Certificate::decode_final_sequence(&body)
+                .map_err(|error| Failure::Violation(format!("a range is malformed: {error}")))?;
+            // A server that lags has no certificate of `height` yet.
+            if certificates.is_empty() && height <= *served_height {
+                return Err(Failure::Violation(
+                    "a range from a height that its server has served is empty".into(),
+                ));
             }
+            *served_height = certificates.last().map_or(0, |last| last.body.height).max(*served_height);
             for (certificate, expected) in certificates.iter().zip(height..) {
                 context.verify_height(&certificate.encode(), expected)?;
             }
