@@ -1,1 +1,1 @@
-"""A black-box check of the promises P1 to P8. It shares no code with the product."""
+"""Checks of the published vectors, which share no code with the product."""

@@ -2,8 +2,10 @@
 
 use blst::{
     BLST_ERROR,
-    min_sig::{PublicKey, Signature},
+    min_sig::{PublicKey, SecretKey, Signature},
 };
+use pelagic_protocol::PublicIdentity;
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 use crate::record::Anchor;
@@ -79,6 +81,27 @@ impl Certificate {
         self.signer_bitmap.get(index / 8).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
 
+    /// Returns whether the JSON `document` has each field of this certificate.
+    pub fn matches_document(&self, chain_id: &str, document: &Value) -> bool {
+        let fields = json!({
+            "chain_id": chain_id,
+            "version": 1,
+            "epoch": self.epoch,
+            "height": self.height,
+            "round": self.round,
+            "view": self.view,
+            "block_hash": hex::encode(self.block_hash),
+            "parent_hash": hex::encode(self.parent_hash),
+            "committee_root": hex::encode(self.committee_root),
+            "transcript_root": hex::encode(self.transcript_root),
+            "committee_size": self.committee_size,
+            "signer_bitmap": hex::encode(&self.signer_bitmap),
+            "signature": hex::encode(self.signature),
+            "receipt": hex::encode(self.receipt),
+        });
+        fields.as_object().into_iter().flatten().all(|(name, value)| document[name] == *value)
+    }
+
     /// Returns the bytes that it was parsed from.
     pub fn encode(&self) -> Vec<u8> {
         [&self.body[..], &self.signature, &self.receipt].concat()
@@ -90,4 +113,35 @@ pub fn compute_digests(chain_id: &str, body: &[u8]) -> [[u8; 32]; 2] {
     let hasher = Sha256::new_with_prefix("PELAGIC-CERTIFICATE-V1").chain_update(Sha256::digest(chain_id));
     let digest = hasher.chain_update(body).finalize();
     [digest.into(), Sha256::new_with_prefix("PELAGIC-RECEIPT-V1").chain_update(digest).finalize().into()]
+}
+
+/// Returns the final certificate that has `body`.
+pub fn sign_certificate(chain_id: &str, body: Vec<u8>, secret: &SecretKey) -> Vec<u8> {
+    let signatures =
+        compute_digests(chain_id, &body).map(|digest| secret.sign(&digest, CIPHERSUITE, &[]).compress());
+    [&body, signatures.as_flattened()].concat()
+}
+
+/// Returns the RFC 6962 root over `members`, as `docs/protocol/formats.md` defines it.
+pub fn compute_committee_root(members: &[PublicIdentity]) -> [u8; 32] {
+    fn hash_tree(leaves: &[Vec<u8>]) -> [u8; 32] {
+        if let [leaf] = leaves {
+            return Sha256::new_with_prefix([0]).chain_update(leaf).finalize().into();
+        }
+        let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+        Sha256::new_with_prefix([1])
+            .chain_update(hash_tree(left))
+            .chain_update(hash_tree(right))
+            .finalize()
+            .into()
+    }
+    let encode_leaf = |(member, index): (&PublicIdentity, u16)| {
+        let PublicIdentity {
+            address, vote_key, proof_of_possession, transport_key, authentication_key, ..
+        } = member;
+        let header =
+            [&index.to_be_bytes()[..], &(address.len() as u32).to_le_bytes(), address.as_bytes()].concat();
+        [&header[..], &vote_key.0, &proof_of_possession.0, &transport_key.0, &authentication_key.0].concat()
+    };
+    hash_tree(&members.iter().zip(0..).map(encode_leaf).collect::<Vec<_>>())
 }

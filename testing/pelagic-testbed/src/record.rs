@@ -15,7 +15,7 @@ use pelagic_protocol::{CeremonyKind, Phase};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    disk::{census::Census, damage::list_files},
+    disk::{census::Census, damage::list_files, group_secret::SecretFindings},
     network::emulator::EmulationReport,
     scenario::{Action, Scenario},
     trace::Span,
@@ -71,6 +71,12 @@ pub enum Event {
     Status { epoch: u64, collector: u16, ceremony: Option<(CeremonyKind, Phase)> },
     /// The final search of a host's disks for the group secret and for `old_share_count` superseded secrets.
     SecretsSearched { old_share_count: usize, findings: Vec<String> },
+    /// The checks with the shares of all validators, which only a run on one machine has.
+    GroupSecret(SecretFindings),
+    /// A running member without a fault still had a share `elapsed_ms` after it had a height of a later sharing.
+    ShareKept { validator: usize, elapsed_ms: u64 },
+    /// A validator's chain API refused a request for good. `description` has its path, status and body.
+    Refused { validator: usize, description: String },
     /// The memory peak of a validator's last process, just before the runner ended it.
     Usage { validator: usize, peak_memory_kib: u64 },
     /// What the link of member `index` has carried, with headers, from its first limit to the end.
@@ -129,6 +135,12 @@ pub struct Response {
     pub request: Request,
     /// The HTTP status.
     pub status: u16,
+    /// The `code` of an error.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error_code: Option<String>,
+    /// A certificate's JSON has a field that differs from its `encoded`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_wrong_fields: bool,
     /// The returned certificates, as indices into the file's [`Event::Certificate`] entries.
     pub certificates: Vec<usize>,
 }
@@ -142,10 +154,14 @@ pub enum Request {
     Latest { min_height: u64 },
     /// One height.
     Height(u64),
+    /// One round.
+    Round(u64),
     /// Contiguous heights.
     Range { from: u64, limit: u64 },
     /// A stream event, where `next_height` is the one that the client expects.
     Stream { next_height: u64 },
+    /// The same for a stream that `Last-Event-ID` resumes. It does not count toward latency.
+    ResumedStream { next_height: u64 },
 }
 
 /// Appends events to a record file.

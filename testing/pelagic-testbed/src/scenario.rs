@@ -16,6 +16,10 @@ use crate::topology::{NetworkSettings, Topology};
 pub const TARGET_ALL: &str = "all";
 /// The built-in fault target that names the leader at the time of the fault.
 pub const TARGET_COLLECTOR: &str = "collector";
+/// The default ceremony window is 1/32 of an epoch, or minutes in production. Scenarios with longer
+/// epochs than this get a devnet's window instead.
+const LONG_EPOCH_LENGTH: u64 = 256;
+const LONG_EPOCH_WINDOW_ROUNDS: u64 = 8;
 
 /// One run of real processes.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -212,6 +216,9 @@ pub struct Fault {
     pub count: Option<Count>,
     /// What happens to the target.
     pub action: Action,
+    /// A kill also hits the first relay, if it runs on a host with validators.
+    #[serde(default)]
+    pub includes_relay: bool,
     /// The round whose due time has passed. With no condition, the fault starts before the genesis ceremony.
     pub at_round: Option<u64>,
     /// The height that is final.
@@ -367,6 +374,8 @@ pub struct Expectations {
     pub handoffs: Option<usize>,
     /// A group whose every member must be disqualified as a dealer in some ceremony.
     pub disqualified: Option<String>,
+    /// The chain API may refuse the chain's blocks and rosters.
+    pub allows_refusals: bool,
     /// The time within which the genesis ceremony must end.
     pub genesis_ms: u64,
     /// The limit on the p99 latency of every 30-second window.
@@ -386,6 +395,7 @@ impl Default for Expectations {
         Self {
             handoffs: None,
             disqualified: None,
+            allows_refusals: false,
             genesis_ms: 300_000,
             latency_ms: 2_000,
             overall_latency_ms: None,
@@ -448,6 +458,14 @@ impl Scenario {
                 }
                 _ => {}
             }
+            ensure!(
+                !fault.includes_relay
+                    || matches!(
+                        fault.action,
+                        Action::Kill { disk: DiskDamage::Intact | DiskDamage::PowerLoss | DiskDamage::Wipe }
+                    ),
+                "faults.includes_relay needs a kill whose disk is intact, power_loss or wipe"
+            );
             let Some(count) = &fault.count else { continue };
             let (target, count) = (&fault.target, self.resolve_count(count).context("faults.count")?);
             ensure!(
@@ -487,6 +505,13 @@ impl Scenario {
     /// Returns the number of members that the selector of `fault` picks.
     pub fn get_target_count(&self, fault: &Fault) -> usize {
         fault.count.as_ref().map_or(0, |count| self.resolve_count(count).expect("the scenario is valid"))
+    }
+
+    /// Returns the length of a ceremony's windows, unless it is the genesis file's default.
+    pub fn find_phase_window_ms(&self) -> Option<u64> {
+        let is_long = self.committee.epoch_length > LONG_EPOCH_LENGTH;
+        (self.committee.phase_window_ms)
+            .or(is_long.then_some(LONG_EPOCH_WINDOW_ROUNDS * self.feed.round_interval_ms))
     }
 
     /// Returns the regions, if the scenario has any.

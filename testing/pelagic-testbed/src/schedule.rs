@@ -4,6 +4,8 @@ use sha2::{Digest, Sha256};
 
 use crate::scenario::Scenario;
 
+/// The chain's name in the trust anchor.
+pub const CHAIN_ID: &str = "pelagic-testbed";
 /// The height of the first block.
 pub const FIRST_HEIGHT: u64 = 1;
 

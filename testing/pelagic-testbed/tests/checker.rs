@@ -6,14 +6,18 @@
 use std::collections::BTreeSet;
 
 use blst::min_sig::SecretKey;
+use pelagic_protocol::{CeremonyKind, Phase};
 use pelagic_testbed::{
     blocks::derive_scheduled_block,
-    certificate::{CIPHERSUITE, Certificate, compute_digests},
+    certificate::{Certificate, sign_certificate},
     checker::{check_history, history::History, latency::Outage},
-    disk::census::{Census, StoredCertificate},
+    disk::{
+        census::{Census, StoredCertificate},
+        group_secret::SecretFindings,
+    },
     record::{Anchor, Entry, Event, Metrics, Request, Response},
     scenario::{Action, DiskDamage, Scenario},
-    schedule::Schedule,
+    schedule::{CHAIN_ID, Schedule},
 };
 
 const START_MS: u64 = 1_000_000;
@@ -48,6 +52,9 @@ struct Model {
     copy_count: usize,
     /// Further responses, after the last height.
     responses: Vec<(Request, u16, Vec<Draft>)>,
+    /// These two apply to every response.
+    error_code: Option<&'static str>,
+    has_wrong_fields: bool,
     events: Vec<Entry>,
 }
 
@@ -57,7 +64,7 @@ fn create_key(key_seed: u8) -> SecretKey {
 
 fn create_anchor(key_seed: u8) -> Anchor {
     let group_public_key = create_key(key_seed).sk_to_pk().compress().to_vec();
-    Anchor { chain_id: "model".to_owned(), group_public_key, first_height: 1, epoch_length: 4 }
+    Anchor { chain_id: CHAIN_ID.to_owned(), group_public_key, first_height: 1, epoch_length: 4 }
 }
 
 impl Model {
@@ -69,6 +76,8 @@ impl Model {
             latency_ms: 50,
             copy_count: 2,
             responses: vec![],
+            error_code: None,
+            has_wrong_fields: false,
             events: vec![],
         };
         let mut parent_hash = [0; 32];
@@ -96,12 +105,9 @@ impl Model {
             derive_scheduled_block(1, &schedule, draft.height, draft.parent_hash, draft.side).unwrap();
         let numbers = [draft.epoch, draft.height, block.round].map(u64::to_be_bytes);
         let hashes = [block.block_hash, block.parent_hash, [draft.committee; 32], [draft.committee; 32]];
-        let mut encoded =
+        let body =
             [&[1], numbers.as_flattened(), &[0; 4], hashes.as_flattened(), &[0, 4, draft.bitmap]].concat();
-        for digest in compute_digests("model", &encoded) {
-            encoded.extend(create_key(draft.key_seed).sign(&digest, CIPHERSUITE, &[]).compress());
-        }
-        encoded
+        sign_certificate(CHAIN_ID, body, &create_key(draft.key_seed))
     }
 
     fn add_event(&mut self, elapsed_ms: u64, event: Event) {
@@ -155,6 +161,8 @@ impl Model {
                     sent_ms,
                     request,
                     status,
+                    error_code: self.error_code.map(str::to_owned),
+                    has_wrong_fields: self.has_wrong_fields,
                     certificates,
                 }),
             );
@@ -382,4 +390,85 @@ fn run_verdict_catches_a_crash_and_a_disqualified_honest_dealer() {
     assert_failures(|model| model.add_event(1, exit), &["run"], "validator 1 ended unexpectedly");
     let disqualification = Event::Disqualified { epoch: 0, dealer: 2 };
     assert_failures(|model| model.add_event(1, disqualification), &["run"], "honest dealer 2");
+}
+
+#[test]
+fn api_catches_wrong_fields_rounds_and_refusals() {
+    assert_failures(|model| model.has_wrong_fields = true, &["API"], "differ from `encoded`");
+    assert_failures(|model| model.responses.push((Request::Height(9), 500, vec![])), &["API"], "status 500");
+    let answer_round =
+        |model: &mut Model| model.responses.push((Request::Round(2), 200, vec![model.drafts[0].clone()]));
+    assert_failures(answer_round, &["API"], "Round(2) with rounds [1]");
+    for (round, expected) in [(2, &["API"][..]), (0, &[])] {
+        let deny_round = |model: &mut Model| {
+            model.error_code = Some("round_skipped");
+            model.responses.push((Request::Round(round), 404, vec![]));
+        };
+        assert_failures(deny_round, expected, "1 requests for rounds");
+    }
+    for (code, expected) in [("invalid_block", &["API"][..]), ("roster_fixed", &[])] {
+        let refusal = Event::Refused { validator: 1, description: code.into() };
+        assert_failures(|model| model.add_event(1, refusal), expected, "API");
+    }
+}
+
+#[test]
+fn document_matches_only_with_every_signed_field() {
+    let model = Model::new();
+    let encoded = model.sign_draft(&model.drafts[0]);
+    let text = pelagic_certificate::Certificate::decode(&encoded).unwrap().to_json(CHAIN_ID);
+    let (document, certificate): (serde_json::Value, _) =
+        (text.parse().unwrap(), Certificate::parse(&encoded).unwrap());
+    assert!(certificate.matches_document(CHAIN_ID, &document));
+    for name in document.as_object().unwrap().keys().filter(|name| *name != "encoded") {
+        let mut altered = document.clone();
+        altered[name] = 99.into();
+        assert!(!certificate.matches_document(CHAIN_ID, &altered), "{name}");
+    }
+}
+
+#[test]
+fn p5_catches_a_resumed_stream_that_repeats_a_height() {
+    let seed_bug = |model: &mut Model| {
+        model.responses.push((Request::ResumedStream { next_height: 3 }, 200, vec![model.drafts[1].clone()]));
+    };
+    assert_failures(seed_bug, &["P5"], "with heights [2]");
+}
+
+#[test]
+fn findings_of_the_runner_fail_their_promises() {
+    let findings = SecretFindings { sharing_count: 1, ..SecretFindings::default() };
+    let violations = vec!["seeded".to_owned()];
+    for (event, expected, expected_text) in [
+        (Event::GroupSecret(findings.clone()), &[][..], "1 sharings interpolated"),
+        (Event::GroupSecret(SecretFindings::default()), &["P2"], "no sharing was found"),
+        (
+            Event::GroupSecret(SecretFindings { secret_violations: violations.clone(), ..findings.clone() }),
+            &["P2"],
+            "seeded",
+        ),
+        (
+            Event::GroupSecret(SecretFindings { verifier_violations: violations, ..findings }),
+            &["P3"],
+            "seeded",
+        ),
+        (Event::ShareKept { validator: 1, elapsed_ms: 5_000 }, &["P2"], "kept a superseded share"),
+        (Event::ShareRestored { validator: 1, elapsed_ms: 3_000 }, &[], "P7 pass"),
+        (Event::ShareRestored { validator: 1, elapsed_ms: 3_001 }, &["P7"], "no share for 3001 ms"),
+    ] {
+        assert_failures(|model| model.add_event(1, event), expected, expected_text);
+    }
+}
+
+#[test]
+fn p8_bounds_the_duration_of_a_handoff() {
+    for (duration_ms, expected) in [(2_958, &[][..]), (2_959, &["P8"])] {
+        let seed_bug = |model: &mut Model| {
+            for (time_ms, phase) in [(0, Phase::Deal), (duration_ms, Phase::Activated)] {
+                let ceremony = Some((CeremonyKind::Handoff, phase));
+                model.add_event(time_ms, Event::Status { epoch: 0, collector: 0, ceremony });
+            }
+        };
+        assert_failures(seed_bug, expected, "P8");
+    }
 }

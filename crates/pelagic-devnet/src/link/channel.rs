@@ -57,6 +57,8 @@ pub(super) struct Channel<T> {
     authorization: String,
     backlog: Mutex<Backlog<T>>,
     submission_queued: Notify,
+    /// The path, status and body of the last request that was refused for good.
+    last_refusal: Mutex<Option<String>>,
 }
 
 impl<T: Submission> Channel<T> {
@@ -66,9 +68,14 @@ impl<T: Submission> Channel<T> {
             authorization: format!("Bearer {token}"),
             backlog: Mutex::new(Backlog { sent: BTreeMap::new(), unsent: BTreeMap::new(), queued_count: 0 }),
             submission_queued: Notify::new(),
+            last_refusal: Mutex::default(),
         });
         let task = tokio::spawn(Arc::clone(&channel).run_sessions());
         (channel, AbortOnDropHandle::new(task))
+    }
+
+    pub fn take_refusal(&self) -> Option<String> {
+        self.last_refusal.lock().expect("no holder panics").take()
     }
 
     pub fn queue_submission(&self, submission: T) {
@@ -189,6 +196,8 @@ impl<T: Submission> Channel<T> {
             if !status.is_success() && !is_retryable(status) {
                 let body = String::from_utf8_lossy(&body);
                 tracing::warn!(address = self.address, path, %status, %body, "chain API refused a request");
+                *self.last_refusal.lock().expect("no holder panics") =
+                    Some(format!("{path}: {status} {body}"));
             }
             Ok(status)
         };

@@ -109,6 +109,11 @@ impl ChainLink {
     pub fn prune_blocks(&self, final_height: u64) {
         self.blocks.prune_submissions(final_height);
     }
+
+    /// Describes the last block and the last roster that the validator has refused since the previous call.
+    pub fn take_refusals(&self) -> impl Iterator<Item = String> {
+        [self.blocks.take_refusal(), self.rosters.take_refusal()].into_iter().flatten()
+    }
 }
 
 impl Submission for Block {

@@ -2,6 +2,7 @@
 //!
 //! A verdict without evidence is a failure: each check names what it lacked.
 
+mod api;
 pub mod breakdown;
 mod durability;
 mod expectations;
@@ -27,7 +28,7 @@ const PRINTED_VIOLATIONS: usize = 3;
 /// The result of checking one promise.
 #[derive(Debug)]
 pub struct Verdict {
-    /// `P1` to `P8`, `latency` (the timing half of P6 by itself), or `run` (the scenario's own expectations).
+    /// `P1` to `P8`, `API`, `latency` (the timing half of P6 by itself), or `run` (the scenario's own expectations).
     pub name: &'static str,
     /// What the check covered.
     pub evidence: String,
@@ -57,7 +58,7 @@ impl Report {
 }
 
 /// Checks `history`. `outages` are losses of the quorum or of a client's network caused from outside.
-/// P6 includes the latency verdict unless `ignore_latency`.
+/// Unless `ignore_latency`, P6 includes the latency verdict, and P2, P7 and P8 have time limits.
 pub fn check_history(history: &History, outages: &[Outage], ignore_latency: bool) -> Report {
     let stalls = history.faults.iter().filter(|fault| fault.stall);
     let stalls = stalls.map(|fault| Outage { time_ms: fault.time_ms.clone(), host: None });
@@ -72,13 +73,14 @@ pub fn check_history(history: &History, outages: &[Outage], ignore_latency: bool
     }
     let verdicts = vec![
         safety::check_single_chain(history),
-        safety::check_group_key(history),
+        safety::check_group_key(history, ignore_latency),
         safety::check_epochs(history),
         durability::check_durability(history),
         monotonicity::check_monotonicity(history),
         liveness,
-        resharing::check_key_survival(history),
-        resharing::check_handoffs(history, &outages),
+        resharing::check_key_survival(history, ignore_latency),
+        resharing::check_handoffs(history, &outages, ignore_latency),
+        api::check_api(history),
         timing,
         expectations::check_expectations(history),
     ];

@@ -44,12 +44,13 @@ pub fn check_monotonicity(history: &History) -> Verdict {
     let mut violations = Vec::new();
     let mut client_heights = HashMap::new();
     let mut served_variants = HashMap::new();
-    // A validator that lost its disk may fetch another variant than the one that it had.
+    // A server that lost its disk may fetch another variant than the one that it had.
     let (size, lost_indices) = (history.scenario.committee.validators, history.collect_lost_disks());
     let validators = 0..size + history.scenario.committee.handoffs * history.scenario.get_churn();
     let lost_servers: HashSet<String> = (validators
         .filter(|validator| lost_indices.contains(&(validator % size))))
     .map(|validator| format_validator_name(validator as u32))
+    .chain(history.scenario.faults.iter().any(|fault| fault.includes_relay).then(|| "relay-0".to_owned()))
     .collect();
     let mut latest_count = 0;
     for observation in history.observations.iter().filter(|observation| observation.response.status == 200) {
@@ -59,7 +60,10 @@ pub fn check_monotonicity(history: &History) -> Verdict {
             history.iterate_certificates(observation).map(|certificate| certificate.height).collect();
         let is_requested = match request {
             Request::Latest { min_height } => matches!(heights[..], [height] if height >= min_height),
-            Request::Height(height) | Request::Stream { next_height: height } => heights == [height],
+            Request::Height(height)
+            | Request::Stream { next_height: height }
+            | Request::ResumedStream { next_height: height } => heights == [height],
+            Request::Round(_) => true,
             Request::Range { from, limit } => {
                 heights.iter().copied().eq((from..from + limit).take(heights.len()))
             }

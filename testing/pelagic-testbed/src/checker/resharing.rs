@@ -3,20 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Verdict, history::History, latency::Outage};
-use crate::{record::Event, schedule::FIRST_HEIGHT};
+use crate::{record::Event, scenario::Scenario, schedule::FIRST_HEIGHT};
 
 /// P7: the key can still sign at the end, and every reachable member that kept its disk has a share.
-pub fn check_key_survival(history: &History) -> Verdict {
+/// Unless `ignore_latency`, a returning member has one within an epoch and a half, which contain a whole handoff.
+pub fn check_key_survival(history: &History, ignore_latency: bool) -> Verdict {
     let size = history.scenario.committee.validators;
     let quorum = size - history.scenario.get_fault_bound();
     let lost_indices = history.collect_lost_disks();
     let mut violations = Vec::new();
+    let limit_ms = history.scenario.committee.epoch_length * history.scenario.feed.round_interval_ms * 3 / 2;
     let mut holders = BTreeSet::new();
     for event in &history.other_events {
         match event {
             Event::FinalShare { validator, has_share: true } => drop(holders.insert(validator % size)),
             Event::FinalShare { validator, .. } if !lost_indices.contains(&(validator % size)) => {
                 violations.push(format!("validator {validator} kept its disk and ended without a share"));
+            }
+            Event::ShareRestored { validator, elapsed_ms } if *elapsed_ms > limit_ms && !ignore_latency => {
+                violations.push(format!(
+                    "validator {validator} had no share for {elapsed_ms} ms; the limit is {limit_ms}"
+                ));
             }
             _ => {}
         }
@@ -37,8 +44,8 @@ pub fn check_key_survival(history: &History) -> Verdict {
 }
 
 /// P8: an epoch with a pending roster carries over only if an outage, or more than `f` faulty members,
-/// affected the half of it in which the handoff runs.
-pub fn check_handoffs(history: &History, outages: &[Outage]) -> Verdict {
+/// affected the half of it in which the handoff runs. Unless `ignore_latency`, a handoff also keeps its time bound.
+pub fn check_handoffs(history: &History, outages: &[Outage], ignore_latency: bool) -> Verdict {
     let scenario = &history.scenario;
     let epoch_length = scenario.committee.epoch_length;
     // The number of handoffs before each epoch, and when a client first saw that epoch.
@@ -75,6 +82,28 @@ pub fn check_handoffs(history: &History, outages: &[Outage]) -> Verdict {
             violations.push(format!("epoch {epoch} did not hand off, with {faulty_count} faulty members"));
         }
     }
+    let limit_ms = compute_handoff_limit_ms(scenario);
+    for time_ms in
+        history.handoffs.iter().filter(|time_ms| time_ms.end - time_ms.start > limit_ms && !ignore_latency)
+    {
+        if outages
+            .iter()
+            .all(|outage| outage.time_ms.end < time_ms.start || time_ms.end < outage.time_ms.start)
+        {
+            violations
+                .push(format!("a handoff took {} ms; the limit is {limit_ms}", time_ms.end - time_ms.start));
+        }
+    }
     let evidence = format!("{completed_count} handoffs, {excused_count} missed without a quorum");
     Verdict { name: "P8", evidence, violations }
+}
+
+/// Returns the windows of P8 in `docs/protocol/promises.md`, plus 2 s and 100 ms per member for computation and agreement.
+fn compute_handoff_limit_ms(scenario: &Scenario) -> u64 {
+    let (committee, fault_bound) = (&scenario.committee, scenario.get_fault_bound() as u64);
+    let window_ms = scenario
+        .find_phase_window_ms()
+        .unwrap_or(committee.epoch_length * scenario.feed.round_interval_ms / 32);
+    let window_count = 4 + 2 * u64::from((fault_bound + 1).ilog2()) + 3 * fault_bound.min(6);
+    window_count * window_ms + 2_000 + 100 * committee.validators as u64
 }

@@ -5,7 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 
 use super::{Verdict, history::History};
-use crate::{blocks::derive_scheduled_block, record::Event};
+use crate::{
+    blocks::derive_scheduled_block,
+    record::Event,
+    schedule::{CHAIN_ID, FIRST_HEIGHT},
+};
 
 /// P1: one block per height among all responses and disks; those blocks are linked, and were submitted.
 pub fn check_single_chain(history: &History) -> Verdict {
@@ -58,8 +62,8 @@ pub fn check_single_chain(history: &History) -> Verdict {
 }
 
 /// P2: every server has the same trust anchor, and `blst` verifies every certificate and receipt under it.
-/// No disk holds the group secret or a superseded secret.
-pub fn check_group_key(history: &History) -> Verdict {
+/// No disk holds the group secret or a superseded secret. Unless `ignore_latency`, erasures are prompt.
+pub fn check_group_key(history: &History, ignore_latency: bool) -> Verdict {
     let anchor = history.get_anchor();
     let mut violations: Vec<String> = (history.certificates.par_iter())
         .filter(|certificate| !certificate.verify_signatures(anchor))
@@ -72,17 +76,35 @@ pub fn check_group_key(history: &History) -> Verdict {
         violations
             .push(format!("{} served bytes that are not a final certificate", observation.response.server));
     }
-    let mut erased_count = 0;
+    let expected = (CHAIN_ID, FIRST_HEIGHT, history.scenario.committee.epoch_length);
+    if (anchor.chain_id.as_str(), anchor.first_height, anchor.epoch_length) != expected {
+        violations
+            .push(format!("the trust anchor's chain_id, first_height and epoch_length are not {expected:?}"));
+    }
+    let (mut erased_count, mut interpolated_count) = (0, 0);
     for event in &history.other_events {
-        if let Event::SecretsSearched { old_share_count, findings } = event {
-            erased_count += old_share_count;
-            violations.extend_from_slice(findings);
+        match event {
+            Event::SecretsSearched { old_share_count, findings } => {
+                erased_count += old_share_count;
+                violations.extend_from_slice(findings);
+            }
+            Event::GroupSecret(findings) => {
+                interpolated_count += findings.sharing_count;
+                violations.extend_from_slice(&findings.secret_violations);
+                violations.extend(
+                    (findings.sharing_count == 0).then(|| "no sharing was found on the disks".to_owned()),
+                );
+            }
+            Event::ShareKept { validator, elapsed_ms } if !ignore_latency => {
+                violations.push(format!("validator {validator} kept a superseded share for {elapsed_ms} ms"));
+            }
+            _ => {}
         }
     }
     let sharings: BTreeSet<_> =
         history.certificates.iter().map(|certificate| certificate.transcript_root).collect();
     let evidence = format!(
-        "{} certificates of {} sharings, {} anchors, {erased_count} old secrets searched for",
+        "{} certificates of {} sharings, {} anchors, {erased_count} old secrets searched for, {interpolated_count} sharings interpolated",
         history.certificates.len(),
         sharings.len(),
         history.anchors.len()
@@ -91,7 +113,7 @@ pub fn check_group_key(history: &History) -> Verdict {
 }
 
 /// P3: each certificate names its height's epoch, and each epoch has one committee, which is either its
-/// predecessor's or the next roster.
+/// predecessor's or the next roster. `pelagic verify` accepts no height beyond its epoch.
 pub fn check_epochs(history: &History) -> Verdict {
     let anchor = history.get_anchor();
     let mut violations = Vec::new();
@@ -109,6 +131,11 @@ pub fn check_epochs(history: &History) -> Verdict {
             ));
         }
         committees.entry(epoch).or_default().insert(history.count_handoffs(certificate));
+    }
+    for event in &history.other_events {
+        if let Event::GroupSecret(findings) = event {
+            violations.extend_from_slice(&findings.verifier_violations);
+        }
     }
     let (mut previous_epoch, mut previous_count) = (0, 0);
     for (&epoch, counts) in &committees {

@@ -2,6 +2,7 @@
 
 pub mod census;
 pub mod damage;
+pub mod group_secret;
 pub mod power_loss;
 pub mod secrets;
 pub mod shim;

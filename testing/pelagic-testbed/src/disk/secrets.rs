@@ -18,6 +18,8 @@ type Secret = [u8; 32];
 #[derive(Default)]
 pub struct SeenSecrets {
     secrets: BTreeSet<(SecretName, Secret)>,
+    /// The value that each had when it was first seen, and so before a fault corrupted it.
+    first_values: BTreeMap<SecretName, Secret>,
     /// The roots of the sharings that were seen to sign.
     signing_roots: BTreeSet<[u8; 32]>,
 }
@@ -25,8 +27,22 @@ pub struct SeenSecrets {
 impl SeenSecrets {
     /// Adds the secrets that `data_directory` holds while the sharing `signing_root` signs.
     pub fn record_secrets(&mut self, data_directory: &Path, signing_root: [u8; 32]) {
-        self.secrets.extend(read_secrets(data_directory));
+        let stored = read_secrets(data_directory);
+        for (name, secret) in &stored {
+            self.first_values.entry(*name).or_insert(*secret);
+        }
+        self.secrets.extend(stored);
         self.signing_roots.insert(signing_root);
+    }
+
+    /// Iterates over the shares of the sharings that were seen to sign, with their roots.
+    pub fn iterate_signing_shares(&self) -> impl Iterator<Item = (SecretName, [u8; 32], Secret)> {
+        self.first_values.iter().filter_map(|(name, secret)| match name {
+            SecretName::Share { root, .. } if self.signing_roots.contains(&root.0) => {
+                Some((*name, root.0, *secret))
+            }
+            _ => None,
+        })
     }
 
     /// Returns those that must be erased now that `signing_root` signs: all, if the validator `is_retired`.

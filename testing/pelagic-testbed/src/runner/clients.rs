@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
@@ -15,31 +16,27 @@ use super::{
     layout::{Consumer, Server},
 };
 use crate::{
+    certificate::Certificate,
     network::Source,
     record::{Event, Request, Response, get_time_ms},
-    schedule::FIRST_HEIGHT,
+    schedule::{CHAIN_ID, FIRST_HEIGHT},
 };
 
 /// A subscriber moves to another server after this long without an event.
 const STREAM_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// A stale answer is most likely in the first milliseconds after a restart, so pollers retry quickly.
 const RESTART_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A resumer reconnects after at most this long.
+const RESUME_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_READER_LIMIT: u64 = 16;
 const RECENT_HEIGHT_COUNT: u64 = 8;
 
 /// The part of a certificate's JSON that clients use.
 #[derive(Deserialize)]
 pub struct CertificateJson {
-    /// The certificate's height.
-    pub height: u64,
     /// The final certificate.
     #[serde(with = "hex")]
     pub encoded: Vec<u8>,
-}
-
-#[derive(Deserialize)]
-struct RangeJson {
-    certificates: Vec<CertificateJson>,
 }
 
 /// A named source of requests.
@@ -83,6 +80,9 @@ pub fn spawn_clients(
             others.spawn(create_client("poller", number).poll_all_servers());
         }
     }
+    for number in 0..settings.readers.div_ceil(4) {
+        others.spawn(create_client("resumer", number).resume_streams());
+    }
     for number in 0..settings.readers {
         others.spawn(create_client("reader", number).read_history());
     }
@@ -96,41 +96,48 @@ impl Client {
         let response = self.http.get(format_url(server, request)).timeout(REQUEST_TIMEOUT).send().await?;
         let status = response.status().as_u16();
         let body = response.bytes().await?;
-        let certificates = match request {
-            _ if status != 200 => Ok(Vec::new()),
-            Request::Range { .. } => {
-                serde_json::from_slice::<RangeJson>(&body).map(|range| range.certificates)
-            }
-            _ => serde_json::from_slice(&body).map(|certificate| vec![certificate]),
-        };
-        // The checker reports a body that is not a certificate.
-        let certificates =
-            certificates.unwrap_or_else(|_| vec![CertificateJson { height: 0, encoded: body.to_vec() }]);
-        self.record_response(server, sent_ms, request, status, &certificates);
-        Ok(certificates.iter().map(|certificate| certificate.height).collect())
+        Ok(self.record_response(server, sent_ms, request, status, &body))
     }
 
+    /// Records the response that has `status` and `body`, and returns the heights in it.
     fn record_response(
         &self,
         server: &Server,
         sent_ms: u64,
         request: Request,
         status: u16,
-        received: &[CertificateJson],
-    ) {
+        body: &[u8],
+    ) -> Vec<u64> {
+        let document: Value = serde_json::from_slice(body).unwrap_or_default();
+        let documents = match (status, request, &document["certificates"]) {
+            (200, Request::Range { .. }, Value::Array(documents)) => &documents[..],
+            (200, ..) => std::slice::from_ref(&document),
+            _ => &[],
+        };
         let recorder = &self.context.recorder;
-        let certificates =
-            received.iter().map(|certificate| recorder.intern_certificate(&certificate.encoded)).collect();
-        let (client, server) = (self.name.clone(), server.name.clone());
+        let (mut heights, mut certificates, mut has_wrong_fields) = (Vec::new(), Vec::new(), false);
+        for document in documents {
+            // The checker reports a body that is not a certificate.
+            let encoded =
+                CertificateJson::deserialize(document).map_or_else(|_| body.to_vec(), |json| json.encoded);
+            let certificate = Certificate::parse(&encoded);
+            has_wrong_fields |=
+                certificate.as_ref().is_some_and(|parsed| !parsed.matches_document(CHAIN_ID, document));
+            heights.extend(certificate.map(|certificate| certificate.height));
+            certificates.push(recorder.intern_certificate(&encoded));
+        }
         recorder.record_event(Event::Response(Response {
-            client,
+            client: self.name.clone(),
             region: self.region,
-            server,
+            server: server.name.clone(),
             sent_ms,
             request,
             status,
+            error_code: document["error"]["code"].as_str().map(str::to_owned),
+            has_wrong_fields,
             certificates,
         }));
+        heights
     }
 
     /// Follows servers that no fault targets, so that latency is the committee's and not a failover's.
@@ -159,15 +166,46 @@ impl Client {
                     &|server| server.validator.is_none() == prefers_relay,
                 ],
             );
-            if self.follow_stream(server, &mut next_height).await.is_err() {
+            if self
+                .follow_stream(server, &mut next_height, |next_height| Request::Stream { next_height })
+                .await
+                .is_err()
+            {
                 sleep(RETRY_INTERVAL).await;
             }
         }
     }
 
-    async fn follow_stream(&self, server: &Server, next_height: &mut u64) -> Result<()> {
+    /// Follows servers that restart, if there are any, and resumes with `Last-Event-ID`.
+    async fn resume_streams(self) {
+        let context = &self.context;
+        let mut generate_random = context.create_random_source(&self.name);
+        let mut next_height = FIRST_HEIGHT;
+        while next_height <= context.schedule.get_last_height() {
+            let is_staying = |server: &Server| context.is_server_staying(server);
+            let server =
+                context.select_server(generate_random(), &[&is_staying, &|server| server.is_fault_target]);
+            let stream = self.follow_stream(server, &mut next_height, |next_height| Request::ResumedStream {
+                next_height,
+            });
+            drop(timeout(RESUME_INTERVAL, stream).await);
+            self.wait_interval().await;
+        }
+    }
+
+    async fn follow_stream(
+        &self,
+        server: &Server,
+        next_height: &mut u64,
+        create_request: fn(u64) -> Request,
+    ) -> Result<()> {
         let sent_ms = get_time_ms();
-        let request = self.http.get(format_url(server, Request::Stream { next_height: *next_height }));
+        let mut request = self.http.get(format_url(server, create_request(*next_height)));
+        if matches!(create_request(*next_height), Request::ResumedStream { .. })
+            && *next_height > FIRST_HEIGHT
+        {
+            request = request.header("Last-Event-ID", *next_height - 1);
+        }
         let mut response = timeout(STREAM_TIMEOUT, request.send()).await??.error_for_status()?;
         let mut buffer = Vec::new();
         while *next_height <= self.context.schedule.get_last_height()
@@ -181,11 +219,8 @@ impl Client {
             while let Some(end) = buffer.iter().position(|byte| *byte == b'\n') {
                 let line: Vec<u8> = buffer.drain(..=end).collect();
                 let Some(data) = line.strip_prefix(b"data:") else { continue };
-                let unparsed = |_| CertificateJson { height: *next_height, encoded: data.to_vec() };
-                let certificate = serde_json::from_slice(data).unwrap_or_else(unparsed);
-                let request = Request::Stream { next_height: *next_height };
-                *next_height = certificate.height + 1;
-                self.record_response(server, sent_ms, request, 200, &[certificate]);
+                let heights = self.record_response(server, sent_ms, create_request(*next_height), 200, data);
+                *next_height = heights.first().unwrap_or(next_height) + 1;
             }
         }
         Ok(())
@@ -225,7 +260,7 @@ impl Client {
         }
     }
 
-    /// Reads heights and ranges. Three quarters of the requests are for the newest heights.
+    /// Reads heights, rounds, ranges and the trust anchor. Three quarters of the requests are for the newest heights.
     async fn read_history(self) {
         let mut generate_random = self.context.create_random_source(&self.name);
         loop {
@@ -233,9 +268,19 @@ impl Client {
             let span = if generate_random().is_multiple_of(4) { next_height } else { RECENT_HEIGHT_COUNT };
             let from = next_height.saturating_sub(generate_random() % span).max(FIRST_HEIGHT);
             let limit = 1 + generate_random() % MAX_READER_LIMIT;
-            let request =
-                if limit.is_multiple_of(2) { Request::Height(from) } else { Request::Range { from, limit } };
-            let _ = self.send_request(self.select_running_server(generate_random()), request).await;
+            let server = self.select_running_server(generate_random());
+            let request = match generate_random() % 16 {
+                0 => None,
+                1..6 => Some(Request::Height(from)),
+                6..11 => Some(Request::Range { from, limit }),
+                // The round before a height's may be a skipped one.
+                _ => self.context.schedule.get_slot(from).map(|slot| Request::Round(slot.round - limit % 2)),
+            };
+            if let Some(request) = request {
+                drop(self.send_request(server, request).await);
+            } else if let Ok(anchor) = self.context.fetch_json(format!("{}/v1/info", server.url)).await {
+                self.context.recorder.record_event(Event::Anchor { server: server.name.clone(), anchor });
+            }
             self.wait_interval().await;
         }
     }
@@ -257,6 +302,8 @@ fn format_url(server: &Server, request: Request) -> String {
         Request::Latest { min_height: 0 } => "/latest".to_owned(),
         Request::Latest { min_height } => format!("/latest?min_height={min_height}"),
         Request::Height(height) => format!("/{height}"),
+        Request::Round(round) => return format!("{}/v1/rounds/{round}", server.url),
+        Request::ResumedStream { .. } => format!("/stream?from={FIRST_HEIGHT}"),
         Request::Range { from, limit } => format!("?from={from}&limit={limit}"),
         Request::Stream { next_height } => format!("/stream?from={next_height}"),
     };

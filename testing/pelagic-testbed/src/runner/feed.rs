@@ -13,7 +13,11 @@ use pelagic_devnet::{
 };
 
 use super::context::{Context, Progress, sleep_until_ms};
-use crate::{blocks::derive_scheduled_block, record::get_time_ms, schedule::derive_random};
+use crate::{
+    blocks::derive_scheduled_block,
+    record::{Event, get_time_ms},
+    schedule::derive_random,
+};
 
 /// Bounds the work of a part that starts late and does not know the final height yet.
 const MAX_PENDING_HEIGHTS: u64 = 1024;
@@ -49,6 +53,9 @@ pub async fn feed_validators(
         let branches = [0, 1].map(|side| build_branch(&context, progress, side, elapsed_ms));
         let mut next_ms = u64::MAX - start_ms;
         for (validator, link) in links.iterate_links() {
+            for description in link.take_refusals() {
+                context.recorder.record_event(Event::Refused { validator: validator as usize, description });
+            }
             let node = nodes.get_mut(&validator).expect("every link has a chain node");
             next_ms = next_ms.min(node.submit_blocks(&context, validator, link, &branches, elapsed_ms));
         }

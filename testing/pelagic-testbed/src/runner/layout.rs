@@ -22,15 +22,12 @@ use pelagic_devnet::{
 use crate::{
     network::{Source, emulator::Endpoints},
     scenario::{Action, Scenario},
+    schedule::CHAIN_ID,
     topology::MAX_REGION_COUNT,
 };
 
 /// The ports from the base port on that are reserved for relays.
 const RELAY_PORT_COUNT: u16 = MAX_REGION_COUNT as u16;
-/// The default ceremony window is 1/32 of an epoch, or minutes in production. Scenarios with longer
-/// epochs than this get a devnet's window instead.
-const LONG_EPOCH_LENGTH: u64 = 256;
-const LONG_EPOCH_WINDOW_ROUNDS: u64 = 8;
 
 /// A relay, or a set of clients.
 #[derive(Clone, Debug)]
@@ -128,11 +125,10 @@ impl Layout {
         }
         let committee = &scenario.committee;
         let plan = Plan {
-            chain_id: "pelagic-testbed".to_owned(),
+            chain_id: CHAIN_ID.to_owned(),
             round_interval_ms: scenario.feed.round_interval_ms,
             epoch_length: committee.epoch_length,
-            phase_window_ms: committee.phase_window_ms.or((committee.epoch_length > LONG_EPOCH_LENGTH)
-                .then_some(LONG_EPOCH_WINDOW_ROUNDS * scenario.feed.round_interval_ms)),
+            phase_window_ms: scenario.find_phase_window_ms(),
             churn: if committee.handoffs == 0 { 0 } else { scenario.get_churn().try_into()? },
             handoff_count: Some(committee.handoffs.try_into()?),
             hosts: parse_hosts(&validator_lines, Some(committee.validators as u16))?,
@@ -169,7 +165,8 @@ impl Layout {
         let relays: Vec<_> = (relays.into_iter().zip(0..))
             .map(|(relay, number)| {
                 let server = describe_server(format!("relay-{number}"), &relay.address, base_port + number);
-                let server = Server { region: relay.region, ..server };
+                let is_fault_target = number == 0 && scenario.faults.iter().any(|fault| fault.includes_relay);
+                let server = Server { region: relay.region, is_fault_target, ..server };
                 (relay, server)
             })
             .collect();

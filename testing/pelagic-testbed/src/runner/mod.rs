@@ -14,6 +14,7 @@ mod member;
 mod metrics;
 mod observer;
 pub mod provision;
+mod relays;
 mod status;
 mod supervisor;
 mod targets;
@@ -27,7 +28,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use pelagic_devnet::{deployment::Deployment, process::ChildProcess};
+use pelagic_devnet::deployment::Deployment;
 use pelagic_node::files::{read_json_file, read_text_file, replace_file};
 use tokio::{
     sync::watch,
@@ -37,7 +38,8 @@ use tokio::{
 
 use self::{
     context::{Context, Progress, RETRY_INTERVAL, build_http_client},
-    layout::{Layout, Server},
+    layout::Layout,
+    relays::Relay,
     supervisor::Supervisor,
     targets::TargetResolver,
 };
@@ -51,7 +53,7 @@ use crate::{
 
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// How many of a host's newest members must serve the whole history at the end of a run on one machine.
-const FULL_HISTORY_SERVERS: usize = 8;
+const FULL_HISTORY_SERVERS: usize = 16;
 /// On one machine, how long erasures may continue after the members have converged. The last height can start them.
 const ERASURE_TIMEOUT_MS: u64 = 10_000;
 const ANCHOR_FILE: &str = "anchor.json";
@@ -86,7 +88,7 @@ struct Part {
     deployment: Arc<Deployment>,
     /// `None` on a host without validators.
     supervisor: Option<Supervisor>,
-    relays: Vec<(Server, ChildProcess)>,
+    relays: Vec<Relay>,
     /// The tasks that run until the part ends.
     tasks: JoinSet<()>,
     saved_handoff_count: u32,
@@ -108,7 +110,7 @@ pub async fn run_part(options: PartOptions) -> Result<()> {
     part.emulator.iter().for_each(Emulator::reset_probe);
 
     part.relays =
-        provision::start_relays(&context, &part.program, &part.directory, &part.directory.join(ANCHOR_FILE))?;
+        relays::prepare_relays(&context, &part.program, &part.directory, &part.directory.join(ANCHOR_FILE))?;
     if part.supervisor.is_some() {
         let feed = feed::feed_validators(Arc::clone(&context), Arc::clone(&part.deployment), start_ms);
         part.tasks.spawn(async { feed.await.expect("the deployment's files are readable") });
@@ -151,6 +153,9 @@ pub async fn run_part(options: PartOptions) -> Result<()> {
     }
     if let Some(supervisor) = &mut part.supervisor {
         supervisor.stop_members(&anchor.group_public_key)?;
+        if !is_distributed {
+            supervisor.probe_group_secret(&part.directory.join(ANCHOR_FILE), &anchor)?;
+        }
     }
     context.recorder.record_event(Event::Finished);
     Ok(())
@@ -324,12 +329,8 @@ impl Part {
     async fn supervise_until(&mut self, mut is_done: impl FnMut(&Self) -> bool) -> Result<()> {
         while !is_done(self) {
             self.supervisor.iter_mut().try_for_each(Supervisor::apply_due_changes)?;
-            self.relays.retain_mut(|(server, process)| {
-                let failure = process
-                    .poll_exit()
-                    .map(|status| Event::Failure(format!("{} ended: {status}", server.name)));
-                failure.map(|failure| self.context.recorder.record_event(failure)).is_none()
-            });
+            let damage = self.supervisor.as_ref().and_then(Supervisor::find_relay_damage);
+            self.relays.iter_mut().try_for_each(|relay| relay.supervise_process(&self.context, damage))?;
             let handoff_count = self.context.get_progress().handoff_count;
             if handoff_count != self.saved_handoff_count {
                 replace_file(&self.directory.join(HANDOFF_COUNT_FILE), handoff_count.to_string().as_bytes())?;

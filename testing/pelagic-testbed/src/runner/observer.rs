@@ -1,6 +1,6 @@
 //! Follows certificates and one member's status, which drive the feed, the rosters and fault triggers.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use pelagic_client::Endpoint;
 use pelagic_devnet::status::poll_statuses;
@@ -19,6 +19,7 @@ use crate::{
 };
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+const ERASURE_TIMEOUT: Duration = Duration::from_secs(5);
 const SHARE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Keeps [`Context::progress`] current. A `local` observer prefers this host's validators. The other kind
@@ -79,6 +80,23 @@ pub async fn measure_share_recovery(context: Arc<Context>, validator: u32, url: 
                 .record_event(Event::ShareRestored { validator: validator as usize, elapsed_ms });
         }
         sleep(SHARE_POLL_INTERVAL).await;
+    }
+}
+
+/// Records it if the member `validator`, whose client API is `url`, still has one of the superseded shares at `paths`
+/// once it has had the present final height for [`ERASURE_TIMEOUT`].
+pub async fn watch_erasure(context: Arc<Context>, validator: u32, url: String, paths: Vec<PathBuf>) {
+    let height = Some(context.get_progress().height);
+    while paths.iter().any(|path| path.exists()) {
+        let status = context.fetch_json::<Status>(format!("{url}/v1/status")).await;
+        let has_height = status.is_ok_and(|status| status.final_height >= height);
+        sleep(if has_height { ERASURE_TIMEOUT } else { SHARE_POLL_INTERVAL }).await;
+        if has_height && paths.iter().any(|path| path.exists()) {
+            let elapsed_ms = ERASURE_TIMEOUT.as_millis() as u64;
+            return context
+                .recorder
+                .record_event(Event::ShareKept { validator: validator as usize, elapsed_ms });
+        }
     }
 }
 

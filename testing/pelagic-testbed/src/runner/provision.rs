@@ -1,25 +1,16 @@
-//! Creates the validators' keys and configuration, and starts relays.
+//! Creates the validators' keys and configuration.
 
-use std::{collections::BTreeSet, fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use anyhow::{Context as _, Result, ensure};
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_devnet::{deployment::Deployment, process::ChildProcess};
-use pelagic_protocol::Committee;
+use pelagic_devnet::deployment::Deployment;
 
-use super::{
-    context::Context,
-    layout::{Layout, Server},
-};
+use super::layout::Layout;
 use crate::{
-    disk::damage::copy_directory, network::Source, preload::build_command_prefix, record::Event,
-    scenario::Scenario, schedule::derive_seed,
+    certificate::compute_committee_root, disk::damage::copy_directory, scenario::Scenario,
+    schedule::derive_seed,
 };
-
-/// The number of member indices whose validators each relay follows.
-const RELAY_UPSTREAM_INDICES: usize = 4;
-/// The same if a fault selects its targets during the run, so that a relay cannot avoid them.
-const EXPOSED_UPSTREAM_INDICES: usize = 10;
 
 /// Has `program` write one directory per host under `output_directory`, in the formats of its release.
 /// A host without validators gets a copy of the first host's.
@@ -92,55 +83,6 @@ pub(super) fn provision_host(
 
 /// Returns the hex root of the committee after each number of handoffs.
 pub(super) fn compute_committee_roots(scenario: &Scenario, deployment: &Deployment) -> Result<Vec<String>> {
-    let compute_root = |count| Ok(hex::encode(Committee::new(deployment.get_roster(count)?)?.get_root().0));
+    let compute_root = |count| Ok(hex::encode(compute_committee_root(&deployment.get_roster(count)?)));
     (0..=scenario.committee.handoffs as u32).map(compute_root).collect()
-}
-
-/// Starts this host's relays with `program`. Each follows all holders of a few member indices.
-pub(super) fn start_relays(
-    context: &Context,
-    program: &Path,
-    directory: &Path,
-    anchor_path: &Path,
-) -> Result<Vec<(Server, ChildProcess)>> {
-    let layout = &context.layout;
-    let get_index =
-        |server: &Server| server.validator.map(|validator| layout.plan.get_member_index(validator));
-    let mut processes = Vec::new();
-    for (relay, server) in layout.relays.iter().filter(|(relay, _)| relay.address == context.address) {
-        let mut generate_random = context.create_random_source(&server.name);
-        let mut indices = BTreeSet::new();
-        let is_exposed = context.scenario.faults.iter().any(|fault| fault.count.is_some());
-        for _ in 0..if is_exposed { EXPOSED_UPSTREAM_INDICES } else { RELAY_UPSTREAM_INDICES } {
-            let is_upstream = |server: &Server| server.validator.is_some() && relay.follows_server(server);
-            let is_new = |server: &Server| !indices.contains(&get_index(server));
-            let upstream = context.select_server(
-                generate_random(),
-                &[&is_upstream, &is_new, &|server| !server.is_fault_target, &|server| {
-                    server.region == relay.region
-                }],
-            );
-            indices.insert(get_index(upstream));
-        }
-        let upstreams = layout.servers.iter().filter(|server| indices.contains(&get_index(server)));
-        let validators = upstreams.clone().filter_map(|server| Some(server.validator? as usize)).collect();
-        context.recorder.record_event(Event::Upstreams { relay: server.name.clone(), validators });
-        let upstream_urls: BTreeSet<&String> = upstreams.map(|server| &server.url).collect();
-        let mut command = vec![
-            program.display().to_string(),
-            "relay".to_owned(),
-            format!("--anchor={}", anchor_path.display()),
-            format!("--listen={}", server.listen_address),
-            format!("--data-directory={}", directory.join(&server.name).display()),
-        ];
-        command.extend(upstream_urls.iter().map(|url| format!("--upstream={url}")));
-        if let Some(region) = relay.region.filter(|_| layout.is_emulated) {
-            let preload = Source::Region(region)
-                .install_library(&directory.join(&server.name).with_extension("preload"))?;
-            command.splice(..0, build_command_prefix(&[preload]));
-        }
-        let log_path = directory.join(&server.name).with_extension("log");
-        processes.push((server.clone(), ChildProcess::spawn_supervised(&command, &log_path)?));
-    }
-    Ok(processes)
 }

@@ -1,5 +1,7 @@
 //! Runs this host's validators: starts joiners, retires leavers and applies faults.
 
+mod secrets;
+
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
@@ -19,7 +21,7 @@ use super::{
     triggers::Trigger,
 };
 use crate::{
-    disk::{census::Census, secrets::find_forbidden_secrets},
+    disk::census::Census,
     faulty_node::LinkFaults,
     network::shaper::Shaper,
     record::{Event, get_time_ms},
@@ -30,7 +32,6 @@ use crate::{
 /// How long a leaver may run after its handoff without reporting that it is retired.
 const RETIREMENT_TIMEOUT_MS: u64 = 60_000;
 const RETIREMENT_POLL_INTERVAL_MS: u64 = 1_000;
-const SECRET_POLL_INTERVAL_MS: u64 = 2_000;
 
 /// See the module documentation.
 pub struct Supervisor {
@@ -47,6 +48,8 @@ pub struct Supervisor {
     shaper: Option<Shaper>,
     /// The task that waits for the share of each member that returned from a fault.
     share_polls: BTreeMap<u32, AbortOnDropHandle<()>>,
+    /// The task that waits for each member without a fault to erase its superseded shares.
+    erasure_watches: BTreeMap<u32, AbortOnDropHandle<()>>,
     /// The lowest validator number that has not been considered for a start.
     next_validator: u32,
     /// The sharing that signed the highest certificate, and when it first did.
@@ -78,6 +81,7 @@ impl Supervisor {
             deployment,
             resolver,
             share_polls: BTreeMap::new(),
+            erasure_watches: BTreeMap::new(),
             program: program.to_owned(),
             next_validator: 0,
             sharing: ([0; 32], 0),
@@ -108,42 +112,33 @@ impl Supervisor {
             .collect()
     }
 
+    /// Returns what happens to the disk of a relay that a fault keeps down at present.
+    pub fn find_relay_damage(&self) -> Option<DiskDamage> {
+        self.context.scenario.faults.iter().zip(&self.triggers).find_map(|(fault, trigger)| {
+            match fault.action {
+                Action::Kill { disk } if fault.includes_relay && trigger.active_indices.is_some() => {
+                    Some(disk)
+                }
+                _ => None,
+            }
+        })
+    }
+
     /// Returns whether a leaver without a fault has yet to retire.
     pub fn has_pending_leavers(&self) -> bool {
         let first_member = self.context.get_active_validators().start;
         self.members.range(..first_member).any(|(_, member)| member.is_running() && member.is_healthy())
     }
 
-    /// Returns whether a running member without a fault has yet to erase a superseded secret.
-    pub fn has_pending_erasures(&self) -> bool {
-        (self.members.values().filter(|member| member.is_running() && member.is_healthy()))
-            .any(|member| member.secrets.has_pending_erasure(&member.entry.data_directory, self.sharing.0))
-    }
-
     /// Kills every validator, and records the final census and the search for forbidden secrets.
     pub fn stop_members(&mut self, group_public_key: &[u8]) -> Result<()> {
         self.share_polls.clear();
+        self.erasure_watches.clear();
         self.members.values_mut().for_each(|member| member.kill_process(&self.context));
         if let Some(shaper) = &self.shaper {
             shaper.read_usage()?.into_iter().for_each(|event| self.context.recorder.record_event(event));
         }
-        let mut searches = Vec::new();
-        for member in self.members.values_mut() {
-            // A validator that is down or cut off cannot know that its share is superseded.
-            let must_have_erased = member.is_honest && (member.is_retired || member.is_healthy());
-            member.damage_disk(&self.context, DiskDamage::Intact)?;
-            let directory = &member.entry.data_directory;
-            member.secrets.record_secrets(directory, self.sharing.0);
-            let superseded = member.secrets.list_superseded(directory, self.sharing.0, member.is_retired);
-            searches.push((directory, if must_have_erased { superseded } else { Vec::new() }));
-        }
-        let old_share_count = searches.iter().map(|(_, secrets)| secrets.len()).sum();
-        let findings = searches
-            .par_iter()
-            .flat_map(|(path, secrets)| find_forbidden_secrets(path, secrets, group_public_key));
-        self.context
-            .recorder
-            .record_event(Event::SecretsSearched { old_share_count, findings: findings.collect() });
+        self.search_secrets(group_public_key)?;
         self.record_census("final".to_owned());
         self.record_spans()
     }
@@ -248,6 +243,7 @@ impl Supervisor {
         for (&validator, member) in self.members.iter().filter(|(_, member)| indices.contains(&member.index))
         {
             self.share_polls.remove(&validator);
+            self.erasure_watches.remove(&validator);
             if member.is_healthy() {
                 let poll = measure_share_recovery(
                     Arc::clone(&self.context),
@@ -306,20 +302,6 @@ impl Supervisor {
             member.set_link_faults(&faults)?;
         }
         Ok(())
-    }
-
-    /// Reads the secrets at intervals and whenever a new sharing signs, to search for them once they are superseded.
-    fn record_secrets(&mut self) {
-        let (root, now_ms) = (self.context.get_progress().transcript_root, get_time_ms());
-        if root != self.sharing.0 {
-            (self.sharing, self.next_secret_poll_ms) = ((root, now_ms), now_ms);
-        }
-        if now_ms >= self.next_secret_poll_ms {
-            self.next_secret_poll_ms = now_ms + SECRET_POLL_INTERVAL_MS;
-            for member in self.members.values_mut().filter(|member| !member.is_retired) {
-                member.secrets.record_secrets(&member.entry.data_directory, root);
-            }
-        }
     }
 
     fn retire_leavers(&mut self) -> Result<()> {
