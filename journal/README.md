@@ -29,6 +29,7 @@ The history of the project's decisions, with the options that failed. The [docum
 ## Ceremonies
 
 - [Moving and decommissioning a validator](design/migration.md)
+- [Regions on one machine, and critical paths](design/region-emulation.md)
 - [Resizing the committee](design/resizing.md)
 - [Streaming the transcript archive](design/archive-streaming.md)
 - [One scheduler for background traffic](design/background-scheduler.md)
@@ -148,6 +149,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [400 validators on one machine](measurements/one-machine.md)
 - [Reads against nginx](measurements/range-reads.md)
 - [Measuring on many machines](measurements/regional-measurement.md)
+- [Runs in regions on the way to 0.4](measurements/regions-0.4.md)
 - [Release check of 0.1.0](measurements/release-check.md)
 - [The full-size runs of version 0.2](measurements/release-runs-0.2.md)
 - [Long searches of seeds](measurements/seed-searches-0.3.md)
