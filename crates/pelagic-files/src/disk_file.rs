@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::{fmt, io};
 
 use zeroize::Zeroizing;
@@ -21,11 +21,18 @@ struct OpenFile {
     disk: Disk,
     path: PathBuf,
     handle: Box<dyn FileHandle>,
+    /// The device and inode of `handle`, once a call has needed them.
+    file_id: OnceLock<(u64, u64)>,
 }
 
 impl DiskFile {
     pub(crate) fn new(disk: &Disk, path: &Path, handle: Box<dyn FileHandle>) -> Self {
-        Self(Arc::new(OpenFile { disk: disk.clone(), path: path.to_owned(), handle }))
+        Self(Arc::new(OpenFile {
+            disk: disk.clone(),
+            path: path.to_owned(),
+            handle,
+            file_id: OnceLock::new(),
+        }))
     }
 
     /// Returns the path by which it was opened.
@@ -106,7 +113,7 @@ impl DiskFile {
     /// Fails unless its path still names this file. Otherwise no later process would read what is synced to it.
     pub fn check_link(&self) -> Result<(), FileError> {
         let named_id = self.0.disk.find_metadata(self.get_path())?.map(|metadata| metadata.file_id);
-        if named_id != Some(self.run_operation("stat", |handle| handle.read_metadata())?.file_id) {
+        if named_id != Some(self.read_file_id()?) {
             let reason = "it was deleted or replaced while this process had it open";
             return Err(FileError::invalid(self.get_path(), reason));
         }
@@ -125,6 +132,14 @@ impl DiskFile {
             self.run_operation("change the owner of", |handle| handle.set_owner(owner_id))?;
         }
         Ok(())
+    }
+
+    fn read_file_id(&self) -> Result<(u64, u64), FileError> {
+        if let Some(file_id) = self.0.file_id.get() {
+            return Ok(*file_id);
+        }
+        let file_id = self.run_operation("stat", |handle| handle.read_metadata())?.file_id;
+        Ok(*self.0.file_id.get_or_init(|| file_id))
     }
 
     pub(crate) fn read_owner_id(&self) -> Result<u32, FileError> {

@@ -68,6 +68,11 @@ pub struct NodeConfig {
     /// (`journal/design/erasable-storage.md`).
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_volatile_storage: bool,
+    /// Whether a lock is signed after one sync of the journal instead of two. It is off because a damaged disk can then make
+    /// the node forget that lock without an error. Turn it on only for storage with its own checksums and redundancy
+    /// (`journal/design/mirrored-journal.md`).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub skip_journal_confirmations: bool,
     /// A program and its arguments, which keeps one wrapping key per secret outside the disk. A copy of the disk then
     /// yields no erased share. It is off because the shares no longer move with `data_directory`, and `f + 1` such losses
     /// before a refresh lose the group key. Turn it on if the host has a physical TPM, or its disk may be archived
@@ -121,6 +126,7 @@ impl Default for NodeConfig {
             committee_size_range: None,
             max_round_trip_ms: None,
             allow_volatile_storage: false,
+            skip_journal_confirmations: false,
             wrapping_key_command: Vec::new(),
             unwrap_secrets: false,
             upgrade_height: None,
@@ -241,6 +247,7 @@ impl NodeConfig {
         Config {
             max_block_interval: Duration::from_millis(self.max_block_interval_ms.unwrap_or(0).into()),
             committee_size_range: self.get_committee_size_range(),
+            skip_journal_confirmations: self.skip_journal_confirmations,
             ..self.max_round_trip_ms.map(Duration::from_millis).map(Config::new).unwrap_or_default()
         }
     }

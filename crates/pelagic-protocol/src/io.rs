@@ -65,8 +65,9 @@ pub enum Input {
     },
     /// Every [`JournalWrite`] up to this sequence number is durable.
     Persisted(u64),
-    /// The next [`JournalWrite`] may start before [`Input::Persisted`] has reported this sequence number. It is optional.
-    JournalWritten(u64),
+    /// The process stops once the next journal writes are durable. Without this input, the next one abstains from the first
+    /// views of a few heights (S17).
+    Stopping,
     /// The result of [`Job::run`].
     JobCompleted(JobOutput),
     /// An encoded, unverified final certificate from a relay.
@@ -108,8 +109,8 @@ pub enum Effect {
         /// The encoded `Message`.
         payload: Arc<[u8]>,
     },
-    /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes that answer or
-    /// [`Input::JournalWritten`].
+    /// Makes records durable, then answers with [`Input::Persisted`]. No other write precedes that answer. Damage may
+    /// take the last write from [`Startup::journal_records`], but no earlier one.
     WriteJournal(JournalWrite),
     /// Runs the job at low priority, then answers with [`Input::JobCompleted`].
     /// The jobs of one [`Job::get_queue`] run one at a time, in order.

@@ -9,7 +9,7 @@
 //!   has one from the lock's view or later.
 //! - S4: it signs a block only if the parent is certified, or if it has itself signed the parent in view 0 or 1 of
 //!   the same epoch; and only if the block's round exceeds the parent's.
-//! - S5: a signature leaves only after the state that it depends on is durable.
+//! - S5: a signature leaves only after the state that it depends on is durable, and confirmed by the next write.
 //! - S6: it signs a receipt only when the certificate and the epoch's lower heights are durable, and syncs the
 //!   heights that a recovery has found locked or certified, with a checkpoint.
 //! - S7: it signs no receipt of an epoch before the receipts of the preceding epoch are durable.
@@ -24,6 +24,7 @@
 //! - S15: after a start, it claims to be ready only once it holds all that the promises need from a correct member.
 //! - S16: it signs that a height was not final before a nonce only with a live share of that height's epoch, and only
 //!   if it had no certificate of that or a higher height when the nonce arrived.
+//! - S17: a reserved vote leaves before its record; after a start it abstains from views 0 and 1 of the reserved heights.
 
 #![allow(
     missing_docs,
@@ -38,6 +39,7 @@ pub mod migration;
 pub mod readiness;
 mod receipts;
 mod recovery;
+mod reservations;
 pub mod rules;
 mod signer;
 mod signing_state;

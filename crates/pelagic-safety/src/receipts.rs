@@ -89,16 +89,18 @@ impl DurableCertificates {
     /// `checkpoint` replaces the lost locks of those heights, because a record of the history can become corrupt.
     fn store_recovered_heights(&mut self, wal: &mut WriteAheadLog, ledger: &Ledger, checkpoint: &Checkpoint) {
         wal.require_history_sync();
-        wal.append_record(&Record::Checkpoint(Box::new(checkpoint.clone())));
+        wal.append_checkpoint(checkpoint);
         self.covered_height = ledger.get_final_height();
     }
 
     /// Applies S6 and S7: makes `certificate` and all that precedes it part of the next write, if all that is held.
+    /// `find_lock_sequence` returns the write that confirms the own lock on a block, which a poll would report.
     pub fn store_certificate(
         &mut self,
         wal: &mut WriteAheadLog,
         ledger: &Ledger,
         certificate: &Certificate,
+        find_lock_sequence: impl Fn(&Certificate) -> Option<u64>,
     ) -> bool {
         let (schedule, final_height) = (&self.schedule, ledger.get_final_height());
         let (height, epoch) = (Height::from_certificate(certificate), certificate.body.epoch);
@@ -125,7 +127,13 @@ impl DurableCertificates {
         for certificate in lower.chain([certificate]) {
             let certificate = Certificate { receipt: None, ..certificate.clone() };
             if !self.certificates.contains(&certificate) {
-                wal.append_record(&Record::Certificate(WireCertificate(certificate.clone())));
+                // Only the certificate of a handoff height makes a recovery poll the next committee (P5).
+                let is_handoff = schedule.compute_epoch(certificate.body.height + 1) != epoch;
+                let lock_sequence = find_lock_sequence(&certificate).filter(|_| !is_handoff);
+                wal.append_certificate(
+                    &Record::Certificate(WireCertificate(certificate.clone())),
+                    lock_sequence,
+                );
                 self.certificates.push(certificate);
             }
         }

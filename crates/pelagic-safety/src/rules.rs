@@ -3,7 +3,7 @@
 use pelagic_types::identifiers::View;
 
 /// The last view whose locks let S4 sign a child, and whose votes S14 therefore restricts.
-const LAST_EARLY_VIEW: View = View(1);
+pub const LAST_EARLY_VIEW: View = View(1);
 
 /// One validator's state in one instance, over values of type `V`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

@@ -14,6 +14,7 @@ use pelagic_crypto::scalar::SecretScalar;
 use pelagic_dkg::{EncryptedSubShare, Registration};
 use pelagic_membership::FloorFacts;
 use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::config::Config;
 use pelagic_types::entry::KeyRegistration;
 use pelagic_types::genesis::Genesis;
 use pelagic_types::hasher::Hasher;
@@ -37,7 +38,8 @@ use super::completions::Exemption;
 use super::endorsement::CheckedEntry;
 use super::receipts::DurableCertificates;
 use super::recovery::{RecoveryProof, RecoveryRequirements};
-use super::rules::{SafetyState, find_signable_parent, is_version_allowed};
+use super::reservations::Reservations;
+use super::rules::{LAST_EARLY_VIEW, SafetyState, find_signable_parent, is_version_allowed};
 use super::signing_state::{INITIAL_STATE, SigningState};
 use super::wal::WriteAheadLog;
 use crate::finality::{Epochs, Ledger};
@@ -119,6 +121,7 @@ pub struct Signer {
     /// It never decreases, and excludes every instance that has left `instances` (S11).
     checkpoint: Checkpoint,
     certificates: DurableCertificates,
+    reservations: Reservations,
     acknowledged: BTreeMap<(CeremonyId, u16), EncryptedSubShare>,
     /// The highest position for which this validator is known to have registered a key that it lacks.
     lost_registration: Option<LogPosition>,
@@ -140,15 +143,16 @@ impl Signer {
         store: &dyn SecretStore,
         records: &[Record],
         journal_size: usize,
-        max_withheld_messages: usize,
+        config: &Config,
     ) -> io::Result<Self> {
         let mut signer = Self {
             certificates: DurableCertificates::new(genesis.schedule),
             genesis,
             keys: KeyStore::read_from(store, identity.clone())?,
             identity,
-            wal: WriteAheadLog::new(journal_size),
-            max_withheld_messages,
+            wal: WriteAheadLog::new(journal_size, config.skip_journal_confirmations),
+            reservations: Reservations::default(),
+            max_withheld_messages: config.limits.max_withheld_messages,
             mode: Mode::Recovering { unrecovered_log: ControlLogId::GENESIS },
             has_intact_journal: !records.is_empty(),
             instances: BTreeMap::new(),
@@ -177,6 +181,7 @@ impl Signer {
                 Record::LegacyLocks { max_height } => signer.legacy_lock_height = max_height,
                 Record::Checkpoint(checkpoint) => signer.checkpoint = *checkpoint,
                 Record::LostRegistration(position) => signer.lost_registration = Some(position),
+                Record::Reservations(heights) => signer.reservations.restore_heights(heights),
                 _ => {}
             }
         }
@@ -233,6 +238,44 @@ impl Signer {
     /// Returns the highest height that the last recovery found locked or certified.
     pub fn get_recovered_height(&self) -> Height {
         self.certificates.get_recovered_height()
+    }
+
+    /// Returns whether a height above the final one may have been final before this start. The disks that held its
+    /// certificate may have lost their last writes, but the recovery has then found its vote quorum (P5).
+    pub fn awaits_recovered_height(&self, ledger: &Ledger) -> bool {
+        let final_height = ledger.get_final_height();
+        let parent = ledger.find_certified_value(final_height).map_or(Hash::ZERO, |parent| parent.hash);
+        let state = self.get_state(&InstanceId::Block { height: final_height + 1, parent });
+        final_height < self.get_recovered_height()
+            && (final_height < ledger.get_highest_certified_height()
+                || state.get_highest_vote().is_some_and(|vote| !state.is_void(&vote.value)))
+    }
+
+    /// Returns whether S17 forbids a vote in `view` of `instance`.
+    pub fn must_abstain(&self, instance: &InstanceId, view: View) -> bool {
+        view <= LAST_EARLY_VIEW
+            && matches!(instance, InstanceId::Block { height, .. } if self.reservations.is_abandoned(*height))
+    }
+
+    /// Returns a height up to which an earlier process may have sent votes that have no record.
+    pub fn find_unrecorded_vote_height(&self) -> Option<Height> {
+        self.reservations.find_highest_abandoned()
+    }
+
+    /// Returns the highest reserved height without a vote (S17).
+    pub fn find_reserved_height(&self) -> Option<Height> {
+        self.reservations.find_highest_unused()
+    }
+
+    /// Makes no further reservation while `is_paused`.
+    pub fn pause_reservations(&mut self, is_paused: bool) {
+        self.reservations.is_paused = is_paused;
+    }
+
+    /// Gives up the reserved heights, so that a restart need not abstain there. If the process `is_stopping`, it reserves no
+    /// further one.
+    pub fn release_reservations(&mut self, is_stopping: bool) {
+        self.reservations.release_heights(&mut self.wal, is_stopping);
     }
 
     /// See `DurableCertificates::sync_complete_history`.
@@ -444,11 +487,15 @@ impl Signer {
     }
 
     fn record_vote(&mut self, instance: InstanceId, value: Value, quorum_view: Option<View>) -> bool {
-        if !self.can_sign_at(instance.get_position()) || self.checkpoint.excludes_instance(&instance) {
+        let view = self.get_state(&instance).rules.get_view();
+        if !self.can_sign_at(instance.get_position())
+            || self.checkpoint.excludes_instance(&instance)
+            || self.must_abstain(&instance, view)
+        {
             return false;
         }
         let is_version_allowed = is_version_allowed(
-            self.get_state(&instance).rules.get_view(),
+            view,
             |other: &Value| other.is_other_version(&value),
             self.iterate_rules(instance.get_position()),
         );
@@ -457,10 +504,29 @@ impl Signer {
         let is_allowed =
             is_version_allowed && !state.is_void(&value) && state.rules.try_vote(value, quorum_view);
         if is_allowed {
-            let record = state.build_record(instance);
-            self.wal.append_record(&record);
+            self.journal_vote(instance, view);
         }
         is_allowed
+    }
+
+    /// Appends the vote in `view` of `instance`. Its write can wait if it has a reservation (S17).
+    fn journal_vote(&mut self, instance: InstanceId, view: View) {
+        self.wal.defer_record(&self.get_state(&instance).build_record(instance));
+        let mut reservation_sequence = None;
+        if let InstanceId::Block { height, .. } = instance {
+            let is_unvoted = |height| {
+                let mut states = self.instances.iter();
+                !states.any(|(id, state)| {
+                    id.get_position() == Position::Height(height) && state.rules.get_vote().is_some()
+                })
+            };
+            reservation_sequence =
+                self.reservations.record_vote(&mut self.wal, height, is_unvoted).filter(|_| view == View(0));
+        }
+        if reservation_sequence.is_none() {
+            self.wal.flush_records();
+        }
+        self.open_instance(instance).reservation_sequence = reservation_sequence;
     }
 
     /// Signs `request` if the rules allow it, and returns whether they do. [`Self::poll_message`] releases it.
@@ -482,7 +548,16 @@ impl Signer {
         let signature =
             MemberSignature { point: Bytes(sign_message(key, &message).to_uncompressed()), share_key };
         let message = AgreementMessage::Signature { subject, signature, outcomes, sources, is_retry };
-        self.wal.withhold_message(recipients, message.into());
+        let sequence = match request {
+            SigningRequest::Vote(vote) => self.get_state(&vote.instance).reservation_sequence,
+            SigningRequest::Receipt { .. } => Some(self.wal.get_certificate_sequence()),
+            _ => None,
+        };
+        self.wal.withhold_until(
+            sequence.unwrap_or(self.wal.get_pending_sequence()),
+            recipients,
+            message.into(),
+        );
         true
     }
 
@@ -538,7 +613,14 @@ impl Signer {
                     certificate: WireCertificate((**certificate).clone()),
                     sharing: *sharing,
                 };
-                let is_allowed = self.certificates.store_certificate(&mut self.wal, ledger, certificate);
+                let find_lock_sequence =
+                    |certificate: &Certificate| find_lock_sequence(&self.instances, certificate);
+                let is_allowed = self.certificates.store_certificate(
+                    &mut self.wal,
+                    ledger,
+                    certificate,
+                    find_lock_sequence,
+                );
                 return is_allowed.then(|| (subject, hasher.hash_receipt(&certificate.body)));
             }
         };
@@ -570,6 +652,7 @@ impl Signer {
         let is_allowed = state.rules.try_lock(vote.view, vote.value);
         if state.rules.get_lock() != previous_lock {
             self.wal.append_record(&state.build_record(vote.instance));
+            state.lock_sequence = self.wal.get_pending_sequence();
         }
         is_allowed
     }
@@ -660,7 +743,7 @@ impl Signer {
     pub fn initialize_checkpoint(&mut self, stored: Checkpoint) {
         if self.checkpoint == Checkpoint::default() && stored != self.checkpoint {
             self.checkpoint = stored;
-            self.append_checkpoint();
+            self.wal.append_checkpoint(&self.checkpoint);
             if self.has_intact_journal {
                 self.set_legacy_lock_height(UNKNOWN_HEIGHT);
             }
@@ -690,12 +773,13 @@ impl Signer {
             self.checkpoint.head = epochs.get_head();
             self.checkpoint.last_decision = last_decision.cloned();
             // The certificate that justifies a jump then precedes every signature in the new log.
-            self.append_checkpoint();
+            self.wal.append_checkpoint(&self.checkpoint);
         }
         self.instances.retain(|instance, _| !self.checkpoint.excludes_instance(instance));
         for (instance, state) in &mut self.instances {
             state.final_round = self.checkpoint.find_final_round(instance);
         }
+        self.reservations.prune_unused(self.checkpoint.height);
         self.certificates.follow_ledger(&mut self.wal, ledger, &self.checkpoint);
     }
 
@@ -733,16 +817,29 @@ impl Signer {
         self.keys.take_obsolete(&retention)
     }
 
-    /// Appends a record of another component.
+    /// Appends a record of another component. It is written with the next record that a signature awaits, or after
+    /// [`Self::flush_records`].
     pub fn append_record(&mut self, record: &Record) {
         assert!(
             matches!(record, Record::Block(_) | Record::Eviction(_) | Record::Orphan(_) | Record::Membership),
             "S5: signing state is private"
         );
-        self.wal.append_record(record);
+        if let Record::Block(block) = record {
+            self.reservations.record_submission(Height(block.height));
+        }
+        self.wal.defer_record(record);
     }
 
-    /// Returns the sequence number at which everything appended so far is durable, or 0 if it already is.
+    /// Returns whether a record awaits [`Self::flush_records`].
+    pub fn has_deferred_records(&self) -> bool {
+        self.wal.has_deferred_records()
+    }
+
+    pub fn flush_records(&mut self) {
+        self.wal.flush_records();
+    }
+
+    /// Returns the sequence number at which everything appended so far is confirmed, or 0 if it already is.
     pub fn get_pending_sequence(&self) -> u64 {
         self.wal.get_pending_sequence()
     }
@@ -783,38 +880,42 @@ impl Signer {
         if !self.wal.should_compact(compaction_size) {
             return self.wal.take_append();
         }
+        let reservations = self.reservations.build_snapshot(self.checkpoint.height);
         let acknowledged = self.acknowledged.iter();
-        let snapshot: Vec<Record> =
-            [Record::Continuity { is_intact: self.has_intact_journal }, self.build_checkpoint_record()]
-                .into_iter()
-                .chain(self.instances.iter().flat_map(|(instance, state)| state.build_snapshot(*instance)))
-                .chain(self.certificates.iterate_records())
-                .chain(
-                    acknowledged
-                        .map(|(&(ceremony, _), &sub_share)| Record::Acknowledgement { ceremony, sub_share }),
-                )
-                .chain(
-                    (self.legacy_lock_height > self.checkpoint.height)
-                        .then_some(Record::LegacyLocks { max_height: self.legacy_lock_height }),
-                )
-                .chain(self.lost_registration.map(Record::LostRegistration))
-                .chain(other_records)
-                .collect();
+        let snapshot: Vec<Record> = [
+            Record::Continuity { is_intact: self.has_intact_journal },
+            Record::Checkpoint(Box::new(self.checkpoint.clone())),
+            reservations,
+        ]
+        .into_iter()
+        .chain(self.instances.iter().flat_map(|(instance, state)| state.build_snapshot(*instance)))
+        .chain(self.certificates.iterate_records())
+        .chain(
+            acknowledged.map(|(&(ceremony, _), &sub_share)| Record::Acknowledgement { ceremony, sub_share }),
+        )
+        .chain(
+            (self.legacy_lock_height > self.checkpoint.height)
+                .then_some(Record::LegacyLocks { max_height: self.legacy_lock_height }),
+        )
+        .chain(self.lost_registration.map(Record::LostRegistration))
+        .chain(other_records)
+        .collect();
         Some(self.wal.take_replacement(&snapshot))
     }
+}
 
-    /// See `WriteAheadLog::handle_written`.
-    pub fn handle_written(&mut self, sequence: u64) {
-        self.wal.handle_written(sequence);
-    }
-
-    fn append_checkpoint(&mut self) {
-        self.wal.append_record(&self.build_checkpoint_record());
-    }
-
-    fn build_checkpoint_record(&self) -> Record {
-        Record::Checkpoint(Box::new(self.checkpoint.clone()))
-    }
+/// Returns the write that confirms the lock on the block of `certificate`, if no other instance of its height has a quorum.
+fn find_lock_sequence(
+    instances: &BTreeMap<InstanceId, SigningState>,
+    certificate: &Certificate,
+) -> Option<u64> {
+    let position = Position::Height(Height::from_certificate(certificate));
+    let mut states = instances
+        .iter()
+        .filter(|(id, state)| id.get_position() == position && state.highest_quorum.is_some());
+    let (_, state) = states.next().filter(|_| states.next().is_none())?;
+    let (_, value) = state.rules.get_lock()?;
+    (value == Value::from_body(&certificate.body)).then_some(state.lock_sequence)
 }
 
 #[cfg(test)]

@@ -16,6 +16,10 @@ pub struct SigningState {
     pub timeout_quorum: Option<Verified<QuorumCertificate>>,
     /// For the instance of a block, the round of a lower height's final block.
     pub(super) final_round: Option<u64>,
+    /// The write that confirms the reservation under which this process has cast its newest vote (S17).
+    pub(super) reservation_sequence: Option<u64>,
+    /// The write that confirms its lock, or 0 if an earlier process has locked.
+    pub(super) lock_sequence: u64,
 }
 
 pub(super) static INITIAL_STATE: SigningState = SigningState {
@@ -23,6 +27,8 @@ pub(super) static INITIAL_STATE: SigningState = SigningState {
     highest_quorum: None,
     timeout_quorum: None,
     final_round: None,
+    reservation_sequence: None,
+    lock_sequence: 0,
 };
 
 impl SigningState {

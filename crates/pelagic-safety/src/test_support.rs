@@ -133,7 +133,7 @@ impl Fixture {
             &store,
             records,
             0,
-            Config::default().limits.max_withheld_messages,
+            &Config::default(),
         )
         .unwrap();
         self.start_signing(&mut signer);

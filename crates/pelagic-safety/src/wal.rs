@@ -1,20 +1,35 @@
-//! The write-ahead log, which withholds each signature until all earlier records are durable (S5).
+//! The write-ahead log, which withholds each signature until the records that it depends on are durable (S5).
+//!
+//! Damage can destroy the journal's last write unnoticed, but no earlier one. So a record is *confirmed* once the write
+//! after its own is durable, and an empty write follows if no other does.
 
 use std::collections::VecDeque;
 
 use pelagic_types::bytes::encode_value;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Message;
-use pelagic_types::record::{JournalWrite, Record};
+use pelagic_types::record::{Checkpoint, JournalWrite, Record};
+
+use super::recovery::MAX_REPORTED_QUORUMS;
 
 #[derive(Default)]
 pub(super) struct WriteAheadLog {
     records: Vec<Vec<u8>>,
+    /// How many of `records` are certificates.
+    certificate_count: usize,
     sync_history: bool,
+    /// Whether a record counts as confirmed by its own write. See `Config::skip_journal_confirmations`.
+    skips_confirmations: bool,
     issued_sequence: u64,
-    /// The last write that the next one need not wait for.
-    written_sequence: u64,
     persisted_sequence: u64,
+    /// Writes are issued up to this one.
+    required_sequence: u64,
+    /// The write that confirms all records but the certificates. It exceeds `required_sequence` while some are deferred.
+    confirming_sequence: u64,
+    /// The write that confirms the last checkpoint or sync of the history. Every signature awaits it.
+    checkpoint_sequence: u64,
+    /// The write that the next receipt awaits.
+    certificate_sequence: u64,
     /// Bytes appended since the journal was last replaced.
     appended_size: usize,
     /// Messages with the sequence number that each awaits.
@@ -22,23 +37,72 @@ pub(super) struct WriteAheadLog {
 }
 
 impl WriteAheadLog {
-    pub fn new(appended_size: usize) -> Self {
-        Self { appended_size, ..Self::default() }
+    pub fn new(appended_size: usize, skips_confirmations: bool) -> Self {
+        Self { appended_size, skips_confirmations, ..Self::default() }
     }
 
+    /// Appends `record`, which is written and confirmed as soon as possible.
     pub fn append_record(&mut self, record: &Record) {
+        self.defer_record(record);
+        self.flush_records();
+    }
+
+    /// Appends `record` without starting a write, so that it can share those of a later one.
+    pub fn defer_record(&mut self, record: &Record) {
         self.records.push(encode_value(record));
+        self.confirming_sequence = self.compute_confirming_sequence();
+    }
+
+    /// Starts the writes of the deferred records.
+    pub fn flush_records(&mut self) {
+        self.required_sequence = self.required_sequence.max(self.confirming_sequence);
+    }
+
+    pub fn has_deferred_records(&self) -> bool {
+        self.confirming_sequence > self.required_sequence
+    }
+
+    /// Appends the `record` of a certificate. It needs no confirmation once the write `lock_sequence` has confirmed the lock
+    /// on its block, if an answer to a poll can report the locks of all such certificates in one write (S6).
+    pub fn append_certificate(&mut self, record: &Record, lock_sequence: Option<u64>) {
+        self.records.push(encode_value(record));
+        self.certificate_count += 1;
+        let sequence = match lock_sequence {
+            // The head of the control log has a quorum too.
+            Some(sequence) if self.certificate_count < MAX_REPORTED_QUORUMS => {
+                sequence.max(self.issued_sequence + 1)
+            }
+            _ => self.compute_confirming_sequence(),
+        };
+        self.certificate_sequence = self.certificate_sequence.max(sequence);
+        self.required_sequence = self.required_sequence.max(self.certificate_sequence);
+    }
+
+    pub fn append_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.append_record(&Record::Checkpoint(Box::new(checkpoint.clone())));
+        self.checkpoint_sequence = self.confirming_sequence;
     }
 
     /// Makes the next write fsync the history first.
     pub fn require_history_sync(&mut self) {
         self.sync_history = true;
+        self.confirming_sequence = self.compute_confirming_sequence();
+        self.checkpoint_sequence = self.confirming_sequence;
+        self.flush_records();
     }
 
-    /// Drops a duplicate, so that a peer's repeated requests cannot fill the queue.
+    /// Withholds `message` until all records are confirmed.
     pub fn withhold_message(&mut self, recipients: Vec<PeerId>, message: Message) {
+        self.withhold_until(self.confirming_sequence, recipients, message);
+    }
+
+    /// Withholds `message` until the write `sequence` is durable. It drops a duplicate, so that a peer's repeated requests
+    /// cannot fill the queue.
+    pub fn withhold_until(&mut self, sequence: u64, recipients: Vec<PeerId>, message: Message) {
         if !self.withheld.iter().any(|(_, peers, other)| (peers, other) == (&recipients, &message)) {
-            self.withheld.push_back((self.get_pending_sequence(), recipients, message));
+            let sequence = sequence.max(self.checkpoint_sequence);
+            self.required_sequence = self.required_sequence.max(sequence);
+            self.withheld.push_back((sequence, recipients, message));
         }
     }
 
@@ -49,20 +113,24 @@ impl WriteAheadLog {
         self.withheld.len() < initial_count
     }
 
-    /// Returns the next message whose records are durable.
+    /// Returns the first message whose records are durable.
     pub fn poll_message(&mut self) -> Option<(Vec<PeerId>, Message)> {
-        let released = self.withheld.pop_front_if(|(sequence, ..)| *sequence <= self.persisted_sequence);
-        released.map(|(_, recipients, message)| (recipients, message))
+        let index = self.withheld.iter().position(|(sequence, ..)| self.is_persisted(*sequence))?;
+        self.withheld.remove(index).map(|(_, recipients, message)| (recipients, message))
     }
 
     pub fn count_withheld(&self) -> usize {
         self.withheld.len()
     }
 
-    /// Returns the sequence number at which everything appended so far is durable, or 0 if it already is.
+    /// Returns the sequence number at which all records but the certificates are confirmed, or 0 if they already are.
     pub fn get_pending_sequence(&self) -> u64 {
-        let sequence = self.issued_sequence + u64::from(self.has_unwritten_state());
-        if sequence > self.persisted_sequence { sequence } else { 0 }
+        if self.is_persisted(self.confirming_sequence) { 0 } else { self.confirming_sequence }
+    }
+
+    /// Returns the sequence number at which all certificates are durable.
+    pub fn get_certificate_sequence(&self) -> u64 {
+        self.certificate_sequence
     }
 
     pub fn is_persisted(&self, sequence: u64) -> bool {
@@ -73,19 +141,14 @@ impl WriteAheadLog {
         self.persisted_sequence = self.persisted_sequence.max(sequence);
     }
 
-    /// Allows the next write, and releases no message.
-    pub fn handle_written(&mut self, sequence: u64) {
-        self.written_sequence = sequence;
-    }
-
     /// Returns whether [`Self::take_replacement`] is possible, and `size_limit` bytes have been appended.
     pub fn should_compact(&self, size_limit: usize) -> bool {
         self.is_idle() && self.appended_size >= size_limit
     }
 
-    /// Returns one group commit of the appended records. One write is in flight at a time.
+    /// Returns one group commit of the appended records, if one is required. One write is in flight at a time.
     pub fn take_append(&mut self) -> Option<JournalWrite> {
-        (self.has_unwritten_state() && self.is_idle()).then(|| {
+        (self.issued_sequence < self.required_sequence && self.is_idle()).then(|| {
             self.appended_size += self.records.iter().map(Vec::len).sum::<usize>();
             self.take_write(false)
         })
@@ -98,16 +161,17 @@ impl WriteAheadLog {
         self.take_write(true)
     }
 
-    fn is_idle(&self) -> bool {
-        self.issued_sequence == self.persisted_sequence.max(self.written_sequence)
+    /// Returns the write that confirms the next one.
+    fn compute_confirming_sequence(&self) -> u64 {
+        self.issued_sequence + if self.skips_confirmations { 1 } else { 2 }
     }
 
-    fn has_unwritten_state(&self) -> bool {
-        !self.records.is_empty() || self.sync_history
+    fn is_idle(&self) -> bool {
+        self.issued_sequence == self.persisted_sequence
     }
 
     fn take_write(&mut self, replace: bool) -> JournalWrite {
-        self.issued_sequence += 1;
+        (self.issued_sequence, self.certificate_count) = (self.issued_sequence + 1, 0);
         JournalWrite {
             sequence: self.issued_sequence,
             records: std::mem::take(&mut self.records),

@@ -21,7 +21,6 @@ use crate::files::{DirectoryLock, Disk, FileError, monitor_access};
 use crate::format::{self, Format, Owner, get_format_path};
 use crate::initial_key_files::list_key_files;
 use crate::journal::Journal;
-use crate::migrations::unpadded_journal;
 use crate::secrets::{SecretDirectory, Wrapping, complete_legacy_erasure, recover_temporary_file};
 
 /// A locked data directory.
@@ -114,7 +113,6 @@ impl DataDirectory {
 
     /// Opens the journal for writing, and returns its records. It converts that of a preceding release.
     pub fn open_journal(&self) -> Result<(Journal, Vec<Vec<u8>>), FileError> {
-        unpadded_journal::convert_files(&self.disk, &self.path)?;
         Journal::open(&self.disk, &self.path)
     }
 

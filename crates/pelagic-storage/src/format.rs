@@ -10,7 +10,7 @@ use crate::StorageError;
 use crate::files::{Disk, FileError, allow_missing, read_stored_json};
 
 /// The version that this release writes. It opens every lower one, and marks the directory with this one first.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 /// The first version with a checksum and a copy.
 const CHECKSUM_VERSION: u32 = 4;
 const SOFTWARE_VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -3,7 +3,7 @@
 //! | path | content |
 //! | --- | --- |
 //! | `format.json`, `format-copy.json` | the version of everything below, and whose directory it is; written last |
-//! | `journal-0`, `journal-1`, `journal-copy-*`, `journal-end` | the signing state; see [`Journal`] |
+//! | `journal-0`, `journal-1` | the signing state; see [`Journal`] |
 //! | `blobs/`, `secrets/` | the files of the protocol's `Store` |
 //! | `rosters/` | the rosters that the chain node has submitted |
 //! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
@@ -39,7 +39,7 @@ pub use erasure_record::RecordLocation;
 pub use error::StorageError;
 pub use fence::Fence;
 pub use format::Owner;
-pub use journal::{Journal, PositionSync};
+pub use journal::Journal;
 pub use secrets::{KeyVault, Wrapping, WrappingKey, WrappingKeys};
 pub use stopped_node::StoppedNode;
 pub use upgrade_record::UpgradeRecord;

@@ -12,7 +12,6 @@ use crate::StorageError;
 use crate::anchors::{has_history, select_anchor};
 use crate::files::{Disk, FileError};
 use crate::format::Format;
-use crate::migrations::unpadded_journal;
 use crate::{DataDirectory, HISTORY_DIRECTORY, Journal};
 
 /// The data directory of a node that is not running, locked so that the node cannot start.
@@ -52,8 +51,7 @@ impl StoppedNode {
                 return Err(FileError::invalid(&history_directory, reason).into());
             }
         }
-        let journal_records = unpadded_journal::read_records(&Disk::REAL, data_directory)?
-            .map_or_else(|| Journal::read_records(&Disk::REAL, data_directory), Ok)?;
+        let journal_records = Journal::read_records(&Disk::REAL, data_directory)?;
         Ok(Self { journal_records, genesis_hash, anchor, directory })
     }
 

@@ -76,6 +76,12 @@ pub struct Config {
     pub presence_timeout: Duration,
     /// How long a peer is ignored after an invalid message.
     pub ban_duration: Duration,
+
+    /// Whether a lock, an unreserved vote and a block's reply leave after their own write, without a confirming one (S5).
+    /// That saves one of a height's three syncs. It is off because damage to both blocks of the last write then makes a
+    /// member forget a lock without an error, so that it counts toward `f`. Turn it on only for storage that has its own
+    /// checksums and redundancy (`journal/design/mirrored-journal.md`). It is the only parameter that affects safety.
+    pub skip_journal_confirmations: bool,
 }
 
 impl Default for Config {
@@ -125,6 +131,8 @@ impl Config {
             connection_delay_per_member: Duration::from_millis(5),
             presence_timeout: Duration::from_secs(60),
             ban_duration: Duration::from_secs(10),
+
+            skip_journal_confirmations: false,
         }
     }
 }

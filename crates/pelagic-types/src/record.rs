@@ -48,6 +48,8 @@ pub enum Record {
     Orphan(Orphan),
     /// Up to `max_height`, version 0.1 or 0.2 may have signed without S14, so S4 requires a certified parent.
     LegacyLocks { max_height: Height },
+    /// At each of these heights, this validator may have sent a vote in view 0 that has no record (S17).
+    Reservations(Vec<Height>),
 }
 
 /// The instances that are decided for good, with the newest evidence of that (S11).
@@ -141,7 +143,7 @@ pub enum ViewProof {
 pub struct JournalWrite {
     /// Increases from 1 at every start.
     pub sequence: u64,
-    /// Encoded [`Record`]s.
+    /// Encoded [`Record`]s. A write without any only confirms its predecessor (S5).
     pub records: Vec<Vec<u8>>,
     /// Whether the history must be fsynced before this write.
     pub sync_history: bool,

@@ -5,6 +5,8 @@
 pub enum Invariant {
     /// P1: no height has certificates for two blocks.
     SingleBlock,
+    /// S14: only one version of a block hash has a vote quorum in views 0 and 1.
+    SingleVersion,
     /// P1: no log has two seals.
     SingleSeal,
     /// P1: each final certificate, and each correct member, has its epoch's committee and a sharing of its lineage.

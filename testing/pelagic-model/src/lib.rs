@@ -1,5 +1,5 @@
 //! Models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
-//! compaction, of the recovery poll, of retired members that delete their data, and of sealed segments.
+//! compaction, of commits, of the recovery poll, of retired members that delete their data, and of sealed segments.
 //!
 //! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
@@ -7,6 +7,7 @@ mod agreement;
 mod archive;
 mod ceremony;
 mod checker;
+mod commits;
 mod committee;
 mod invariant;
 mod recovery;
@@ -18,6 +19,7 @@ pub use agreement::{AgreementBounds, AgreementModel, Subject};
 pub use archive::ArchiveModel;
 pub use ceremony::{CeremonyBounds, CeremonyModel};
 pub use checker::{DesignModel, Report, Search, Violation, check_model};
+pub use commits::{CommitBounds, CommitModel};
 pub use invariant::Invariant;
 pub use recovery::{RecoveryBounds, RecoveryModel};
 pub use retirement::{RetirementBounds, RetirementModel};

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use pelagic_model::{
-    AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel, RecoveryBounds,
-    RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
+    AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel, CommitBounds, CommitModel,
+    RecoveryBounds, RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
 };
 
 /// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
@@ -43,6 +43,13 @@ enum ModelCommand {
         #[command(subcommand)]
         search: Search,
     },
+    /// Checks reserved votes, and the loss of a journal's last commit
+    Commits {
+        #[command(flatten)]
+        bounds: CommitBounds,
+        #[command(subcommand)]
+        search: Search,
+    },
     /// Checks the recovery poll around a handoff
     Recovery {
         #[command(flatten)]
@@ -70,6 +77,9 @@ fn main() -> ExitCode {
             check_model(AgreementModel { rules, bounds }, search, thread_count, None)
         }
         ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
+        ModelCommand::Commits { bounds, search } => {
+            check_model(CommitModel { rules, bounds }, search, thread_count, None)
+        }
         ModelCommand::Recovery { bounds, search } => {
             check_model(RecoveryModel { rules, bounds }, search, thread_count, None)
         }

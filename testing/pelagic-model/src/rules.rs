@@ -101,6 +101,18 @@ pub enum Rule {
     OwnVariant,
     /// S12: a leaver counts the successors that claim every height. Without: it counts those that are ready.
     ArchiveClaims,
+    /// S5: a vote without a reservation leaves once a later commit has confirmed its own.
+    ConfirmedVote,
+    /// S5: so does the partial signature of a lock.
+    ConfirmedLock,
+    /// S17: a reserved vote leaves once the commit of its reservation is confirmed.
+    ConfirmedReservation,
+    /// S17: a member that starts with an unused reservation does not vote in view 0 of that height.
+    Abstention,
+    /// S17: nor in view 1, since S14 would need the version of its vote.
+    AbstentionInSecondView,
+    /// P5: a process serves `latest` only once the heights that its recovery found locked are final.
+    LocksBeforeLatest,
 }
 
 /// The rules in force. The default is all of them.

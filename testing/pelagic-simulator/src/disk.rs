@@ -64,7 +64,9 @@ pub(crate) struct Contents {
     remaining_write_count: Option<usize>,
     pub unsynced_heights: BTreeSet<u64>,
     journaled_heights: BTreeSet<u64>,
-    /// The heights whose synced record has become corrupt.
+    /// What undoes the last write of the journal, until that is confirmed: the number of records to keep, and those to append.
+    journal_undo: Option<(usize, Vec<Vec<u8>>)>,
+    /// The heights whose synced record, in the history or the journal, has become corrupt.
     corrupt_heights: BTreeSet<u64>,
     real_stores: RealStoresSlot,
 }
@@ -169,6 +171,7 @@ impl Contents {
     pub fn clear_journal(&mut self) {
         self.journal.clear();
         self.journaled_heights.clear();
+        self.journal_undo = None;
     }
 
     pub fn apply_journal_write(&mut self, write: &JournalWrite) {
@@ -207,12 +210,39 @@ impl Contents {
         if write.sync_history {
             self.unsynced_heights.clear();
         }
+        let replaced_records = if write.replace { std::mem::take(&mut self.journal) } else { Vec::new() };
         if write.replace {
             self.clear_journal();
         }
-        let certificates = read_journal_certificates(&write.records).expect("journal records decode");
+        self.journal_undo = Some((self.journal.len(), replaced_records));
+        self.append_records(&write.records);
+    }
+
+    fn append_records(&mut self, records: &[Vec<u8>]) {
+        let certificates = read_journal_certificates(records).expect("journal records decode");
         self.journaled_heights.extend(certificates.iter().map(|certificate| certificate.body.height));
-        self.journal.extend_from_slice(&write.records);
+        self.journal.extend_from_slice(records);
+    }
+
+    /// Confirms the last write of the journal, or undoes it if it `is_lost`. Returns whether it was unconfirmed.
+    pub fn settle_last_write(&mut self, is_lost: bool) -> bool {
+        let Some((record_count, replaced_records)) = self.journal_undo.take() else { return false };
+        if is_lost {
+            let records = [&self.journal[..record_count], &replaced_records].concat();
+            let heights = std::mem::take(&mut self.journaled_heights);
+            self.journal.clear();
+            self.append_records(&records);
+            self.corrupt_heights.extend(heights.difference(&self.journaled_heights));
+            let write = JournalWrite {
+                sequence: 0,
+                records,
+                sync_history: false,
+                replace: true,
+                is_concurrent: false,
+            };
+            self.mirror_write(Write::Journal(&write));
+        }
+        true
     }
 
     /// Drops none, all, a suffix or an arbitrary subset of the unsynced heights. Real stores decide that themselves.

@@ -235,7 +235,8 @@ impl Node {
     }
 
     /// Replaces its data directory by `contents`, which makes it count toward `f`.
-    pub(crate) fn replace_disk(&mut self, contents: Contents) {
+    pub(crate) fn replace_disk(&mut self, mut contents: Contents) {
+        contents.settle_last_write(false);
         *self.disk.lock_contents() = contents;
         self.has_lost_disk = true;
     }

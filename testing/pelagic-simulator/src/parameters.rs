@@ -60,8 +60,8 @@ pub struct Parameters {
     pub duplication_probability: f64,
     /// The probability that a message, block, journal write or job is delayed by up to two seconds.
     pub stall_probability: f64,
-    /// The probability that a journal write lets the next one start before it is durable, as on a slow disk.
-    pub overlap_probability: f64,
+    /// The probability that damage destroys the last journal write of a node that has crashed.
+    pub commit_loss_probability: f64,
     /// The probability that a fault corrupts a public file. That happens at most once.
     pub corruption_probability: f64,
     /// The probability that a fault also corrupts or deletes a public file of a running node, one file at a time.
@@ -205,7 +205,7 @@ impl Parameters {
             loss_probability: 0.0,
             duplication_probability: 0.0,
             stall_probability: 0.0,
-            overlap_probability: 0.0,
+            commit_loss_probability: 0.0,
             corruption_probability: 0.0,
             damage_probability: 0.0,
             disk_losses: Vec::new(),
@@ -264,7 +264,7 @@ impl Parameters {
             upgrade_height: (rng.u8(..4) == 0).then(|| first_height + rng.u64(..30)),
             faulty_roles: (0..faulty_count).map(|_| draw_faulty_role(rng)).collect(),
             mistake_probability: choose_item(rng, &[0.0, 0.0, 0.0, 0.2, 0.8]),
-            overlap_probability: choose_item(rng, &[0.0, 0.0, 0.3, 1.0]),
+            commit_loss_probability: choose_item(rng, &[0.0, 0.0, 0.3, 1.0]),
             has_real_stores: seed % 4 == 3,
             has_driver_inputs: seed % 3 == 2,
             ..Self::new_fault_free(seed)

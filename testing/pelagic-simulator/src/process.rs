@@ -8,7 +8,7 @@ use pelagic_protocol::{
     StatusReport,
 };
 
-use crate::parameters::{Parameters, draw_duration};
+use crate::parameters::Parameters;
 use crate::scheduler::{ProcessEvent, ProcessId, Scheduler};
 
 /// The state that a crash discards.
@@ -26,7 +26,7 @@ pub(crate) struct Process {
     clock_offset: Duration,
     /// The earliest scheduled [`ProcessEvent::PollEffects`].
     poll_at: Option<Duration>,
-    journal_writes: VecDeque<JournalWrite>,
+    journal_write: Option<JournalWrite>,
     jobs: BTreeMap<JobQueue, VecDeque<Job>>,
 }
 
@@ -42,7 +42,7 @@ impl Process {
             started_at,
             clock_offset: Duration::ZERO,
             poll_at: None,
-            journal_writes: VecDeque::new(),
+            journal_write: None,
             jobs: BTreeMap::new(),
         }
     }
@@ -117,25 +117,17 @@ impl Process {
         parameters: &Parameters,
         write: JournalWrite,
     ) {
-        // The write counts as durable only at its completion, so S5 fails if this input releases a signature.
-        if scheduler.draw_event(parameters.overlap_probability) {
-            let delay = draw_duration(&mut scheduler.rng, parameters.max_disk_latency / 2);
-            let event = ProcessEvent::Input(Input::JournalWritten(write.sequence));
-            scheduler.schedule_process_event(self.id, delay, event);
-        }
-        self.journal_writes.push_back(write);
-        if self.journal_writes.len() == 1 {
-            self.schedule_disk_event(scheduler, parameters, ProcessEvent::CompleteJournalWrite);
-        }
+        assert!(
+            self.journal_write.replace(write).is_none(),
+            "node {} overlaps journal writes",
+            self.id.index
+        );
+        self.schedule_disk_event(scheduler, parameters, ProcessEvent::CompleteJournalWrite);
     }
 
-    /// Returns the write in progress, and starts the next.
-    pub fn pop_journal_write(&mut self, scheduler: &mut Scheduler, parameters: &Parameters) -> JournalWrite {
-        let write = self.journal_writes.pop_front().expect("a journal write is in progress");
-        if !self.journal_writes.is_empty() {
-            self.schedule_disk_event(scheduler, parameters, ProcessEvent::CompleteJournalWrite);
-        }
-        write
+    /// Returns the write in progress.
+    pub fn pop_journal_write(&mut self) -> JournalWrite {
+        self.journal_write.take().expect("a journal write is in progress")
     }
 
     pub fn push_job(&mut self, scheduler: &mut Scheduler, parameters: &Parameters, job: Job) {
@@ -157,9 +149,9 @@ impl Process {
         job
     }
 
-    /// Returns the journal writes and the jobs that a crash interrupts.
-    pub fn into_interrupted_work(mut self) -> (VecDeque<JournalWrite>, Vec<Job>) {
-        (self.journal_writes, self.jobs.values_mut().filter_map(VecDeque::pop_front).collect())
+    /// Returns the journal write and the jobs that a crash interrupts.
+    pub fn into_interrupted_work(mut self) -> (Option<JournalWrite>, Vec<Job>) {
+        (self.journal_write, self.jobs.values_mut().filter_map(VecDeque::pop_front).collect())
     }
 
     /// The clock's origin is the start of the process.

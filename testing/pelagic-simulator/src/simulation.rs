@@ -301,6 +301,7 @@ impl Simulation {
             is_concurrent: false,
         };
         self.apply_journal_write(index, &write);
+        self.settle_last_write(index, false);
     }
 
     /// Makes reads of the blob `name` of node `index` fail with `InvalidData`, until it is rewritten.
@@ -420,7 +421,7 @@ impl Simulation {
                 }
             }
             ProcessEvent::CompleteJournalWrite => {
-                let write = process.pop_journal_write(scheduler, &self.parameters);
+                let write = process.pop_journal_write();
                 self.apply_journal_write(index, &write);
                 self.deliver_input(index, Input::Persisted(write.sequence));
             }
@@ -667,23 +668,18 @@ impl Simulation {
         trace!(self, "node {index} crashes");
         borrow_cluster!(self).increment_counter("crashes");
         self.network.close_connections(index);
-        let (mut writes, jobs) = process.into_interrupted_work();
-        let reached_count = writes.iter().take_while(|_| self.scheduler.rng.bool()).count();
+        let (write, jobs) = process.into_interrupted_work();
         let has_real_stores = self.nodes[index].disk.lock_contents().has_real_stores();
-        // Real stores decide themselves whether the next write takes effect.
-        writes.truncate(reached_count + usize::from(has_real_stores));
-        while let Some(mut write) = writes.pop_front() {
-            if writes.is_empty() && has_real_stores {
+        match write {
+            // Real stores decide themselves whether it takes effect.
+            Some(write) if has_real_stores => {
                 borrow_cluster!(self).increment_counter("interrupted_real_commits");
                 if self.nodes[index].disk.lock_contents().interrupt_write(Write::Journal(&write)) {
                     self.checker.check_journal_write(borrow_cluster!(self), index, &write);
                 }
-                break;
             }
-            if writes.is_empty() && !write.replace {
-                write.records.truncate(self.scheduler.rng.usize(..=write.records.len()));
-            }
-            self.apply_journal_write(index, &write);
+            Some(write) if self.scheduler.rng.bool() => self.apply_journal_write(index, &write),
+            _ => {}
         }
         for job in jobs {
             if self.nodes[index].disk.interrupt_job(job, self.scheduler.rng.usize(..3)) {
@@ -691,6 +687,17 @@ impl Simulation {
             }
         }
         self.checker.check_disk_changes(borrow_cluster!(self), index);
+        let is_lost = self.scheduler.draw_event(self.parameters.commit_loss_probability);
+        self.settle_last_write(index, is_lost);
+    }
+
+    /// Damage destroys the last journal write of the stopped node `index` if it `is_lost`. Otherwise its next start confirms it.
+    fn settle_last_write(&mut self, index: usize, is_lost: bool) {
+        if self.nodes[index].disk.lock_contents().settle_last_write(is_lost) && is_lost {
+            trace!(self, "node {index} loses its last journal write");
+            borrow_cluster!(self).increment_counter("lost_commits");
+        }
+        self.checker.settle_last_write(borrow_cluster!(self), index, is_lost);
     }
 
     fn schedule_fault(&mut self) {
@@ -727,6 +734,9 @@ impl Simulation {
             }
             Fault::DelayedOutage { index, event_count } => {
                 self.nodes[index].get_process().crash_countdown = Some(event_count);
+                if event_count.is_multiple_of(2) {
+                    self.deliver_input(index, Input::Stopping);
+                }
             }
             Fault::Pause { index, until } => self.nodes[index].get_process().paused_until = until,
             Fault::Partition { links, until } => {

@@ -241,7 +241,6 @@ fn run_does_not_end_during_an_erasure() {
 /// Expected to fail: a height waits for six syncs of the journal and one of the history, besides those of other heights.
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-#[should_panic(expected = "known issue")]
 fn finality_is_timely_on_slow_disks() {
     let _read_guard = SCENARIO_LOCK.read().unwrap_or_else(PoisonError::into_inner);
     let directory = create_directory(
@@ -257,8 +256,7 @@ fn finality_is_timely_on_slow_disks() {
         &directory,
         &format!("run test.toml --directory . --ignore-latency --loopback {loopback}"),
     );
-    assert!(passed, "{report}");
-    assert!(report.contains("latency pass"), "known issue: {report}");
+    assert!(passed && report.contains("latency pass"), "{report}");
 }
 
 /// Runs `scenario` at its own scale. Its network namespace keeps it apart from other tests.

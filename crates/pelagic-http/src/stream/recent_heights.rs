@@ -8,6 +8,7 @@ use pelagic_history::{History, HistoryError};
 
 use super::framing::Framing;
 use crate::batch::{Batch, Encoding, write_certificate};
+use crate::chain_view::ChainView;
 
 /// How long a height is kept, so that a client that reconnects needs no read from storage.
 const RETENTION_MS: u64 = 10_000;
@@ -31,6 +32,7 @@ impl RecentHeights {
     /// Adds the stored heights up to `final_height`, once they are durable (A1).
     pub(super) fn extend_to(
         &mut self,
+        chain: &ChainView,
         history: &History,
         final_height: u64,
         now_ms: u64,
@@ -44,7 +46,7 @@ impl RecentHeights {
         if from > final_height {
             return Ok(());
         }
-        if history.needs_sync(&(from..=final_height)) {
+        if chain.needs_sync(&(from..=final_height)) {
             history.sync()?;
         }
         let batch = Batch::read(history, from..=final_height, Encoding::Binary)?;

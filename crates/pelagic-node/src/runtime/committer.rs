@@ -1,11 +1,11 @@
 //! Executes journal writes, on whichever thread the driver chooses.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pelagic_protocol::JournalWrite;
-use pelagic_storage::{DataDirectory, Journal, PositionSync};
+use pelagic_storage::{DataDirectory, Journal};
 
 use crate::NodeError;
 use crate::telemetry::metrics::Metrics;
@@ -13,8 +13,7 @@ use crate::telemetry::metrics::Metrics;
 /// A durable write.
 pub(crate) struct Commit {
     pub(crate) sequence: u64,
-    /// What must still precede its signatures and replies, if the disk is slow.
-    pub(crate) position_sync: Option<PositionSync>,
+    pub(crate) duration: Duration,
 }
 
 pub(crate) struct Committer {
@@ -29,14 +28,15 @@ impl Committer {
     }
 
     /// Makes `write` durable.
-    pub(crate) fn commit_write(&self, write: &JournalWrite) -> Result<Commit, NodeError> {
+    pub(crate) fn commit_write(&self, write: JournalWrite) -> Result<Commit, NodeError> {
         let start = Instant::now();
         if write.sync_history {
             self.sync_history()?;
         }
-        let position_sync = self.journal.lock().commit_records(&write.records, write.replace)?;
-        self.metrics.fsync_duration.observe(start.elapsed().as_secs_f64());
-        Ok(Commit { sequence: write.sequence, position_sync })
+        self.journal.lock().commit_records(write.records, write.replace)?;
+        let duration = start.elapsed();
+        self.metrics.fsync_duration.observe(duration.as_secs_f64());
+        Ok(Commit { sequence: write.sequence, duration })
     }
 
     pub(crate) fn repair_journal(&self) -> Result<(), NodeError> {

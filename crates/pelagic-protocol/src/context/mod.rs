@@ -294,8 +294,8 @@ mod tests {
             take_messages(&mut context).iter().map(|(recipients, _)| recipients.len()).sum::<usize>()
         };
         let (genesis, keys) = (fixture.genesis.clone(), fixture.keys[0].clone());
-        let limit = Config::default().limits.max_withheld_messages;
-        let mut signer = Signer::new(genesis, keys, &MemoryStore::default(), &[], 0, limit).unwrap();
+        let mut signer =
+            Signer::new(genesis, keys, &MemoryStore::default(), &[], 0, &Config::default()).unwrap();
         assert_eq!(count_recipients(&signer), 30);
         fixture.start_signing(&mut signer);
         assert!(count_recipients(&signer) < 30);

@@ -100,14 +100,7 @@ pub(crate) fn restore_replica(
         ledger.set_anchor(anchor);
         oldest_log = schedule.compute_log(Position::Height(ledger.get_final_height()));
     }
-    let mut signer = Signer::new(
-        genesis.clone(),
-        keys,
-        store,
-        &records,
-        journal_size,
-        context.config.limits.max_withheld_messages,
-    )?;
+    let mut signer = Signer::new(genesis.clone(), keys, store, &records, journal_size, &context.config)?;
     let stored_height = history_ranges.last().map(|range| Height(*range.end())).unwrap_or_default();
     ledger.restore_peak_height(stored_height);
     let certified_height = stored_height.max(signer.get_checkpoint().height);

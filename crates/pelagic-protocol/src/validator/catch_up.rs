@@ -31,7 +31,8 @@ enum Publication {
     /// Nothing until the committee of the height after the highest certified one has answered. At a handoff height,
     /// only the next committee can say whether a higher one was final before this start.
     Recovering,
-    /// Nothing until this height, the highest that recovery has found certified, is final.
+    /// Nothing until this height, the highest that recovery has found certified, is final, and so is each block with a vote
+    /// quorum that extends it.
     Awaiting(Height),
     Published(Option<Height>),
 }
@@ -228,6 +229,11 @@ impl CatchUp {
         let final_height = replica.get_ledger().get_final_height();
         let height = replica.get_ledger().find_final(final_height).map(|_| final_height);
         let is_first = match self.publication {
+            Publication::Awaiting(_)
+                if replica.get_signer().awaits_recovered_height(replica.get_ledger()) =>
+            {
+                return;
+            }
             Publication::Awaiting(required_height) if final_height >= required_height => true,
             Publication::Published(published_height) if published_height < height => false,
             _ => return,

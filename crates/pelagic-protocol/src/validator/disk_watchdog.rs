@@ -28,9 +28,8 @@ impl DiskWatchdog {
         self.journal_write_started_at = Some(now);
     }
 
-    /// `has_pending_write` is whether a later write is still not durable.
-    pub fn record_write_end(&mut self, now: Duration, has_pending_write: bool) {
-        self.journal_write_started_at = has_pending_write.then_some(now);
+    pub fn record_write_end(&mut self) {
+        self.journal_write_started_at = None;
     }
 
     pub fn record_file_access(&mut self, is_stalled: bool) {

@@ -28,7 +28,8 @@ impl Signer {
         let highest_height = (ledger.get_highest_certified_height())
             .max(ledger.get_reported_height())
             .max(self.checkpoint.height)
-            .max(self.certificates.find_highest_height());
+            .max(self.certificates.find_highest_height())
+            .max(if self.awaits_recovered_height(ledger) { self.get_recovered_height() } else { Height(0) });
         self.can_sign_at(Position::Height(challenge.next_height))
             .then_some(ObservedNonce { nonce: challenge.nonce, highest_height })
     }

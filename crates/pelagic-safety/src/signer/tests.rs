@@ -3,6 +3,7 @@ use pelagic_types::record::InstanceRecord;
 
 use super::*;
 use crate::migration::convert_records;
+use crate::recovery::MAX_REPORTED_QUORUMS;
 use crate::test_support::{Fixture, SHARING, create_position};
 
 /// A signer with its ledger and its durable journal.
@@ -30,12 +31,35 @@ impl Harness {
         harness
     }
 
-    /// Returns whether the history was synced.
-    fn commit_journal(&mut self) -> bool {
-        let write = self.signer.poll_journal_write(usize::MAX, std::iter::empty()).expect("a write is due");
+    /// Makes the next write durable, if one is due.
+    fn commit_write(&mut self) -> Option<JournalWrite> {
+        let write = self.signer.poll_journal_write(usize::MAX, std::iter::empty())?;
         self.journal.extend(write.records.iter().map(|record| borsh::from_slice::<Record>(record).unwrap()));
         self.signer.handle_persisted(write.sequence);
-        write.sync_history
+        Some(write)
+    }
+
+    /// Confirms all records. Returns whether the history was synced.
+    fn commit_journal(&mut self) -> bool {
+        self.signer.flush_records();
+        let writes = Vec::from_iter(std::iter::from_fn(|| self.commit_write()));
+        assert!(!writes.is_empty(), "a write is due");
+        writes.iter().any(|write| write.sync_history)
+    }
+
+    /// Returns how many writes precede the next message.
+    fn count_awaited_writes(&mut self) -> usize {
+        let mut write_count = 0;
+        while self.signer.poll_message().is_none() {
+            self.commit_write().expect("a write is due");
+            write_count += 1;
+        }
+        write_count
+    }
+
+    fn send_vote(&mut self, vote: Vote) -> bool {
+        self.signer.cast_vote(vote.instance, vote.value)
+            && self.request_signature(&SigningRequest::Vote(vote))
     }
 
     fn request_signature(&mut self, request: &SigningRequest) -> bool {
@@ -75,12 +99,6 @@ impl Harness {
         self.ledger.insert_certificate(certificate.clone());
         self.request_signature(&SigningRequest::Receipt { certificate, sharing: SHARING })
     }
-
-    fn assert_released_only_by_commit(&mut self) {
-        assert!(self.signer.poll_message().is_none());
-        self.commit_journal();
-        assert!(self.signer.poll_message().is_some());
-    }
 }
 
 #[test]
@@ -91,14 +109,84 @@ fn withholds_every_kind_of_signature_until_its_record_is_durable() {
         harness.signer.cast_vote(vote.instance, vote.value)
             && harness.request_signature(&SigningRequest::Vote(vote))
     );
-    harness.assert_released_only_by_commit();
+    assert_eq!(harness.count_awaited_writes(), 2);
     for instance in [vote.instance, InstanceId::Entry(create_position(1, 0))] {
         assert!(harness.sign_quorum(Vote { instance, ..vote }));
-        harness.assert_released_only_by_commit();
+        assert_eq!(harness.count_awaited_writes(), 2);
     }
+    // The first receipt awaits a sync of the history, and the second has no lock.
     for height in [1, 2] {
         assert!(harness.sign_receipt(height));
-        harness.assert_released_only_by_commit();
+        assert_eq!(harness.count_awaited_writes(), 2);
+    }
+}
+
+#[test]
+fn height_takes_three_writes_of_which_its_vote_awaits_none() {
+    let mut harness = Harness::new();
+    for (height, expected_counts) in [(1, [2, 2, 2]), (2, [0, 2, 1]), (3, [0, 2, 1])] {
+        let (vote, mut counts) = (harness.create_vote(height, 0, 0), Vec::new());
+        harness.signer.append_record(&Record::Block(harness.fixture.create_block(height, 0, 0)));
+        for step in 0..3 {
+            assert!(match step {
+                0 => harness.send_vote(vote),
+                1 => harness.sign_quorum(vote),
+                _ => harness.sign_receipt(height),
+            });
+            counts.push(harness.count_awaited_writes());
+            assert!(harness.commit_write().is_none());
+        }
+        assert_eq!(counts, expected_counts);
+        assert!(!harness.signer.has_deferred_records());
+    }
+}
+
+#[test]
+fn receipt_of_a_handoff_height_awaits_a_confirmation() {
+    let mut harness = Harness::new();
+    let handoff_height = harness.fixture.genesis.schedule.compute_first_height(1) - 1;
+    (1..handoff_height - 2)
+        .for_each(|height| harness.ledger.insert_certificate(harness.fixture.create_final(height)));
+    for (height, expected_count) in [(handoff_height - 2, 2), (handoff_height - 1, 1), (handoff_height, 2)] {
+        assert!(harness.sign_quorum(harness.create_vote(height, 0, 0)));
+        harness.count_awaited_writes();
+        assert!(harness.sign_receipt(height));
+        assert_eq!(harness.count_awaited_writes(), expected_count, "height {height}");
+    }
+}
+
+#[test]
+fn receipt_awaits_a_confirmation_unless_a_poll_can_report_the_locks_of_its_write() {
+    for (height_count, expected_count) in [(MAX_REPORTED_QUORUMS - 1, 1), (MAX_REPORTED_QUORUMS, 2)] {
+        let (mut harness, heights) = (Harness::new(), 2..=1 + height_count as u64);
+        assert!(harness.sign_receipt(1));
+        heights.clone().for_each(|height| assert!(harness.sign_quorum(harness.create_vote(height, 0, 0))));
+        harness.commit_journal();
+        heights.for_each(|height| assert!(harness.sign_receipt(height)));
+        assert_eq!(std::iter::from_fn(|| harness.commit_write()).count(), expected_count);
+    }
+}
+
+#[test]
+fn abstains_from_the_early_views_of_a_reserved_height_unless_it_was_released() {
+    for is_released in [false, true] {
+        let mut harness = Harness::new();
+        assert!(harness.send_vote(harness.create_vote(1, 0, 0)));
+        if is_released {
+            harness.signer.release_reservations(true);
+        }
+        harness.commit_journal();
+        // Neither a second restart nor a later record of the reservations ends the abstention.
+        for height in [3, 5] {
+            harness.signer = harness.fixture.create_signer(0, &harness.journal);
+            assert!(harness.send_vote(harness.create_vote(height, 0, 0)));
+            harness.commit_journal();
+        }
+        for view in 0..=2 {
+            let vote = harness.create_vote(2, 0, view);
+            assert_eq!(harness.send_vote(vote), is_released || view == 2, "view {view}");
+            harness.end_view(vote);
+        }
     }
 }
 
@@ -115,7 +203,7 @@ fn acknowledges_one_dealing_per_dealer_once_its_ciphertext_is_durable() {
         Acknowledgement { ceremony, sub_share, signature: Bytes([0; 96]) }
     });
     harness.signer.request_acknowledgement(&first, harness.fixture.get_peer(1));
-    harness.assert_released_only_by_commit();
+    assert_eq!(harness.count_awaited_writes(), 2);
     harness.signer = harness.fixture.create_signer(0, &harness.journal);
     harness.commit_journal();
     harness.signer.request_acknowledgement(&second, harness.fixture.get_peer(1));

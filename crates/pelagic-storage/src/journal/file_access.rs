@@ -1,58 +1,76 @@
-//! The names and sizes of the journal's files, and direct writes to them.
+//! The names and sizes of the journal's files, and reads of them.
 
 use std::path::{Path, PathBuf};
 
-use crate::files::{BLOCK_SIZE, Creation, Disk, DiskFile, FileError, OpenOptions};
+use crate::files::{BLOCK_SIZE, Disk, FileError, OpenOptions, allow_missing};
 
-pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
-pub(super) const POSITION_FILE: &str = "journal-end";
-/// The initial size of each journal file, and the step by which it grows. It never shrinks.
+/// The initial size of each journal file, and the step by which it grows.
 pub(super) const INITIAL_FILE_SIZE: usize = 128 << 10;
 /// Bounds the memory for reading a file.
-pub(super) const MAX_FILE_SIZE: usize = 256 << 20;
+pub(crate) const MAX_FILE_SIZE: usize = 256 << 20;
+
+/// An offset in one of the two journal files. As an error, it is the first byte that is known to be corrupt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub(crate) file_index: usize,
+    pub(crate) offset: usize,
+}
+
+/// The content of both journal files, with zeros for unreadable blocks.
+#[derive(Default)]
+pub(crate) struct JournalFiles {
+    pub(crate) contents: [Vec<u8>; 2],
+    pub(crate) has_unreadable_block: [bool; 2],
+}
+
+impl Location {
+    pub(crate) fn describe_corruption(self, directory: &Path) -> FileError {
+        let damage = format!("it is corrupt at offset {}", self.offset);
+        create_damage_error(&get_path(directory, self.file_index), &damage)
+    }
+}
+
+impl JournalFiles {
+    /// Fails if a file is missing or truncated, which no crash and no damaged block explains.
+    pub(super) fn read_from(disk: &Disk, directory: &Path) -> Result<Self, FileError> {
+        let mut files = Self::default();
+        for file_index in 0..2 {
+            let path = get_path(directory, file_index);
+            let (content, is_readable) =
+                read_file(disk, &path)?.ok_or_else(|| create_damage_error(&path, "it is missing"))?;
+            if content.len() < INITIAL_FILE_SIZE {
+                return Err(Location { file_index, offset: content.len() }.describe_corruption(directory));
+            }
+            (files.contents[file_index], files.has_unreadable_block[file_index]) = (content, !is_readable);
+        }
+        Ok(files)
+    }
+}
 
 pub(super) fn get_path(directory: &Path, file_index: usize) -> PathBuf {
     directory.join(format!("journal-{file_index}"))
 }
 
-/// Returns the index of the file that `generation` occupies.
-pub(super) fn get_file_index(generation: u64) -> usize {
-    (generation % 2) as usize
+/// Returns the index of the file that a commit occupies, from its sequence number. Before version 6, from its generation.
+pub(crate) fn get_file_index(tag: u64) -> usize {
+    (tag % 2) as usize
 }
 
-/// Opens `path` for direct writes. If it is missing, it is created durably.
-pub(super) fn open_for_writing(disk: &Disk, path: &Path) -> Result<DiskFile, FileError> {
-    let is_new = !disk.path_exists(path)?;
-    let options =
-        OpenOptions { creation: Creation::IfMissing, mode: 0o600, is_direct: true, ..OpenOptions::WRITE };
-    let file = disk.open_file(path, options)?;
-    if is_new {
-        disk.sync_parent_directory(path)?;
-    }
-    Ok(file)
+/// Returns the content of `path`, and whether all its blocks are readable, if it exists.
+pub(crate) fn read_file(disk: &Disk, path: &Path) -> Result<Option<(Vec<u8>, bool)>, FileError> {
+    let file = allow_missing(disk.open_file(path, OpenOptions::READ))?;
+    file.map(|file| file.read_readable_content(MAX_FILE_SIZE as u64)).transpose()
 }
 
-pub(super) fn write_durably(file: &DiskFile, content: &[u8], offset: usize) -> Result<(), FileError> {
-    write_blocks(file, content, offset)?;
-    file.sync_data()
-}
-
-/// Writes `content` at the aligned `offset`, from an aligned buffer, padded with zeros to whole blocks.
-pub(super) fn write_blocks(file: &DiskFile, content: &[u8], offset: usize) -> Result<(), FileError> {
-    let size = content.len().next_multiple_of(BLOCK_SIZE);
-    let mut buffer = vec![0; size + BLOCK_SIZE];
-    let blocks = align_buffer(&mut buffer, size);
-    blocks[..content.len()].copy_from_slice(content);
-    file.write_all_at(blocks, offset as u64)
-}
-
-/// Returns `size` bytes of `buffer`, which is at least one block longer, at an address that allows direct access.
-pub(super) fn align_buffer(buffer: &mut [u8], size: usize) -> &mut [u8] {
+/// Makes `buffer` hold `size` zeros at an address that allows direct access, and returns those.
+pub(super) fn prepare_aligned_buffer(buffer: &mut Vec<u8>, size: usize) -> &mut [u8] {
+    buffer.clear();
+    buffer.resize(size + BLOCK_SIZE, 0);
     let padding = buffer.as_ptr().addr().wrapping_neg() % BLOCK_SIZE;
     &mut buffer[padding..padding + size]
 }
 
-pub(super) fn create_damage_error(path: &Path, damage: &str) -> FileError {
+fn create_damage_error(path: &Path, damage: &str) -> FileError {
     let remedy = "keep secrets/, move only journal-0, journal-1 and format.json out of the data directory, and restart";
     FileError::invalid(path, format!("{damage}; {remedy}"))
 }

@@ -1,112 +1,117 @@
-//! The encoding of the journal's files. Integers are little-endian.
+//! The encoding of frames and records. Integers are little-endian.
 //!
 //! | field of a frame | bytes |
 //! | --- | --- |
-//! | generation | 8 |
+//! | tag | 8 |
 //! | payload size | 4 |
-//! | CRC-32 of the frame's offset, the two fields above and the payload | 4 |
+//! | CRC-32 of the frame's offset and [`Format`], the two fields above and the payload | 4 |
 //! | payload | |
 //!
-//! The payload of a commit is each record as a 4-byte size and its bytes, then [`PADDING_MARKER`] and zeros up to a
-//! block boundary. Data directories before version 4 have no padding and no terminator.
+//! The tag is the sequence number of a commit. The payload is one byte of [`FrameKind`], each record as a 4-byte size and
+//! its bytes, [`PADDING_MARKER`], and zeros up to a block boundary.
 
 use crate::files::BLOCK_SIZE;
 
-pub(super) const HEADER_SIZE: usize = 16;
-/// The generation of a terminator: an empty frame which proves that no commit has started at its offset.
-pub(super) const TERMINATOR_GENERATION: u64 = 0;
-const PADDING_MARKER: [u8; 4] = [0xff; 4];
+pub(crate) const HEADER_SIZE: usize = 16;
+pub(crate) const PADDING_MARKER: [u8; 4] = [0xff; 4];
 
-/// The end of a commit. Later commits have higher positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Position {
-    pub(crate) generation: u64,
-    pub(crate) offset: usize,
+/// A frame of one format is invalid in the other.
+#[derive(Clone, Copy)]
+pub(crate) enum Format {
+    /// That of data directories before version 6.
+    Alternating = 0,
+    Mirrored = 1,
 }
 
-/// The second copy of a commit, which an end file holds after its first block.
-pub(super) struct CommitCopy {
-    pub(super) generation: u64,
-    /// The offset of `frame` in the file of `generation`.
-    pub(super) offset: usize,
-    pub(super) frame: Vec<u8>,
+/// What the records of a frame are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FrameKind {
+    /// Those that the preceding frames of its file lack.
+    Entry = 0,
+    /// Those that its commit has appended. It follows the file's last entry.
+    AppendTrailer = 1,
+    /// Likewise, for a commit that has replaced all records.
+    ReplacementTrailer = 2,
 }
 
-impl CommitCopy {
-    pub(super) fn get_end(&self) -> Position {
-        Position { generation: self.generation, offset: self.offset + self.frame.len() }
+/// A valid frame of [`Format::Mirrored`].
+pub(super) struct Frame {
+    pub(super) sequence: u64,
+    pub(super) kind: FrameKind,
+    pub(super) records: Vec<Vec<u8>>,
+    pub(super) end_offset: usize,
+}
+
+impl Format {
+    /// Returns the header of a frame at `offset`.
+    pub(crate) fn encode_header(self, tag: u64, offset: usize, payload: &[u8]) -> [u8; HEADER_SIZE] {
+        let mut header = [0; HEADER_SIZE];
+        header[..8].copy_from_slice(&tag.to_le_bytes());
+        header[8..12].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&(offset as u64 | (self as u64) << 63).to_le_bytes());
+        hasher.update(&header[..12]);
+        hasher.update(payload);
+        header[12..].copy_from_slice(&hasher.finalize().to_le_bytes());
+        header
     }
 
-    /// Returns a frame whose payload is the offset, and the commit without the zeros of its padding.
-    pub(super) fn encode(&self) -> Vec<u8> {
-        let size = self.frame.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
-        let payload = [&(self.offset as u32).to_le_bytes(), &self.frame[..size]].concat();
-        encode_frame(self.generation, BLOCK_SIZE, &payload)
-    }
-
-    /// Returns the copy in the `content` of an end file, if it is valid.
-    pub(super) fn decode(content: &[u8]) -> Option<Self> {
-        let (generation, payload) = decode_frame(content, BLOCK_SIZE)?;
-        let (offset, frame) = payload.split_first_chunk()?;
-        let (offset, mut frame) = (u32::from_le_bytes(*offset) as usize, frame.to_vec());
-        frame.resize(frame.len().next_multiple_of(BLOCK_SIZE), 0);
-        Some(Self { generation, offset, frame })
+    /// Returns the tag and payload of the frame at `offset`, if it is valid.
+    pub(crate) fn decode_frame(self, content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
+        let (header, remainder) = content.get(offset..)?.split_first_chunk::<HEADER_SIZE>()?;
+        let tag = u64::from_le_bytes(*header.first_chunk()?);
+        let payload = remainder.get(..u32::from_le_bytes(*header[8..].first_chunk()?) as usize)?;
+        (self.encode_header(tag, offset, payload) == *header).then_some((tag, payload))
     }
 }
 
-/// Returns whole blocks.
-pub(super) fn encode_commit(generation: u64, offset: usize, records: &[Vec<u8>]) -> Vec<u8> {
-    let mut payload = Vec::with_capacity(BLOCK_SIZE);
+impl Frame {
+    /// Returns the frame at `offset`, if it is valid.
+    pub(super) fn decode(content: &[u8], offset: usize) -> Option<Self> {
+        let (sequence, payload) = Format::Mirrored.decode_frame(content, offset)?;
+        let (end_offset, (kind, payload)) = (offset + HEADER_SIZE + payload.len(), payload.split_first()?);
+        let kinds = [FrameKind::Entry, FrameKind::AppendTrailer, FrameKind::ReplacementTrailer];
+        let (kind, mut records) = (*kinds.get(usize::from(*kind))?, Vec::new());
+        (decode_records(payload, &mut records)? && end_offset.is_multiple_of(BLOCK_SIZE)).then_some(Self {
+            sequence,
+            kind,
+            records,
+            end_offset,
+        })
+    }
+}
+
+/// Returns the size of a frame of `records`.
+pub(super) fn compute_frame_size(records: &[Vec<u8>]) -> usize {
+    let record_size: usize = records.iter().map(|record| size_of::<u32>() + record.len()).sum();
+    (HEADER_SIZE + 1 + record_size + PADDING_MARKER.len()).next_multiple_of(BLOCK_SIZE)
+}
+
+/// Writes the frame at `offset` to `frame`, which is [`compute_frame_size`] zeros.
+pub(super) fn encode_frame(
+    frame: &mut [u8],
+    sequence: u64,
+    offset: usize,
+    kind: FrameKind,
+    records: &[Vec<u8>],
+) {
+    let (header, payload) = frame.split_at_mut(HEADER_SIZE);
+    let mut size = 0;
+    let mut append_bytes = |bytes: &[u8]| {
+        payload[size..][..bytes.len()].copy_from_slice(bytes);
+        size += bytes.len();
+    };
+    append_bytes(&[kind as u8]);
     for record in records {
-        payload.extend_from_slice(&(record.len() as u32).to_le_bytes());
-        payload.extend_from_slice(record);
+        append_bytes(&(record.len() as u32).to_le_bytes());
+        append_bytes(record);
     }
-    payload.extend_from_slice(&PADDING_MARKER);
-    payload.resize((HEADER_SIZE + payload.len()).next_multiple_of(BLOCK_SIZE) - HEADER_SIZE, 0);
-    encode_frame(generation, offset, &payload)
-}
-
-pub(super) fn encode_terminator(offset: usize) -> Vec<u8> {
-    encode_frame(TERMINATOR_GENERATION, offset, &[])
-}
-
-/// Returns one block: a frame of the generation whose payload ends with the offset.
-pub(super) fn encode_end_position(Position { generation, offset }: Position) -> Vec<u8> {
-    let padding = [0; BLOCK_SIZE - HEADER_SIZE - size_of::<u64>()];
-    encode_frame(generation, 0, &[&padding[..], &(offset as u64).to_le_bytes()].concat())
-}
-
-/// Returns the position in the first block of `content`, if it is valid.
-pub(super) fn decode_end_position(content: &[u8]) -> Option<Position> {
-    let (generation, payload) = decode_frame(content, 0)?;
-    payload.last_chunk().map(|offset| Position { generation, offset: u64::from_le_bytes(*offset) as usize })
-}
-
-pub(crate) fn encode_frame(generation: u64, offset: usize, payload: &[u8]) -> Vec<u8> {
-    let payload_size = (payload.len() as u32).to_le_bytes();
-    let mut frame = [&generation.to_le_bytes()[..], &payload_size, &[0; 4], payload].concat();
-    let checksum = compute_checksum(&frame, offset);
-    frame[HEADER_SIZE - 4..HEADER_SIZE].copy_from_slice(&checksum);
-    frame
-}
-
-/// Returns the generation and payload of the frame at `offset`, if it is valid.
-pub(super) fn decode_frame(content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
-    let (generation, remainder) = content.get(offset..)?.split_first_chunk()?;
-    let (payload_size, remainder) = remainder.split_first_chunk()?;
-    let (checksum, remainder) = remainder.split_first_chunk()?;
-    let payload = remainder.get(..u32::from_le_bytes(*payload_size) as usize)?;
-    let frame = &content[offset..offset + HEADER_SIZE + payload.len()];
-    (compute_checksum(frame, offset) == *checksum).then_some((u64::from_le_bytes(*generation), payload))
-}
-
-/// Returns the generation of the frame at `offset`, if it is valid.
-pub(super) fn find_generation(content: &[u8], offset: usize) -> Option<u64> {
-    decode_frame(content, offset).map(|(generation, _)| generation)
+    append_bytes(&PADDING_MARKER);
+    header.copy_from_slice(&Format::Mirrored.encode_header(sequence, offset, payload));
 }
 
 /// Appends the records of `payload` to `records`. Returns whether padding follows them.
-pub(super) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<bool> {
+pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<bool> {
     while !payload.is_empty() && !payload.starts_with(&PADDING_MARKER) {
         let (size, remainder) = payload.split_first_chunk()?;
         let (record, remainder) = remainder.split_at_checked(u32::from_le_bytes(*size) as usize)?;
@@ -114,12 +119,4 @@ pub(super) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> 
         payload = remainder;
     }
     Some(!payload.is_empty())
-}
-
-fn compute_checksum(frame: &[u8], offset: usize) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(&(offset as u64).to_le_bytes());
-    hasher.update(&frame[..HEADER_SIZE - 4]);
-    hasher.update(&frame[HEADER_SIZE..]);
-    hasher.finalize().to_le_bytes()
 }

@@ -1,72 +1,102 @@
-//! Decides whether what follows the last valid commit is nothing, a torn write, or damage. It does no I/O.
+//! Finds the newest records in the content of the two files, and proves that no confirmed commit is missing. It does no I/O.
+//!
+//! A file is *terminated* if the trailer of its last write is valid, which proves that no later write to it has started.
+//! If that write has the sequence number `s`, no commit above `s + 1` has started, so none above `s` is confirmed.
+//!
+//! | state | result |
+//! | --- | --- |
+//! | Both files are terminated after consecutive commits | The newer one's records |
+//! | One is torn or damaged, anywhere | The other's, and the next commit's if its entry or its trailer is valid |
+//! | Neither is terminated at or just below the newest valid commit | An error: no crash leaves that |
 
-use std::cmp::Ordering::{self, Equal, Greater, Less};
-
-use super::scan::{Location, Scan};
+use super::file_access::{Location, get_file_index};
+use super::frames::{Frame, FrameKind};
 use crate::files::BLOCK_SIZE;
 
-/// What the files show about the end of a journal.
-#[derive(Clone, Copy, Debug)]
-struct Evidence {
-    /// A valid frame follows an invalid one.
-    has_gap: bool,
-    /// How the highest valid end position compares with the end of the last valid commit. `journal-end` counts only if it
-    /// is higher: a power loss can keep it while it destroys the same position in an end file.
-    position: Option<Ordering>,
-    /// An end file exists without a valid position.
-    has_invalid_position: bool,
-    /// Another append or replacement may have started.
-    is_unterminated: bool,
+/// Each journal starts at a random sequence number, so files that are this far apart belong to different ones.
+const MAX_SEQUENCE_DISTANCE: u64 = 1 << 32;
+
+/// The records of a journal.
+pub(super) struct Recovery {
+    pub(super) records: Vec<Vec<u8>>,
+    /// That of the last commit in `records`.
+    pub(super) sequence: u64,
+    /// The first invalid frame, if a file is torn or damaged.
+    pub(super) damage: Option<Location>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
-    /// No commit has started after the last valid one.
-    Complete,
-    /// The commit that may have started was never acknowledged.
-    Torn,
-    /// J2: a commit before the last is damaged.
-    Gap,
-    /// J3: an acknowledged commit is missing.
-    Lost,
-    /// J4: the invalid bytes may be an acknowledged commit whose end position is damaged too.
-    Ambiguous,
+/// The valid entries at the start of one file.
+struct FileScan {
+    records: Vec<Vec<u8>>,
+    /// That of the last entry.
+    sequence: Option<u64>,
+    end_offset: usize,
+    is_terminated: bool,
 }
 
-#[rustfmt::skip]
-fn decide_verdict(evidence: Evidence) -> Verdict {
-    let Evidence { has_gap, position, has_invalid_position, is_unterminated } = evidence;
-    match (has_gap, position, has_invalid_position, is_unterminated) {
-        (true,  _,             _,     _    ) => Verdict::Gap,
-        (false, Some(Greater), _,     _    ) => Verdict::Lost,
-        (false, _,             _,     false) => Verdict::Complete,
-        (false, None,          _,     true ) => Verdict::Ambiguous,
-        // The invalid position may be that of the next commit.
-        (false, Some(Equal),   true,  true ) => Verdict::Ambiguous,
-        (false, Some(Equal),   false, true ) => Verdict::Torn,
-        // Commits alternate between the end files, so the next commit's position would have replaced this one.
-        (false, Some(Less),    _,     true ) => Verdict::Torn,
+impl FileScan {
+    fn new(content: &[u8], file_index: usize) -> Self {
+        let mut scan = Self { records: Vec::new(), sequence: None, end_offset: 0, is_terminated: false };
+        while let Some(frame) = Frame::decode(content, scan.end_offset) {
+            if frame.kind != FrameKind::Entry {
+                scan.is_terminated = scan.sequence == Some(frame.sequence);
+                break;
+            }
+            // The frames after a snapshot may precede it.
+            let is_next = scan.sequence.is_none_or(|sequence| sequence + 2 == frame.sequence);
+            if !is_next || get_file_index(frame.sequence) != file_index || frame.sequence > u64::MAX / 2 {
+                break;
+            }
+            scan.records.extend(frame.records);
+            (scan.sequence, scan.end_offset) = (Some(frame.sequence), frame.end_offset);
+        }
+        scan
+    }
+
+    /// Returns the trailer of the commit `sequence` among the blocks of `content` that follow the entries.
+    fn find_trailer(&self, content: &[u8], sequence: u64) -> Option<Frame> {
+        (self.end_offset..content.len())
+            .step_by(BLOCK_SIZE)
+            .filter(|offset| content[*offset..].starts_with(&sequence.to_le_bytes()))
+            .filter_map(|offset| Frame::decode(content, offset))
+            .find(|frame| frame.kind != FrameKind::Entry)
+    }
+
+    /// Returns the sequence number of the last write that has started in the file, if it is terminated.
+    fn find_last_write(&self, content: &[u8]) -> Option<u64> {
+        let sequence = self.sequence?;
+        // An append after the next would have overwritten that trailer, and a replacement these entries.
+        let next_trailer = self.find_trailer(content, sequence + 2);
+        next_trailer.map(|trailer| trailer.sequence).or(self.is_terminated.then_some(sequence))
     }
 }
 
-/// Returns the locations that need a terminator before the next commit, or else that of the corruption.
-pub(super) fn plan_recovery(scan: &Scan) -> Result<Vec<Location>, Location> {
-    if !scan.is_padded {
-        return Err(Location { offset: 0, ..scan.locate_append() });
+/// Returns `None` if neither of `contents` starts with an entry.
+pub(super) fn recover_records(contents: &[Vec<u8>; 2]) -> Result<Option<Recovery>, Location> {
+    let mut scans = [0, 1].map(|file_index| FileScan::new(&contents[file_index], file_index));
+    let newer_index = usize::from(scans[1].sequence > scans[0].sequence);
+    let older_index = 1 - newer_index;
+    let Some(mut sequence) = scans[newer_index].sequence else { return Ok(None) };
+    if scans[older_index].sequence.is_some_and(|older| sequence - older >= MAX_SEQUENCE_DISTANCE) {
+        return Err(Location { file_index: older_index, offset: 0 });
     }
-    let (gap, unterminated_locations) = (scan.find_gap(BLOCK_SIZE), scan.list_unterminated_locations());
-    let lost_commit = scan.find_lost_commit();
-    let evidence = Evidence {
-        has_gap: gap.is_some(),
-        position: lost_commit.map(|_| Greater).or(scan.durable_end.map(|position| position.cmp(&scan.end))),
-        has_invalid_position: scan.has_invalid_position,
-        is_unterminated: !unterminated_locations.is_empty(),
-    };
-    let corruption = match decide_verdict(evidence) {
-        Verdict::Complete | Verdict::Torn => return Ok(unterminated_locations),
-        Verdict::Gap => gap,
-        Verdict::Lost => lost_commit,
-        Verdict::Ambiguous => unterminated_locations.first().copied(),
-    };
-    Err(corruption.expect("the evidence for each verdict has a location"))
+    let mut records = std::mem::take(&mut scans[newer_index].records);
+    if let Some(trailer) = scans[older_index].find_trailer(&contents[older_index], sequence + 1) {
+        if trailer.kind == FrameKind::ReplacementTrailer {
+            records.clear();
+        }
+        records.extend(trailer.records);
+        sequence += 1;
+    }
+    let is_recent =
+        |last_write: Option<u64>| last_write.is_some_and(|last| (last..=last + 1).contains(&sequence));
+    let damage = [older_index, newer_index]
+        .into_iter()
+        .find(|index| !scans[*index].is_terminated || !is_recent(scans[*index].sequence))
+        .map(|file_index| Location { file_index, offset: scans[file_index].end_offset });
+    let is_bounded = (0..2).any(|index| is_recent(scans[index].find_last_write(&contents[index])));
+    match damage {
+        Some(location) if !is_bounded => Err(location),
+        _ => Ok(Some(Recovery { records, sequence, damage })),
+    }
 }

@@ -3,36 +3,33 @@
 use crc32fast::Hasher;
 use parking_lot::Mutex;
 
-use super::file_access::{INITIAL_FILE_SIZE, align_buffer};
-use super::{EndFiles, Journal};
-use crate::files::{BLOCK_SIZE, DiskFile, FileError, OpenOptions, get_parent_directory};
+use super::Journal;
+use super::file_access::{INITIAL_FILE_SIZE, prepare_aligned_buffer};
+use crate::files::{DiskFile, FileError, OpenOptions, get_parent_directory};
 
 impl Journal {
-    /// Reads the commits from the disk, and writes them again if they are damaged. The read does not delay a commit.
+    /// Reads the entries from the disk, and replaces both files if they are damaged. The reads do not delay a commit.
     pub fn repair_files(journal: &Mutex<Self>) -> Result<(), FileError> {
-        let guard = journal.lock();
-        guard.check_links()?;
-        let (file, end) = (guard.get_file().clone(), guard.last_commit.get_end());
-        let expected_checksum = guard.content_hasher.clone().finalize();
-        drop(guard);
-        let directory = get_parent_directory(file.get_path());
-        let checksum = compute_file_checksum(&file, end.offset)?;
-
-        let mut journal = journal.lock();
-        let mut is_damaged =
-            journal.last_commit.generation == end.generation && checksum != expected_checksum;
-        for file in &journal.files {
-            if file.read_size()? < INITIAL_FILE_SIZE as u64 {
-                file.set_size(INITIAL_FILE_SIZE as u64)?;
-                is_damaged = true;
+        for file_index in 0..2 {
+            let guard = journal.lock();
+            let mirror = &guard.mirrors[file_index];
+            let (file, entries, replacement_count) =
+                (mirror.file.clone(), mirror.get_entries().clone(), mirror.replacement_count);
+            drop(guard);
+            file.check_link()?;
+            let is_intact = file.read_size()? >= INITIAL_FILE_SIZE as u64
+                && compute_file_checksum(&file, entries.end_offset)? == entries.hasher.finalize();
+            if is_intact {
+                continue;
             }
-        }
-        if !journal.end_files.are_linked() {
-            journal.end_files = EndFiles::open(file.get_disk(), directory, &journal.last_commit)?;
-        }
-        if is_damaged {
-            tracing::warn!(path = %file.get_path().display(), "the journal is corrupt; restoring it from memory");
-            journal.rewrite_records()?;
+            let mut journal = journal.lock();
+            if journal.mirrors[file_index].replacement_count == replacement_count {
+                let path = file.get_path();
+                tracing::warn!(path = %path.display(), "the journal is corrupt; restoring it from memory");
+                let (sequence, records) = (journal.sequence + 1, journal.records.clone());
+                *journal =
+                    Self::replace_files(file.get_disk(), get_parent_directory(path), sequence, records)?;
+            }
         }
         Ok(())
     }
@@ -43,9 +40,9 @@ impl Journal {
 fn compute_file_checksum(file: &DiskFile, size: usize) -> Result<u32, FileError> {
     let file =
         file.get_disk().open_file(file.get_path(), OpenOptions { is_direct: true, ..OpenOptions::READ })?;
-    let (mut hasher, mut buffer) = (Hasher::new(), vec![0; INITIAL_FILE_SIZE + BLOCK_SIZE]);
+    let (mut hasher, mut buffer) = (Hasher::new(), Vec::new());
     for offset in (0..size).step_by(INITIAL_FILE_SIZE) {
-        let chunk = align_buffer(&mut buffer, INITIAL_FILE_SIZE.min(size - offset));
+        let chunk = prepare_aligned_buffer(&mut buffer, INITIAL_FILE_SIZE.min(size - offset));
         file.read_readable_blocks(chunk, offset as u64)?;
         hasher.update(chunk);
     }

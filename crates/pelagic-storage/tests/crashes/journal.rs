@@ -1,7 +1,8 @@
-//! The journal keeps every acknowledged commit (J1). After damage it may refuse to open, but it never forgets one (J3).
+//! The journal keeps every acknowledged commit (J1, J2). After more damage it may refuse to open, but it never forgets a
+//! confirmed one (J3).
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -17,10 +18,10 @@ use crate::startup::{DATA_PATH, open_directory};
 /// Each record is `size` bytes from a generator with `seed`.
 type Records = Vec<(u64, usize)>;
 
-const SLOW_SYNC_DURATION: Duration = Duration::from_millis(200);
-
 #[derive(Clone, Default)]
 struct JournalWorkload {
+    /// The journal without its last acknowledged commit, unless a start has followed that.
+    confirmed: Records,
     acknowledged: Records,
     /// The journal after each commit that has started since, in order.
     unacknowledged: Vec<Records>,
@@ -30,16 +31,13 @@ struct JournalWorkload {
 struct Commit {
     records: Records,
     replace: bool,
-    is_slow: bool,
-    /// Otherwise a slow commit's end position stays unsynced during the next commit.
-    awaits_position: bool,
     is_scrubbed: bool,
 }
 
 fn encode_records(records: &Records) -> Vec<Vec<u8>> {
     let encode_record = |&(seed, size): &(u64, usize)| {
         let mut record = vec![0; size];
-        // Zeros test the trimming of a copy's padding.
+        // Zeros must not pass for padding.
         Rng::with_seed(seed).fill(&mut record[..if seed % 4 == 0 { size / 3 } else { size }]);
         record
     };
@@ -47,6 +45,12 @@ fn encode_records(records: &Records) -> Vec<Vec<u8>> {
 }
 
 impl JournalWorkload {
+    /// Also permits the loss of the last acknowledged commit (J4).
+    fn require_only_confirmed(mut self) -> Self {
+        self.unacknowledged.insert(0, std::mem::replace(&mut self.acknowledged, self.confirmed.clone()));
+        self
+    }
+
     /// Returns the permitted state that equals `actual`.
     fn match_records(&self, actual: &[Vec<u8>]) -> Records {
         let mut states = self.unacknowledged.iter().rev().chain([&self.acknowledged]);
@@ -66,7 +70,8 @@ impl Workload for JournalWorkload {
 
     fn open_store(&mut self, disk: &SimulatedDisk) -> StoreResult<Self::Store> {
         let (journal, records) = open_directory(disk)?.open_journal()?;
-        *self = Self { acknowledged: self.match_records(&records), unacknowledged: Vec::new() };
+        let acknowledged = self.match_records(&records);
+        *self = Self { confirmed: acknowledged.clone(), acknowledged, unacknowledged: Vec::new() };
         Ok(Mutex::new(journal))
     }
 
@@ -84,8 +89,6 @@ impl Workload for JournalWorkload {
         let commit = Commit {
             records: (0..rng.u8(..3)).map(|_| generate_record(rng)).collect(),
             replace: rng.u8(..4) == 0,
-            is_slow: rng.u8(..3) == 0,
-            awaits_position: rng.bool(),
             is_scrubbed: rng.u8(..8) == 0,
         };
         let preceding = self.unacknowledged.last().unwrap_or(&self.acknowledged);
@@ -94,18 +97,10 @@ impl Workload for JournalWorkload {
         commit
     }
 
-    fn run_step(
-        &mut self,
-        disk: &SimulatedDisk,
-        journal: &mut Self::Store,
-        commit: &Commit,
-    ) -> StoreResult<()> {
-        disk.set_sync_duration(if commit.is_slow { SLOW_SYNC_DURATION } else { Duration::ZERO });
-        match journal.get_mut().commit_records(&encode_records(&commit.records), commit.replace)? {
-            Some(_) if !commit.awaits_position => return Ok(()),
-            sync => sync.map_or(Ok(()), |sync| sync.sync_position())?,
-        }
-        self.acknowledged = std::mem::take(&mut self.unacknowledged).pop().expect("the step has begun");
+    fn run_step(&mut self, _: &SimulatedDisk, journal: &mut Self::Store, commit: &Commit) -> StoreResult<()> {
+        journal.get_mut().commit_records(encode_records(&commit.records), commit.replace)?;
+        let records = self.unacknowledged.pop().expect("the step has begun");
+        self.confirmed = std::mem::replace(&mut self.acknowledged, records);
         if commit.is_scrubbed {
             Journal::repair_files(journal)?;
         }
@@ -118,29 +113,6 @@ fn crash_at_any_write_loses_no_commit() {
     for seed in select_seeds(3) {
         let search = Search { step_count: 12, second_crash_interval: 20 };
         explore_crashes(&JournalWorkload::default(), &SimulatedDisk::new(0), search, seed);
-    }
-}
-
-/// The end position of the preceding commit is unsynced too, in an end file and in `journal-end`.
-#[test]
-fn power_loss_on_a_slow_disk_permits_a_start_whose_result_is_final() {
-    for commit_count in 1..=2 {
-        let disk = SimulatedDisk::new(0);
-        let mut journal = JournalWorkload::default().open_store(&disk).unwrap().into_inner();
-        disk.set_sync_duration(SLOW_SYNC_DURATION);
-        let mut commit_record =
-            |seed, replace| drop(journal.commit_records(&encode_records(&vec![(seed, 9)]), replace).unwrap());
-        (0..commit_count).for_each(|_| commit_record(1, false));
-        commit_record(2, true);
-        let ((), points) = disk.record_crash_points(|| commit_record(3, false));
-        let workload =
-            JournalWorkload { acknowledged: vec![(2, 9)], unacknowledged: vec![vec![(2, 9), (3, 9)]] };
-        // Both copies of the commit are written, and neither is synced.
-        for seed in 0..600 {
-            let (disk, mut workload) = (points[1].restart_disk(Crash::Random, seed), workload.clone());
-            (0..2)
-                .for_each(|_| drop(workload.open_store(&disk).expect("the store opens after a power loss")));
-        }
     }
 }
 
@@ -177,46 +149,81 @@ fn list_used_blocks(disk: &SimulatedDisk) -> Vec<(PathBuf, u64)> {
     blocks
 }
 
-/// Damages each block after `crash`, and with `has_pairs` each pair of blocks. Returns how many of the starts were refused.
+/// The blocks that one fault damages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Extent {
+    OneBlock,
+    TwoBlocks,
+    /// 64 KiB of one file.
+    Range,
+    /// 64 KiB of each file.
+    TwoRanges,
+}
+
+/// How many starts have lost the last, unconfirmed commit, how many were refused, and how many there were.
+type Outcomes = [usize; 3];
+
+impl Extent {
+    fn list_faults(self, blocks: &[(PathBuf, u64)]) -> Vec<Vec<(PathBuf, u64)>> {
+        let extend_block = |(path, index): &(PathBuf, u64)| {
+            let count = if matches!(self, Self::Range | Self::TwoRanges) { 16 } else { 1 };
+            Vec::from_iter((*index..index + count).map(|index| (path.clone(), index)))
+        };
+        let mut faults = Vec::new();
+        for (index, first) in blocks.iter().enumerate() {
+            if matches!(self, Self::OneBlock | Self::Range) {
+                faults.push(extend_block(first));
+                continue;
+            }
+            let others =
+                blocks[index + 1..].iter().filter(|second| self == Self::TwoBlocks || second.0 != first.0);
+            faults.extend(others.map(|second| [extend_block(first), extend_block(second)].concat()));
+        }
+        faults
+    }
+}
+
+/// Applies each fault of `extent` after `crash`. No start may lose a confirmed commit.
 fn check_damage(
     workload: &JournalWorkload,
     point: &CrashPoint,
     crash: Crash,
-    has_pairs: bool,
+    extent: Extent,
     rng: &mut Rng,
-) -> usize {
-    let crashed = point.restart_disk(crash, rng.u64(..));
-    let (blocks, mut refusal_count) = (list_used_blocks(&crashed), 0);
-    for first_index in 0..blocks.len() {
-        for second_index in first_index..if has_pairs { blocks.len() } else { first_index + 1 } {
-            let disk = crashed.restart_disk(Crash::Kill);
-            disk.sync_everything();
-            let damages = Vec::from_iter(
-                std::collections::BTreeSet::from([first_index, second_index])
-                    .into_iter()
-                    .map(|index| (&blocks[index], Damage::ALL[rng.usize(..Damage::ALL.len())])),
-            );
-            damages.iter().for_each(|((path, index), damage)| disk.damage_block(path, *index, *damage));
-            let result =
-                std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| workload.clone().open_store(&disk)));
-            match result
-                .unwrap_or_else(|_| panic!("{crash:?} after {}, and then {damages:?}", point.description))
-            {
-                Ok(_) => {}
-                Err(error) if error.to_string().contains("it is corrupt at offset") => refusal_count += 1,
-                Err(error) => panic!("{error}"),
+) -> Outcomes {
+    let (crashed, mut outcomes) = (point.restart_disk(crash, rng.u64(..)), Outcomes::default());
+    for blocks in extent.list_faults(&list_used_blocks(&crashed)) {
+        let (disk, damage) = (crashed.restart_disk(Crash::Kill), Damage::ALL[rng.usize(..Damage::ALL.len())]);
+        disk.sync_everything();
+        blocks.iter().for_each(|(path, index)| disk.damage_block(path, *index, damage));
+        let mut restarted = workload.clone().require_only_confirmed();
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| restarted.open_store(&disk)));
+        match result.unwrap_or_else(|_| {
+            panic!("{crash:?} after {}, then {damage:?} in {blocks:?}", point.description)
+        }) {
+            Ok(_) => {
+                let mut complete_states = workload.unacknowledged.iter().chain([&workload.acknowledged]);
+                outcomes[0] += usize::from(complete_states.all(|state| *state != restarted.acknowledged));
             }
+            Err(error) if error.to_string().contains("it is corrupt at offset") => outcomes[1] += 1,
+            Err(error) => panic!("{error}"),
         }
+        outcomes[2] += 1;
     }
-    refusal_count
+    outcomes
 }
 
 #[test]
 fn damage_after_a_crash_is_repaired_or_reported() {
+    // The key says whether the crash has interrupted a commit.
+    let mut table = BTreeMap::<(bool, Extent), Outcomes>::new();
+    let mut add_outcomes = |key, outcomes: Outcomes| {
+        table.entry(key).or_default().iter_mut().zip(outcomes).for_each(|(sum, count)| *sum += count)
+    };
     for seed in select_seeds(2) {
         println!("seed {seed}");
         let (disk, mut rng) = (SimulatedDisk::new(seed), Rng::with_seed(seed));
-        let (mut workload, mut refusal_count) = (JournalWorkload::default(), 0);
+        let mut workload = JournalWorkload::default();
         let mut journal = workload.open_store(&disk).unwrap();
         for _ in 0..10 {
             let commit = workload.begin_step(&mut rng);
@@ -226,14 +233,26 @@ fn damage_after_a_crash_is_repaired_or_reported() {
                 disk.record_crash_points(|| workload.run_step(&disk, &mut journal, &commit));
             result.unwrap();
             for point in &points {
-                refusal_count +=
-                    check_damage(&before, point, CRASHES[rng.usize(..CRASHES.len())], false, &mut rng);
+                let crash = CRASHES[rng.usize(..CRASHES.len())];
+                add_outcomes(
+                    (true, Extent::OneBlock),
+                    check_damage(&before, point, crash, Extent::OneBlock, &mut rng),
+                );
             }
-            refusal_count +=
-                check_damage(&workload, &disk.capture_crash_point(), Crash::DropUnsynced, true, &mut rng);
+            for extent in [Extent::OneBlock, Extent::TwoBlocks, Extent::Range, Extent::TwoRanges] {
+                let point = disk.capture_crash_point();
+                add_outcomes(
+                    (false, extent),
+                    check_damage(&workload, &point, Crash::DropUnsynced, extent, &mut rng),
+                );
+            }
         }
-        assert!(refusal_count > 0, "no damage has reached the journal");
     }
+    println!("{table:?}");
+    assert_eq!(table[&(false, Extent::OneBlock)][..2], [0, 0], "lost commit: J2");
+    assert_eq!(table[&(true, Extent::OneBlock)][0], 0, "lost commit: J2, after a torn commit");
+    assert_eq!(table[&(false, Extent::Range)][1], 0, "the store opens while one file is intact");
+    assert!(table[&(false, Extent::TwoBlocks)][1] > 0, "no damage has reached the journal");
 }
 
 #[test]
@@ -244,8 +263,7 @@ fn crash_during_the_repair_of_a_damaged_commit_loses_none() {
         let mut journal = workload.open_store(&disk).unwrap();
         let mut last_write = None;
         while last_write.is_none() || rng.u8(..4) > 0 {
-            let mut commit = workload.begin_step(&mut rng);
-            commit.awaits_position = true;
+            let commit = workload.begin_step(&mut rng);
             let (sender, writes) = std::sync::mpsc::channel();
             disk.set_interceptor(move |operation| {
                 let is_journal = ["journal-0", "journal-1"].iter().any(|name| operation.path.ends_with(name));

@@ -84,7 +84,7 @@ impl Workload for MigrationWorkload {
     }
 
     fn run_step(&mut self, _: &SimulatedDisk, journal: &mut Journal, (): &()) -> StoreResult<()> {
-        journal.commit_records(&[NEW_RECORD.to_vec()], false)?;
+        journal.commit_records(vec![NEW_RECORD.to_vec()], false)?;
         self.new_record_counts.0 += 1;
         Ok(())
     }

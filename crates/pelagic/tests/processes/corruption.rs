@@ -39,7 +39,7 @@ impl Damage {
         let find_last_offset = |bytes: &[u8]| bytes.iter().rposition(|byte| *byte != 0);
         let mut last_offset = find_last_offset(&content).unwrap_or(0);
         if path.ends_with("journal-0") || path.ends_with("journal-1") {
-            // The last block in use is the terminator, which follows the last commit.
+            // The last block in use is the trailer, which follows the last entry.
             last_offset =
                 find_last_offset(&content[..last_offset - last_offset % BLOCK_SIZE]).unwrap_or(last_offset);
         }
@@ -70,7 +70,7 @@ fn node_recovers_everything_or_names_the_damaged_file() {
     let mut network = Network::start(4);
     network.submit_roster();
     network.finalize_height(FINAL_HEIGHT);
-    // No peer has this block, so only the journal's last commit can restore it.
+    // No peer has this block, so only the journal can restore it.
     let block = derive_main_block(FINAL_HEIGHT + 2);
     network.nodes[0].submit_block(&block);
     network.kill_nodes([0]);

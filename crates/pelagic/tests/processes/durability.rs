@@ -88,21 +88,22 @@ fn transient_read_error_on_every_validator_loses_no_height() {
 
 #[test]
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
-fn each_signature_waits_for_the_end_position_on_a_slow_disk() {
+fn height_waits_for_three_syncs_of_a_slow_disk() {
     let mut network = start_network();
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
     network.kill_nodes([3]);
     network.finalize_height(FINAL_HEIGHT + 1);
     fs::write(&trigger_path, "").unwrap();
     let start = Instant::now();
-    network.submit_block(&derive_main_block(FINAL_HEIGHT + 2));
-    // The vote, the signature and the receipt take two syncs each.
-    while start.elapsed() < 5 * SYNC_DURATION {
+    // The slow validator comes last, so that the writes of its block do not precede those of its lock.
+    (0..3).rev().for_each(|index| network.nodes[index].submit_block(&derive_main_block(FINAL_HEIGHT + 2)));
+    // The lock takes two syncs, and the certificate one.
+    while start.elapsed() < 3 * SYNC_DURATION {
         let status = network.nodes[1].wait_for_status("answers", TIMEOUT, |_| true);
         let duration = start.elapsed();
         assert!(
-            status["final_height"] != FINAL_HEIGHT + 2 || duration >= 6 * SYNC_DURATION,
-            "J3: final after {duration:?}"
+            status["final_height"] != FINAL_HEIGHT + 2 || duration >= 3 * SYNC_DURATION,
+            "S5: final after {duration:?}"
         );
         std::thread::sleep(SYNC_DURATION / 20);
     }
@@ -111,7 +112,7 @@ fn each_signature_waits_for_the_end_position_on_a_slow_disk() {
 }
 
 #[test]
-fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
+fn block_reply_waits_for_two_syncs_and_history_read_for_one_unless_it_is_latest() {
     let mut network = start_network();
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
     // Only a reader syncs the last of these heights.
@@ -131,8 +132,11 @@ fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
         );
     };
     let node = &network.nodes[0];
-    // The two copies are synced concurrently, and then the end position (J3).
+    // The second write confirms the first (J3).
     assert_sync_count("commit", 2, &|| node.submit_block(&derive_main_block(height + 4)));
+    assert_sync_count("latest", 0, &|| {
+        drop(fetch_json(&format!("{}/v1/certificates/latest", node.client_url)).unwrap())
+    });
     assert_sync_count("read", 1, &|| {
         drop(fetch_json(&format!("{}/v1/certificates/{height}", node.client_url)).unwrap())
     });

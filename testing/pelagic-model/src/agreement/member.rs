@@ -20,8 +20,8 @@ pub enum Value {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Vote {
-    pub(super) view: u8,
-    pub(super) value: Value,
+    pub(crate) view: u8,
+    pub(crate) value: Value,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

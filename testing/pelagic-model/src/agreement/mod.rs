@@ -8,8 +8,10 @@ mod state;
 
 use stateright::{Model, Property};
 
-use self::member::{CONTESTED, Member, POSITION_COUNT, Position, SECOND_EPOCH_START, Step, Value, Vote};
-use self::state::{Action, MAX_VIEW_COUNT, Signatures, State, is_quorum};
+use self::member::{CONTESTED, Member, POSITION_COUNT, Position, SECOND_EPOCH_START, Step};
+pub(crate) use self::member::{Value, Vote};
+use self::state::{Action, State};
+pub(crate) use self::state::{MAX_VIEW_COUNT, Signatures, add_signer, is_quorum};
 use crate::checker::list_properties;
 use crate::committee::QUORUM;
 use crate::rules::{Rule, Rules};

@@ -5,7 +5,7 @@ use super::member::{Member, SECOND_EPOCH_START, Step, Value, Vote};
 use crate::committee::{FAULT_BOUND, MemberId, QUORUM};
 use crate::set::BitSet;
 
-pub(super) const MAX_VIEW_COUNT: u8 = 4;
+pub(crate) const MAX_VIEW_COUNT: u8 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
@@ -17,7 +17,7 @@ pub enum Action {
 
 /// The correct signers of each vote. The dishonest member signs every one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
-pub(super) struct Signatures([BitSet; 2 * MAX_VIEW_COUNT as usize]);
+pub(crate) struct Signatures([BitSet; 2 * MAX_VIEW_COUNT as usize]);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct State {
@@ -31,7 +31,7 @@ pub struct State {
 }
 
 /// Returns whether `correct_signers` and the dishonest member are a quorum.
-pub(super) fn is_quorum(correct_signers: BitSet) -> bool {
+pub(crate) fn is_quorum(correct_signers: BitSet) -> bool {
     correct_signers.len() + FAULT_BOUND >= QUORUM
 }
 
@@ -47,6 +47,10 @@ impl Signatures {
 
     pub fn count_quorum_values(&self) -> usize {
         [Value::A, Value::B].into_iter().filter_map(|value| self.find_quorum_view(value)).count()
+    }
+
+    pub fn add_signer(&mut self, vote: Vote, id: MemberId) {
+        add_signer(&mut self.0[Self::compute_index(vote)], id);
     }
 
     fn compute_index(vote: Vote) -> usize {
@@ -78,8 +82,8 @@ impl State {
             member.apply_step(rules, bounds.subject, Step::CompactJournal);
         }
         match step {
-            Step::CastVote(vote) => add_signer(&mut self.votes.0[Signatures::compute_index(vote)], id),
-            Step::SignQuorum(vote) => add_signer(&mut self.commits.0[Signatures::compute_index(vote)], id),
+            Step::CastVote(vote) => self.votes.add_signer(vote, id),
+            Step::SignQuorum(vote) => self.commits.add_signer(vote, id),
             Step::SignReceipt => add_signer(&mut self.receipt_signers, id),
             Step::Restart { corrupt_file } => self.has_corrupted_file |= corrupt_file.is_some(),
             _ => {}
@@ -88,7 +92,7 @@ impl State {
 }
 
 /// Nothing depends on the members of a quorum, so all quorums are stored as the same set.
-fn add_signer(signers: &mut BitSet, id: MemberId) {
+pub(crate) fn add_signer(signers: &mut BitSet, id: MemberId) {
     signers.insert(id);
     if is_quorum(*signers) {
         *signers = (0..QUORUM as MemberId).collect();

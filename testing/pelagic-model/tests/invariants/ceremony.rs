@@ -4,7 +4,8 @@ use clap::ValueEnum;
 use pelagic_model::{CeremonyBounds, CeremonyModel, Invariant, Rule, Rules, Search, check_model};
 
 use crate::{
-    RANDOM_PATHS, agreement, assert_actions, assert_invariants, assert_violation, recovery, retirement,
+    RANDOM_PATHS, agreement, assert_actions, assert_invariants, assert_violation, commits, recovery,
+    retirement,
 };
 
 const DISHONEST_MEMBER: CeremonyBounds = CeremonyBounds {
@@ -130,6 +131,7 @@ fn violates_an_invariant_without_each_rule() {
             _ if crate::archive::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if recovery::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if retirement::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
+            _ if commits::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             Rule::ContiguousReplay => (create_model(&[rule], TWO_RESTARTS), Search::BreadthFirst),
             // A contiguous replay makes these two redundant.
             Rule::ReplayEndsAtCorruptLog | Rule::ErasureEvidence => (

@@ -3,6 +3,7 @@
 mod agreement;
 mod archive;
 mod ceremony;
+mod commits;
 mod recovery;
 mod retirement;
 

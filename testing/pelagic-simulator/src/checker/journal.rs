@@ -18,6 +18,8 @@ pub(super) struct Journal {
     instances: BTreeMap<InstanceId, SigningState>,
     /// The height and the head of the newest checkpoint.
     checkpoint: (Height, LogPosition),
+    /// The heights of the newest [`Record::Reservations`].
+    reserved_heights: Vec<Height>,
     /// The node's last vote or lock in each instance in which it has ever signed.
     last_votes: BTreeMap<InstanceId, Vote>,
 }
@@ -39,7 +41,7 @@ impl Journal {
         let mut replaced = Vec::new();
         if is_replacement {
             replaced.extend(std::mem::take(&mut self.instances));
-            self.checkpoint = Default::default();
+            (self.checkpoint, self.reserved_heights) = Default::default();
         }
         for record in records {
             match record {
@@ -49,6 +51,7 @@ impl Journal {
                     replaced.extend(previous.map(|previous| (record.instance, previous)));
                 }
                 Record::Checkpoint(checkpoint) => self.checkpoint = (checkpoint.height, checkpoint.head),
+                Record::Reservations(heights) => self.reserved_heights.clone_from(heights),
                 _ => {}
             }
         }
@@ -77,7 +80,8 @@ impl Journal {
 
     /// Returns whether the journal rules out another vote in the view of `vote`.
     pub fn covers_vote(&self, vote: Vote) -> bool {
-        self.is_covered(&vote.instance, |state| state.covers_vote((vote.view, vote.value)))
+        self.is_reserved(&vote)
+            || self.is_covered(&vote.instance, |state| state.covers_vote((vote.view, vote.value)))
     }
 
     /// Returns whether the journal restricts later votes at least as a lock on `vote` does.
@@ -90,13 +94,18 @@ impl Journal {
         LogPosition { index: ceremony.index + 1, ..ceremony } < self.checkpoint.1
     }
 
-    /// Returns the node's last vote in each instance that has no record.
+    /// Returns the node's last vote in each instance that has no record and no reservation.
     pub fn list_forgotten_votes(&self) -> Vec<Vote> {
         self.last_votes
             .values()
-            .filter(|vote| !self.instances.contains_key(&vote.instance))
+            .filter(|vote| !self.instances.contains_key(&vote.instance) && !self.is_reserved(vote))
             .copied()
             .collect()
+    }
+
+    fn is_reserved(&self, vote: &Vote) -> bool {
+        vote.view == View(0)
+            && matches!(vote.instance, InstanceId::Block { height, .. } if self.reserved_heights.contains(&height))
     }
 
     fn is_covered(&self, instance: &InstanceId, is_sufficient: impl Fn(&SigningState) -> bool) -> bool {

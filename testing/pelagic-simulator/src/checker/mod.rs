@@ -15,6 +15,7 @@ mod shadow;
 mod signatures;
 mod timing;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +49,8 @@ pub(crate) struct Checker {
     durability: Durability,
     publications: Publications,
     signatures: Signatures,
+    /// The records of each node's last journal write, and whether that is a replacement.
+    unconfirmed_writes: BTreeMap<usize, (Vec<Record>, bool)>,
     endorsements: Endorsements,
     manifests: Manifests,
     secrets: Secrets,
@@ -64,6 +67,7 @@ impl Checker {
             durability: Durability::default(),
             publications: Publications::default(),
             signatures: Signatures::default(),
+            unconfirmed_writes: BTreeMap::new(),
             endorsements: Endorsements::default(),
             manifests: Manifests::default(),
             secrets: Secrets::default(),
@@ -171,13 +175,21 @@ impl Checker {
         }
         let decode_record = |record: &Vec<u8>| borsh::from_slice(record).expect("journal records decode");
         let records: Vec<Record> = write.records.iter().map(decode_record).collect();
-        let has_dropped_instance =
-            self.signatures.check_write(cluster, &self.log, index, &records, write.replace);
-        self.check_decisions(cluster);
+        self.settle_last_write(cluster, index, false);
+        self.unconfirmed_writes.insert(index, (records, write.replace));
         if write.replace {
             self.check_history(cluster);
             self.secrets.check_shares(cluster, &self.log, None);
         }
+    }
+
+    /// Checks the last journal write of node `index`, which is now confirmed, unless it `is_lost`. S5 counts no other.
+    pub fn settle_last_write(&mut self, cluster: Cluster<'_>, index: usize, is_lost: bool) {
+        let Some((records, replace)) = self.unconfirmed_writes.remove(&index).filter(|_| !is_lost) else {
+            return;
+        };
+        let has_dropped_instance = self.signatures.check_write(cluster, &self.log, index, &records, replace);
+        self.check_decisions(cluster);
         if has_dropped_instance && !cluster.nodes[index].is_faulty() {
             self.check_restart(cluster, index);
         }

@@ -211,7 +211,7 @@ impl RealStores {
         anchor.map(|anchor| self.directory.bind_anchor(anchor)).transpose()?;
         contents.blobs.iter().try_for_each(|(name, blob)| self.directory.write_blob(name, blob))?;
         contents.secrets.iter().try_for_each(|(name, secret)| self.directory.write_secret(name, secret))?;
-        self.journal.commit_records(&contents.journal, true)?;
+        self.journal.commit_records(contents.journal.clone(), true)?;
         let Some(history) = self.directory.get_history() else { return Ok(()) };
         for encoded in contents.history.values() {
             history.insert(&[FinalCertificate::from_verified_unchecked(Certificate::decode(encoded)?)])?;
@@ -230,7 +230,7 @@ impl RealStores {
                 if let Some(history) = self.directory.get_history().filter(|_| write.sync_history) {
                     history.sync_as_writer()?;
                 }
-                self.journal.commit_records(&write.records, write.replace)?;
+                self.journal.commit_records(write.records.clone(), write.replace)?;
             }
             Write::Blob(name, content) => {
                 // A shorter log replaces only a damaged one.

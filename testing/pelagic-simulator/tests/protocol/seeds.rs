@@ -42,6 +42,7 @@ fn fixed_seeds_pass_and_exercise_faults() {
         "refused_rosters",
         "upgrades",
         "interrupted_real_commits",
+        "lost_commits",
         "relayed_certificates",
         "pending_rosters",
         "stalled_accesses",

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bundles;
+mod commits;
 mod corrections;
 mod corruption;
 mod decisions;

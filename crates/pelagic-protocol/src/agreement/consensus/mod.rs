@@ -186,6 +186,8 @@ impl Consensus {
         } else {
             output = self.advance_later_view(context, signer, instance, view_id, stable_proposer);
         }
+        // If more than `f` members have crashed, no vote can end this view.
+        self.current.has_expired |= signer.must_abstain(&instance.id, view_id.view);
         if self.current.has_expired {
             output.timeout_values.extend(&instance.candidates);
             output.timeout_values.extend(signer.get_state(&instance.id).iterate_quorum_values());

@@ -1,103 +1,69 @@
 //! Finds the commits, and the evidence of where they should end, in the content of a journal's files. It does no I/O.
 
-use std::path::Path;
-
-use super::file_access::{INITIAL_FILE_SIZE, MAX_FILE_SIZE, create_damage_error, get_file_index, get_path};
 use super::frames::{
-    CommitCopy, HEADER_SIZE, Position, TERMINATOR_GENERATION, decode_end_position, decode_frame,
-    decode_records, encode_terminator, find_generation,
+    CommitCopy, FORMAT, Position, TERMINATOR_GENERATION, decode_end_position, find_generation,
 };
 use super::stored_files::StoredFiles;
-use crate::files::{BLOCK_SIZE, FileError};
-
-/// An offset in one of the two journal files. As an error, it is the first byte that is known to be corrupt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Location {
-    pub(crate) file_index: usize,
-    pub(crate) offset: usize,
-}
-
-impl Location {
-    pub(crate) fn describe_corruption(self, directory: &Path) -> FileError {
-        let damage = format!("it is corrupt at offset {}", self.offset);
-        create_damage_error(&get_path(directory, self.file_index), &damage)
-    }
-}
+use crate::files::BLOCK_SIZE;
+use crate::journal::frames::{HEADER_SIZE, decode_records};
+use crate::journal::{Location, MAX_FILE_SIZE, get_file_index};
 
 /// The valid commits of the newest generation, up to the first invalid frame.
-pub(crate) struct Scan {
-    pub(crate) records: Vec<Vec<u8>>,
+pub(super) struct Scan {
+    pub(super) records: Vec<Vec<u8>>,
     /// The end of the last commit.
-    pub(crate) end: Position,
-    /// The start of that commit.
-    last_offset: usize,
+    pub(super) end: Position,
     /// Whether the last commit fills whole blocks, as it does from data directory version 4.
-    pub(crate) is_padded: bool,
+    pub(super) is_padded: bool,
     /// The highest valid position of this journal in an end file. Without end files, it is `repeated_end`.
     pub(super) durable_end: Option<Position>,
     /// The position in `journal-end`. It is never synced, so only a high one proves something.
     repeated_end: Option<Position>,
     /// Whether an end file exists without a valid position.
     pub(super) has_invalid_position: bool,
-    /// The commits that are valid only in their copies.
-    pub(super) restored_commits: Vec<CommitCopy>,
-    /// The content of both journal files, with `restored_commits`.
+    /// The content of both journal files, with the commits that are valid only in their copies.
     journals: [Vec<u8>; 2],
 }
 
 impl Scan {
-    pub(crate) fn new(files: StoredFiles) -> Result<Self, Location> {
-        if let Some(file_index) = files.journals.iter().position(|content| content.len() < INITIAL_FILE_SIZE)
-        {
-            return Err(Location { file_index, offset: files.journals[file_index].len() });
-        }
-        let (highest_position, mut restored_commits) = decode_end_files(&files);
+    pub(super) fn new(files: StoredFiles) -> Result<Self, Location> {
+        let (highest_position, copies) = decode_end_files(&files);
         let repeated_end = decode_end_position(&files.position_file);
         let durable_end = if files.end_files.is_empty() { repeated_end } else { highest_position };
         let has_invalid_position =
             files.end_files.iter().any(|content| decode_end_position(content).is_none());
         let mut journals = files.journals;
-        restored_commits.retain(|copy| restore_commit(&mut journals, copy));
+        copies.iter().for_each(|copy| restore_commit(&mut journals, copy));
 
         let generation = select_generation(&journals)?;
         let file_index = get_file_index(generation);
-        let (mut records, mut last_offset, mut offset, mut is_padded) = (Vec::new(), 0, 0, false);
+        let (mut records, mut offset, mut is_padded) = (Vec::new(), 0, false);
         while let Some((_, payload)) =
-            decode_frame(&journals[file_index], offset).filter(|frame| frame.0 == generation)
+            FORMAT.decode_frame(&journals[file_index], offset).filter(|frame| frame.0 == generation)
         {
             let end_offset = offset + HEADER_SIZE + payload.len();
             is_padded = decode_records(payload, &mut records)
                 .filter(|&is_padded| !is_padded || end_offset.is_multiple_of(BLOCK_SIZE))
                 .ok_or(Location { file_index, offset })?;
-            (last_offset, offset) = (offset, end_offset);
+            offset = end_offset;
         }
         let end = Position { generation, offset };
-        Ok(Self {
-            records,
-            end,
-            last_offset,
-            is_padded,
-            durable_end,
-            repeated_end,
-            has_invalid_position,
-            restored_commits,
-            journals,
-        })
+        Ok(Self { records, end, is_padded, durable_end, repeated_end, has_invalid_position, journals })
     }
 
     /// Returns where the next append starts.
-    pub(crate) fn locate_append(&self) -> Location {
+    pub(super) fn locate_append(&self) -> Location {
         Location { file_index: get_file_index(self.end.generation), offset: self.end.offset }
     }
 
     /// Returns where the next replacement starts.
-    pub(crate) fn locate_replacement(&self) -> Location {
+    pub(super) fn locate_replacement(&self) -> Location {
         Location { file_index: 1 - get_file_index(self.end.generation), offset: 0 }
     }
 
-    /// Returns the first invalid frame that a valid one of this generation or the next follows (J2). Frames start at
+    /// Returns the first invalid frame that a valid one of this generation or the next follows. Frames start at
     /// multiples of `alignment`.
-    pub(crate) fn find_gap(&self, alignment: usize) -> Option<Location> {
+    pub(super) fn find_gap(&self, alignment: usize) -> Option<Location> {
         let generation = self.end.generation;
         let candidates =
             [(self.locate_append(), generation), (self.locate_replacement(), generation.wrapping_add(1))];
@@ -105,40 +71,30 @@ impl Scan {
             let content = &self.journals[location.file_index];
             let is_frame = |offset: usize| {
                 content[offset..].starts_with(&generation.to_le_bytes())
-                    && decode_frame(content, offset).is_some()
+                    && FORMAT.decode_frame(content, offset).is_some()
             };
             (location.offset..content.len()).step_by(alignment).any(is_frame).then_some(location)
         })
     }
 
-    /// Returns the first missing commit, if an end position lies after the last valid one (J3).
-    pub(crate) fn find_lost_commit(&self) -> Option<Location> {
+    /// Returns the first missing commit, if an end position lies after the last valid one.
+    pub(super) fn find_lost_commit(&self) -> Option<Location> {
         let Position { generation, .. } =
             self.durable_end.max(self.repeated_end).filter(|durable_end| *durable_end > self.end)?;
         let offset = if generation == self.end.generation { self.end.offset } else { 0 };
         Some(Location { file_index: get_file_index(generation), offset })
     }
 
-    /// Returns each location at which an unfinished commit may have started (J4).
+    /// Returns each location at which an unfinished commit may have started.
     pub(super) fn list_unterminated_locations(&self) -> Vec<Location> {
         let (append, replacement) = (self.locate_append(), self.locate_replacement());
-        let is_terminated =
-            self.journals[append.file_index][append.offset..].starts_with(&encode_terminator(append.offset));
-        let has_first_frame = decode_frame(&self.journals[replacement.file_index], 0).is_some();
+        let is_terminated = self.journals[append.file_index][append.offset..]
+            .starts_with(&FORMAT.encode_header(TERMINATOR_GENERATION, append.offset, &[]));
+        let has_first_frame = FORMAT.decode_frame(&self.journals[replacement.file_index], 0).is_some();
         [(!is_terminated).then_some(append), (!has_first_frame).then_some(replacement)]
             .into_iter()
             .flatten()
             .collect()
-    }
-
-    pub(super) fn copy_last_commit(&self) -> CommitCopy {
-        let frame = self.get_frames()[self.last_offset..].to_vec();
-        CommitCopy { generation: self.end.generation, offset: self.last_offset, frame }
-    }
-
-    /// Returns the frames of all commits.
-    pub(super) fn get_frames(&self) -> &[u8] {
-        &self.journals[get_file_index(self.end.generation)][..self.end.offset]
     }
 }
 
@@ -182,17 +138,16 @@ fn decode_end_files(files: &StoredFiles) -> (Option<Position>, Vec<CommitCopy>) 
     (durable_end, copies)
 }
 
-/// Puts `copy` into `journals`, if it is invalid there and not outdated. Returns whether it did.
-fn restore_commit(journals: &mut [Vec<u8>; 2], copy: &CommitCopy) -> bool {
+/// Puts `copy` into `journals`, if it is invalid there and not outdated.
+fn restore_commit(journals: &mut [Vec<u8>; 2], copy: &CommitCopy) {
     let (file_index, range) = (get_file_index(copy.generation), copy.offset..copy.offset + copy.frame.len());
     if journals.iter().any(|content| find_generation(content, 0) > Some(copy.generation))
         || find_generation(&journals[file_index], copy.offset) == Some(copy.generation)
         || range.end >= MAX_FILE_SIZE
     {
-        return false;
+        return;
     }
     let content = &mut journals[file_index];
     content.resize(content.len().max(range.end), 0);
     content[range].copy_from_slice(&copy.frame);
-    true
 }

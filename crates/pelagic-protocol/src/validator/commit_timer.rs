@@ -1,0 +1,95 @@
+//! Times the journal writes that no signature awaits: those of deferred records, and the release of unused reservations.
+
+use std::time::Duration;
+
+use pelagic_types::identifiers::Height;
+
+/// Bounds the delay of a block's reply on a chain with long rounds.
+const MAX_FLUSH_DELAY: Duration = Duration::from_millis(200);
+/// Records are deferred for this part of the time between the last two submissions. A chain node that awaits each reply
+/// then loses at most that part of its rate.
+const FLUSH_DIVISOR: u32 = 4;
+/// A reservation is released after this many block intervals, so that a restart during a pause or stall need not abstain.
+const RELEASE_INTERVAL_COUNT: u32 = 3;
+
+pub(super) struct CommitTimer {
+    round_interval: Duration,
+    submitted_at: Option<Duration>,
+    /// The time between the last two submissions.
+    block_interval: Duration,
+    flush_deadline: Option<Duration>,
+    /// The highest reserved height, and when it is released.
+    reservation: Option<(Height, Duration)>,
+}
+
+impl CommitTimer {
+    pub fn new(round_interval: Duration) -> Self {
+        let block_interval = round_interval;
+        Self { round_interval, submitted_at: None, block_interval, flush_deadline: None, reservation: None }
+    }
+
+    pub fn record_submission(&mut self, now: Duration) {
+        if let Some(submitted_at) = self.submitted_at.replace(now) {
+            self.block_interval = now.saturating_sub(submitted_at);
+        }
+        self.flush_deadline = self.flush_deadline.map(|deadline| deadline.min(now + self.get_flush_delay()));
+    }
+
+    /// Returns whether the last block has followed its predecessor much faster than rounds do.
+    pub fn is_in_burst(&self) -> bool {
+        self.block_interval < self.round_interval / 4
+    }
+
+    /// Returns whether the deferred records must be written now.
+    pub fn poll_flush(&mut self, now: Duration, has_deferred_records: bool) -> bool {
+        let deadline = self.flush_deadline.unwrap_or(now + self.get_flush_delay());
+        self.flush_deadline = has_deferred_records.then_some(deadline);
+        self.flush_deadline.take_if(|deadline| *deadline <= now).is_some()
+    }
+
+    /// Returns whether the reservations up to `reserved_height` must be released now.
+    pub fn poll_release(&mut self, now: Duration, reserved_height: Option<Height>) -> bool {
+        if self.reservation.map(|(height, _)| height) != reserved_height {
+            let delay = self.block_interval.max(self.round_interval) * RELEASE_INTERVAL_COUNT;
+            self.reservation = reserved_height.map(|height| (height, now + delay));
+        }
+        self.reservation.take_if(|(_, deadline)| *deadline <= now).is_some()
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.flush_deadline.into_iter().chain(self.reservation.map(|(_, deadline)| deadline)).min()
+    }
+
+    fn get_flush_delay(&self) -> Duration {
+        MAX_FLUSH_DELAY.min(self.block_interval / FLUSH_DIVISOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadlines_follow_the_block_interval_and_end_with_their_cause() {
+        for (interval_ms, expected_flush_ms, expected_release_ms) in
+            [(0, 0, 300), (200, 50, 600), (12_000, 200, 36_000)]
+        {
+            let (mut timer, now) =
+                (CommitTimer::new(Duration::from_millis(100)), Duration::from_millis(interval_ms));
+            [Duration::ZERO, now].into_iter().for_each(|time| timer.record_submission(time));
+            let add_delay = |delay_ms: &u64| now + Duration::from_millis(*delay_ms);
+            assert_eq!(
+                (0..).find(|delay_ms| timer.poll_flush(add_delay(delay_ms), true)),
+                Some(expected_flush_ms)
+            );
+            let release_ms = (0..).find(|delay_ms| timer.poll_release(add_delay(delay_ms), Some(Height(1))));
+            assert_eq!(release_ms, Some(expected_release_ms));
+            timer.poll_flush(now, true);
+            timer.poll_release(now, Some(Height(2)));
+            assert!(
+                !timer.poll_flush(Duration::MAX / 2, false) && !timer.poll_release(Duration::MAX / 2, None)
+            );
+            assert_eq!(timer.get_deadline(), None);
+        }
+    }
+}
