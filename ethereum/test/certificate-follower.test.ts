@@ -33,3 +33,26 @@ for (const [name, hasLatest, pauseMs] of [
     assert.deepEqual(newestHeights, [5n, 6n, 100n, 101n]);
   });
 }
+
+for (const [roundIntervalMs, expectedWatchCount] of [
+  [500, 2],
+  [5, 1],
+] as const) {
+  test(`a lag of 20 heights opens ${expectedWatchCount} streams at ${roundIntervalMs} ms rounds`, async (context) => {
+    let [height, watchCount] = [0, 0];
+    context.mock.method(performance, "now", () => height * roundIntervalMs);
+    const client = {
+      getHighWaterMark: () => BigInt(height === 50 ? height + 20 : height),
+      async *watch() {
+        watchCount++;
+        while (height < 100) yield { height: BigInt(++height) };
+        throw new Error("end of the stream");
+      },
+    };
+    await assert.rejects(
+      new CertificateFollower().followChain(client as unknown as PelagicClient),
+      /end of the stream/,
+    );
+    assert.equal(watchCount, expectedWatchCount);
+  });
+}

@@ -4,14 +4,18 @@ import { Problem } from "../problem.ts";
 
 /** A certificate that arrives after a longer pause may be the first of a backlog. */
 const MAX_CONTINUOUS_GAP_MS = 5000;
-/** A certificate is part of a backlog if the client has verified one that is more heights ahead. */
-const MAX_LAG = 8n;
+/** A certificate is part of a backlog if the client is further ahead than the heights that arrive in this time. */
+const MAX_LAG_MS = 4000;
+/** A chain with long rounds can still finalize a batch of heights. */
+const MIN_LAG_HEIGHT_COUNT = 8;
 
 /** Keeps only the newest certificate, so that a slow destination chain skips heights. */
 export class CertificateFollower {
   readonly #events = new EventEmitter();
   #newest: FinalCertificate | undefined;
   #arrivalTimeMs = performance.now();
+  /** When each certificate of the last `MAX_LAG_MS` arrived, oldest first. */
+  readonly #recentArrivalsMs: number[] = [];
 
   async followChain(client: PelagicClient): Promise<void> {
     for (;;) await this.#followUntilBehind(client);
@@ -21,7 +25,8 @@ export class CertificateFollower {
   async #followUntilBehind(client: PelagicClient): Promise<void> {
     let isFirst = true;
     for await (const certificate of client.watch()) {
-      if ((client.getHighWaterMark() ?? 0n) > certificate.height + MAX_LAG) return;
+      const maxLag = BigInt(Math.max(this.#countRecentArrivals(), MIN_LAG_HEIGHT_COUNT));
+      if ((client.getHighWaterMark() ?? 0n) > certificate.height + maxLag) return;
       if (!isFirst && this.getIdleTimeMs() > MAX_CONTINUOUS_GAP_MS) {
         // A relay that is catching up streams its backlog, and has no latest certificate.
         const latest = await client.getLatest().catch(() => undefined);
@@ -32,6 +37,13 @@ export class CertificateFollower {
       this.#arrivalTimeMs = performance.now();
       this.#events.emit("certificate");
     }
+  }
+
+  /** Records an arrival, and returns how many the last `MAX_LAG_MS` had. */
+  #countRecentArrivals(): number {
+    const [arrivalsMs, nowMs] = [this.#recentArrivalsMs, performance.now()];
+    while ((arrivalsMs[0] ?? nowMs) < nowMs - MAX_LAG_MS) arrivalsMs.shift();
+    return arrivalsMs.push(nowMs);
   }
 
   getNewest(): FinalCertificate | undefined {
