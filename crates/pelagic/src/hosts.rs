@@ -13,6 +13,7 @@ use pelagic_node::files::read_text_file;
 
 use crate::devnet::{DEFAULT_BASE_PORT, supervise_until_interrupted};
 use crate::exit::UsageContext;
+use crate::keys::compute_default_epoch_length;
 
 /// 2020-01-01. A smaller `--genesis-time-ms` is in seconds by mistake.
 const MIN_GENESIS_TIME_MS: u64 = 1_577_836_800_000;
@@ -34,9 +35,9 @@ pub struct ProvisionArguments {
     /// The time between blocks
     #[arg(long, value_name = "MS", default_value_t = DEFAULT_ROUND_INTERVAL_MS)]
     round_interval_ms: u64,
-    /// Heights per epoch
-    #[arg(long, value_name = "HEIGHTS", default_value_t = 43_200)]
-    epoch_length: u64,
+    /// Heights per epoch [default: 43200, or 6 hours of rounds if that is more]
+    #[arg(long, value_name = "HEIGHTS")]
+    epoch_length: Option<u64>,
     /// Make keys for the joiners of this many handoffs; after them the members stay
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1000))]
     handoffs: u32,
@@ -89,7 +90,9 @@ fn build_plan(arguments: &ProvisionArguments) -> Result<Plan> {
         upgrade_binary: None,
         chain_id: arguments.chain_id.clone(),
         round_interval_ms: arguments.round_interval_ms,
-        epoch_length: arguments.epoch_length,
+        epoch_length: arguments
+            .epoch_length
+            .unwrap_or(compute_default_epoch_length(arguments.round_interval_ms)),
         phase_window_ms: arguments.phase_window_ms,
         churn: 0,
         sizes: Vec::new(),

@@ -219,6 +219,17 @@ fn keygen_keeps_secrets_private_and_never_overwrites_them() {
 }
 
 #[test]
+fn default_epoch_lasts_at_least_six_hours() {
+    let workspace = Workspace::new();
+    generate_identities(&workspace);
+    for (interval_ms, expected_length) in [(5, 4_320_000), (100, 216_000), (500, 43_200), (2000, 43_200)] {
+        let command = format!("genesis --chain-id a --round-interval-ms {interval_ms} {IDENTITY_FILES}");
+        let genesis: Value = serde_json::from_str(&workspace.expect_success(&command)).unwrap();
+        assert_eq!(genesis["epoch_length"], expected_length);
+    }
+}
+
+#[test]
 fn keygen_binds_a_joiner_to_one_chain_and_gives_only_new_keys_a_floor() {
     let workspace = Workspace::new();
     generate_identities(&workspace);
