@@ -39,7 +39,7 @@ pub struct GenesisFile {
     pub checkpoint_hash: Option<Hash>,
     /// Heights per epoch.
     pub epoch_length: u64,
-    /// The chain's slot duration. Only the ceremony deadlines depend on it.
+    /// The chain's slot duration. The ceremony deadlines and the limits that count heights depend on it.
     pub round_interval_ms: u64,
     /// How long a ceremony phase waits for the remaining participants once a quorum has been heard.
     /// The default is 1/32 of an epoch, between 0.5 s and 120 s.

@@ -30,6 +30,8 @@ pub fn count_rounds(duration: Duration, round_interval: Duration) -> u64 {
 pub struct HeightLimits {
     /// How many heights above the final one are voted on at most.
     pub pipeline_depth: u64,
+    /// How many of them are voted on whatever the throughput.
+    pub min_pipeline_depth: u64,
     /// For how many heights above the final one messages are accepted.
     pub window_size: u64,
     /// Finality starts to lag with more pending heights than this (C9). By default that is P6's limit.
@@ -62,6 +64,7 @@ impl HeightLimits {
         let steady_depth = count_rounds(max_round_trip * 4, round_interval).clamp(2, pipeline_depth);
         Self {
             pipeline_depth,
+            min_pipeline_depth: MIN_PIPELINE_DEPTH,
             window_size: 2 * pipeline_depth,
             lag_depth: 2 * steady_depth,
             steady_depth,

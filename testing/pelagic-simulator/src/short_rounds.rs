@@ -10,7 +10,7 @@ use crate::simulation::Simulation;
 
 /// In this time, the connections open and the leader settles.
 const WARM_UP_DURATION: Duration = Duration::from_secs(5);
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(120);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// A backlog is final once no height is older than this.
 const MAX_DRAINED_AGE: Duration = Duration::from_secs(1);
 

@@ -11,8 +11,8 @@ use pelagic_types::block::{Block, Orphan};
 use pelagic_types::config::FeedTiming;
 use pelagic_types::report::FeedFault;
 
-/// Bounds the memory while a long backlog becomes final within `max_vote_delay`.
-const MAX_AWAITED_HEIGHT_COUNT: usize = 256;
+/// Bounds the memory while a long backlog becomes final within `max_vote_delay`. It covers 5 s of 5 ms rounds.
+const MAX_AWAITED_HEIGHT_COUNT: usize = 1024;
 
 pub(crate) struct ChainFeed {
     timing: FeedTiming,

@@ -17,7 +17,7 @@ pub(super) fn describe_progress(replica: &Replica, lacks_bundles: bool) -> Chain
         missing_height_count: ledger.count_missing(),
         missing_recent_count: ledger.count_missing_recent(),
         final_height: ledger.get_final_height(),
-        pending_height: blocks.iterate_blocks().map(|block| Height(block.height)).max(),
+        pending_height: blocks.iterate_blocks().next_back().map(|block| Height(block.height)),
     }
 }
 

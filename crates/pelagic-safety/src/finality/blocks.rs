@@ -6,6 +6,7 @@
 //! - At the lowest height, a new block evicts the highest `(round, hash)`. The lowest stays, so all members converge.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 
 use pelagic_types::block::{Block, BlockError, Orphan, Verdict};
 use pelagic_types::bytes::Hash;
@@ -25,6 +26,8 @@ pub struct Blocks {
     orphans: VecDeque<Orphan>,
     /// By height and hash, the last held version that another has replaced.
     replaced: BTreeMap<(u64, Hash), Block>,
+    /// The final height from which the next pruning checks every block.
+    next_full_pruning_height: Height,
 }
 
 impl Blocks {
@@ -35,6 +38,7 @@ impl Blocks {
             by_height: BTreeMap::new(),
             orphans: VecDeque::new(),
             replaced: BTreeMap::new(),
+            next_full_pruning_height: Height(0),
         }
     }
 
@@ -128,13 +132,35 @@ impl Blocks {
             children.retain(|child| find_low_round(ledger, *child).is_none());
             self.forget_orphans(children, records);
         }
-        for block in Vec::from_iter(self.iterate_blocks().copied()) {
-            if let Some(orphan) = self.find_lost_branch(ledger, block).or(find_low_round(ledger, block)) {
-                self.insert_orphan(orphan);
-                records.push(Record::Orphan(orphan));
+        let mut last_height = self.poll_last_pruned_height(ledger);
+        let mut height = final_height;
+        while let Some((&next_height, blocks)) = self.by_height.range((Excluded(height), Unbounded)).next()
+            && next_height <= last_height
+        {
+            height = next_height;
+            for block in blocks.clone() {
+                if let Some(orphan) = self.find_lost_branch(ledger, block).or(find_low_round(ledger, block)) {
+                    self.insert_orphan(orphan);
+                    records.push(Record::Orphan(orphan));
+                    last_height = last_height.max(height + 1);
+                }
+            }
+            if self.get_blocks(height).is_empty() {
+                self.by_height.remove(&height);
             }
         }
-        self.by_height.retain(|_, blocks| !blocks.is_empty());
+    }
+
+    /// Returns up to which height a pruning checks every block. Above the window and the orphans' children, only a low round
+    /// can rule one out, and that stays low. So it is checked once per window, and a backlog does not slow each height.
+    fn poll_last_pruned_height(&mut self, ledger: &Ledger) -> Height {
+        let window_size = ledger.get_limits().window_size;
+        if ledger.get_final_height() >= self.next_full_pruning_height {
+            self.next_full_pruning_height = ledger.get_final_height() + window_size;
+            return Height(u64::MAX);
+        }
+        let orphan_heights = self.orphans.iter().map(|orphan| Height(orphan.block.height) + 1);
+        orphan_heights.fold(ledger.get_highest_final_height() + window_size, Height::max)
     }
 
     /// Returns the records from which a start restores the blocks and the orphans.
@@ -180,7 +206,8 @@ impl Blocks {
         length
     }
 
-    pub fn iterate_blocks(&self) -> impl Iterator<Item = &Block> {
+    /// Iterates by ascending height.
+    pub fn iterate_blocks(&self) -> impl DoubleEndedIterator<Item = &Block> {
         self.by_height.values().flatten()
     }
 
@@ -389,6 +416,20 @@ mod tests {
         let expected =
             Verdict::Orphaned(Orphan { block: invalid, final_height: 1, final_block_hash: next.parent_hash });
         assert_eq!(submit_block(&mut blocks, &ledger, invalid, &[]), Ok(Some(expected)));
+    }
+
+    #[test]
+    fn pruning_follows_a_lost_branch_beyond_the_window_and_finds_a_low_round_within_a_window_of_heights() {
+        let fixture = Fixture::new(4);
+        let (mut ledger, mut blocks) = (fixture.create_ledger(), Blocks::new(Height(1), &Config::default()));
+        blocks.prune_blocks(&ledger, &mut Vec::new());
+        (1..=80).for_each(|height| blocks.insert_block(fixture.create_block(height, 1, 1)));
+        blocks.insert_block(Block { round: 0, ..fixture.create_block(90, 0, 0) });
+        for height in 1..=32 {
+            ledger.insert_certificate(fixture.create_final(height));
+            blocks.prune_blocks(&ledger, &mut Vec::new());
+            assert_eq!(blocks.iterate_blocks().count(), usize::from(height < 32), "height {height}");
+        }
     }
 
     #[test]

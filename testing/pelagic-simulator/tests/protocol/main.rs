@@ -20,4 +20,5 @@ mod reserves;
 mod restarts;
 mod seeds;
 mod segments;
+mod short_rounds;
 mod support;

@@ -226,6 +226,7 @@ fn lock_above_the_reported_vote_quorums_delays_the_restoration() {
     let mut parameters = create_parameters(400);
     parameters.config.height_limits = Some(pelagic_protocol::HeightLimits {
         pipeline_depth: MAX_REPORTED_QUORUMS + 1,
+        min_pipeline_depth: MAX_REPORTED_QUORUMS + 1,
         ..parameters.derive_height_limits()
     });
     let mut simulation = Simulation::new(parameters);

@@ -5,6 +5,7 @@
 //! log entry:  endorsement quorum -> vote -> vote quorum -> commit -> decision
 //! ```
 
+mod admission;
 mod branches;
 mod pacemaker;
 mod position_state;
@@ -14,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use admission::Admission;
 use branches::{find_extended_candidate, find_followed_value, list_children};
 use pelagic_certificate::Certificate;
 use pelagic_safety::finality::OutcomeStatus;
@@ -37,6 +39,8 @@ use crate::timer::Timer;
 
 /// An endorsement quorum, a vote quorum and the proof of a view.
 const MAX_ATTACHED_OUTCOMES: usize = 3;
+/// How many higher heights join a retry while finality lags. It bounds the load on a queue, so it is not a time.
+const LAGGING_JOINING_HEIGHT_COUNT: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Certifier {
@@ -47,6 +51,7 @@ pub(crate) struct Certifier {
     final_height: Height,
     /// When `final_height` last rose.
     finalized_at: Duration,
+    admission: Admission,
     is_lagging: bool,
     /// The heights whose blocks have waited outside the pipeline for a view change.
     delayed_heights: BTreeSet<Height>,
@@ -184,7 +189,7 @@ impl Certifier {
         let mut positions = Vec::from_iter(self.positions.keys().copied());
         // Jitter within `max_round_trip` can count as an overload, but closes no connection.
         if self.is_lagging && compute_queueing_delay(context) > context.config.max_round_trip {
-            let max_height = self.final_height + 1 + context.height_limits.steady_depth;
+            let max_height = self.final_height + 1 + LAGGING_JOINING_HEIGHT_COUNT;
             positions
                 .retain(|position| !matches!(position, Position::Height(height) if *height > max_height));
         }
@@ -206,6 +211,7 @@ impl Certifier {
     pub fn close_positions(&mut self, context: &mut Context, replica: &mut Replica) {
         let final_height = replica.get_ledger().get_final_height();
         if final_height != self.final_height {
+            self.admission.record_finalization(context, self.final_height);
             (self.final_height, self.finalized_at) = (final_height, context.now);
         }
         replica.prune_decided();
@@ -287,7 +293,10 @@ impl Certifier {
     fn advance_heights(&mut self, context: &mut Context, replica: &mut Replica) {
         let final_height = replica.get_ledger().get_final_height();
         let limits = context.height_limits;
-        let max_pending_count = if self.is_lagging { limits.steady_depth } else { limits.lag_depth };
+        let admitted_depth = self.admission.compute_depth(context, final_height);
+        // Short rounds fill the pipeline long before `lag_depth`, and its timers must then follow the queue (C10).
+        let max_pending_count = if self.is_lagging { limits.steady_depth } else { limits.lag_depth }
+            .min(admitted_depth.max(limits.min_pipeline_depth));
         let has_backlog = replica.get_blocks().has_branch(final_height + 1, max_pending_count + 1);
         // A long route counts as a queue in a lag (C10), and must not prolong it.
         context.set_lagging(has_backlog);
@@ -295,7 +304,8 @@ impl Certifier {
         context.set_lagging(self.is_lagging);
         let overtaken_heights = self.list_overtaken_heights(replica);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
-        let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { limits.pipeline_depth };
+        let joining_count = if self.is_lagging { LAGGING_JOINING_HEIGHT_COUNT } else { limits.steady_depth };
+        let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { admitted_depth };
         let mut parent = replica.get_ledger().find_certified_value(final_height);
         let (mut is_parent_signable, mut has_switched_branch, mut is_joint_retry) = (true, false, false);
         let mut has_failed_ancestor = false;
@@ -338,7 +348,7 @@ impl Certifier {
                 if state.poll_overtaken(context, overtaken_heights.contains(&height)) || is_joint_retry {
                     state.restore_targets(context, replica, collector, &instance);
                 }
-                let is_retry = has_expired || is_joint_retry && depth <= 1 + limits.steady_depth;
+                let is_retry = has_expired || is_joint_retry && depth <= 1 + joining_count;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
                 is_joint_retry |= has_expired && !is_overloaded(context);
             }
@@ -351,7 +361,7 @@ impl Certifier {
             has_failed_ancestor =
                 certified.is_none() && (has_failed_ancestor || state.rules.get_view() > View(1));
             // Each further `pipeline_depth` heights of a burst of forks would otherwise add `vote_timeout` again.
-            let delayed_height = height + limits.pipeline_depth;
+            let delayed_height = height + admitted_depth;
             if state.rules.get_view() > View(0)
                 && !replica.get_blocks().get_blocks(delayed_height).is_empty()
                 && !is_overloaded(context)
