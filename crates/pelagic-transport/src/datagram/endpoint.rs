@@ -32,6 +32,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
 /// The least time between two reports of a silent peer that this validator sends, and between two that it heeds from one
 /// sender. The latter is shorter, so that jitter discards none. `f` peers thus add at most `f` probes in that time.
 const REPORT_INTERVALS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(12));
+/// The idle streams that one tick opens after datagrams have failed altogether: those of 1,000 members in 2 s.
+const OUTAGE_OPENING_COUNT: usize = 128;
 
 /// What a connection of the Certification lane tells the endpoint.
 pub(crate) enum StreamEvent {
@@ -147,6 +149,14 @@ impl Endpoint {
                 let Entry::Vacant(entry) = self.session_peers.entry(session_id) else { return };
                 entry.insert(peer);
                 self.responsiveness.record_connection(peer, true);
+                // The stream does not report that it was opened again, but what left in datagrams has been lost.
+                if self.probe_load.has_outage(now)
+                    && self.links.get(&peer).is_some_and(|link| link.get_stream_state() != StreamState::Open)
+                {
+                    self.output
+                        .inputs
+                        .push(TransportEvent::PeerConnected { peer, lane: Lane::Certification });
+                }
                 let path = self.disconnected_paths.remove(&peer).unwrap_or_default();
                 let link = self.links.entry(peer).or_insert_with(|| Link::new(now, path));
                 if let Some(displaced) = link.open_session(PacketCodec::new(session_id, cipher), address) {
@@ -454,6 +464,18 @@ impl Endpoint {
         self.pacer.poll_datagrams(now)
     }
 
+    /// Each later step would otherwise wait for a retry, and then for a handshake with its collectors.
+    fn open_idle_streams(&mut self, now: Instant) {
+        let idle_links = self.links.iter().filter(|(_, link)| link.get_stream_state() == StreamState::Idle);
+        let admitted_peers = idle_links
+            .map(|(peer, _)| *peer)
+            .take(OUTAGE_OPENING_COUNT)
+            .take_while(|_| self.probe_load.admit_opening(now, self.conditions.is_congested));
+        for peer in Vec::from_iter(admitted_peers) {
+            self.send_control(peer, Medium::Stream, Control::Fallback);
+        }
+    }
+
     fn poll_probes(&mut self, now: Instant) {
         let Some(sampled_peers) =
             self.sweep.poll_tick(now, self.links.keys().copied(), self.conditions.is_congested)
@@ -475,8 +497,14 @@ impl Endpoint {
                 None => {}
             }
         }
+        if self.probe_load.has_outage(now) {
+            self.open_idle_streams(now);
+        }
         for peer in sampled_peers {
             let Some(link) = self.links.get_mut(&peer) else { continue };
+            if self.responsiveness.is_responsive(&peer) {
+                self.probe_load.record_turn();
+            }
             link.swept_at = Some(now);
             if !link.path.is_awaiting_answer() {
                 self.send_probe(now, peer);

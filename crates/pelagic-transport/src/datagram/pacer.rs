@@ -7,8 +7,11 @@ use std::time::Duration;
 use pelagic_types::delivery::COPY_DELAY;
 use tokio::time::Instant;
 
-/// A flush leaves in bursts of this many datagrams, since a link with a short queue would drop the end of a broadcast.
-const MIN_BURST_SIZE: usize = 100;
+/// A flush leaves in bursts of this many bytes, which a link of 1 Gbit/s sends in one interval. A short queue would drop the
+/// end of a whole broadcast.
+const MIN_BURST_SIZE: usize = 125_000;
+/// The Ethernet, IPv4 and UDP headers.
+const PACKET_OVERHEAD: usize = 42;
 /// A larger flush has larger bursts, so that pacing bounds the delay and not the throughput.
 const MAX_BURST_COUNT: usize = 8;
 const BURST_INTERVAL: Duration = Duration::from_millis(1);
@@ -27,10 +30,12 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub(super) fn schedule_datagrams(&mut self, now: Instant, datagrams: Vec<Datagram>) {
-        let burst_size = MIN_BURST_SIZE.max(datagrams.len().div_ceil(MAX_BURST_COUNT));
+        let total_size: usize = datagrams.iter().map(|datagram| PACKET_OVERHEAD + datagram.bytes.len()).sum();
+        let burst_length =
+            datagrams.len().div_ceil(total_size.div_ceil(MIN_BURST_SIZE).clamp(1, MAX_BURST_COUNT));
         let (mut datagrams, mut due_at) = (datagrams.into_iter(), now);
         while datagrams.len() > 0 {
-            self.bursts.entry(due_at).or_default().extend(datagrams.by_ref().take(burst_size));
+            self.bursts.entry(due_at).or_default().extend(datagrams.by_ref().take(burst_length));
             due_at += BURST_INTERVAL;
         }
     }

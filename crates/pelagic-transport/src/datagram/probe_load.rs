@@ -15,11 +15,15 @@ const ANSWER_COUNT: usize = 8;
 const COMPARISON_RATE: Rate = Rate { cost_per_second: 2, burst: Duration::from_secs(4) };
 /// The idle streams that are opened under congestion. Datagrams are then late, but probably work.
 const CONGESTED_OPENING_RATE: Rate = Rate { cost_per_second: 8, burst: Duration::from_secs(2) };
+/// Datagrams have failed altogether once this many responsive peers in a row have not answered. That takes three ticks.
+const OUTAGE_PROBE_COUNT: usize = 6;
 
 pub(super) struct ProbeLoad {
     /// Of the last answers in datagrams, from any peer.
     round_trips: [Duration; ANSWER_COUNT],
     answered_at: Instant,
+    /// The responsive peers that have had their turn since then.
+    unanswered_count: usize,
     comparison_limiter: RateLimiter,
     opening_limiter: RateLimiter,
 }
@@ -35,6 +39,7 @@ impl ProbeLoad {
         Self {
             round_trips: Default::default(),
             answered_at: now,
+            unanswered_count: 0,
             comparison_limiter: RateLimiter::new(now),
             opening_limiter: RateLimiter::new(now),
         }
@@ -43,7 +48,17 @@ impl ProbeLoad {
     /// Records an answer in a datagram.
     pub(super) fn record_answer(&mut self, now: Instant, round_trip: Duration) {
         self.round_trips.rotate_right(1);
-        (self.round_trips[0], self.answered_at) = (round_trip, now);
+        (self.round_trips[0], self.answered_at, self.unanswered_count) = (round_trip, now, 0);
+    }
+
+    /// Records the turn of a responsive peer in the sweep.
+    pub(super) fn record_turn(&mut self) {
+        self.unanswered_count += 1;
+    }
+
+    /// Returns whether datagrams have stopped working with every peer.
+    pub(super) fn has_outage(&self, now: Instant) -> bool {
+        self.unanswered_count >= OUTAGE_PROBE_COUNT && now >= self.answered_at + self.get_probe_timeout()
     }
 
     /// Returns the round trip that every path has had lately.

@@ -25,6 +25,10 @@ impl Responsiveness {
         }
     }
 
+    pub(super) fn is_responsive(&self, peer: &PeerId) -> bool {
+        !self.silent_peers.contains(peer) && !self.deadlines.contains_key(peer)
+    }
+
     pub(super) fn record_answer(&mut self, peer: PeerId) {
         self.deadlines.remove(&peer);
         if self.silent_peers.remove(&peer) {
