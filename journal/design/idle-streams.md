@@ -1,0 +1,28 @@
+# Sessions that outlive their streams
+
+## Problem
+
+With 1,000 members, each had 2,043 descriptors, and the network 999,000 connections. Nearly all carried nothing, since agreement
+uses datagrams. Heartbeats opened every Background stream in turn, and polled quiet peers at a rate proportional to `n`.
+T14 in [transport.md](../../docs/transport.md#lanes) is the result.
+
+## Choices
+
+The rejected options were reasoned about, not built.
+
+| question | choice | rejected |
+| --- | --- | --- |
+| Keys | The TCP handshake, as before. A start still needs `n` handshakes. | A handshake over UDP: it needs retransmission, cookies against spoofed sources, and a second path for blocked UDP. |
+| Which streams close | Idle ones above 32 per lane. Small committees behave as before, and a large one keeps streams with which to compare UDP. | All idle ones: a stopped process would show only after probes, even among four members. |
+| Inventories, polls and challenges | Acknowledged datagrams, one message at a time. | Opening the stream: one inventory would cost `n` handshakes. Plain datagrams: a lost or reordered inventory would stay wrong for about `n` seconds. |
+| A second process (T12) | A handshake at the listed address shows whether the first still runs. | A challenge in a datagram: nothing resets it, so every restart would wait 2 s. |
+| Background streams | They close only if the pair has a session, which shows that each admits the other. | Any: a joiner, a leaver or a seed could not be dialed back, and would seem unreachable. |
+| Presence | Probes, with a cycle of 47 s; polls only after 50 s, and two per second. | A constant rate of probes: presence within a minute needs `n / 60` per second. That is 21 per second at 1,000, against 8 up to 376. |
+
+A validator that accepts no inbound connection never has working datagrams, so its Certification streams stay open. Its
+Background streams would need the same exemption, in `Router::close_idle_connection`.
+
+## Measurements
+
+With 160 validators, 70 s after the genesis, one had 24 Certification and 63 Background streams, 139 descriptors, and 159 connected
+peers. Before, it had 318 streams. The Background streams are those of the last 30 s of heartbeats, so neither count depends on `n`.
