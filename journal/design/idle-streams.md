@@ -26,3 +26,16 @@ Background streams would need the same exemption, in `Router::close_idle_connect
 
 With 160 validators, 70 s after the genesis, one had 24 Certification and 63 Background streams, 139 descriptors, and 159 connected
 peers. Before, it had 318 streams. The Background streams are those of the last 30 s of heartbeats, so neither count depends on `n`.
+
+The cost is a handshake when UDP fails. Emulated regions, 0.2% loss, exactly `q` running, four shared cores; all datagrams are
+suddenly dropped after the streams have closed. Latency during the fault, one run each:
+
+| build | validators; rounds | p50 / maximum, ms |
+| --- | --- | --- |
+| 3b399a55, with all streams open | 76; 500 ms | 2,503 / 4,188 |
+| each path opens when its own probes fail | 76; 500 ms | 1,410 / 3,539 |
+| all open once six peers in a row answer no probe | 76; 500 ms | 957 / 3,839 |
+| the same | 64; 1 s | 488 / 1,792 |
+
+The cores were saturated in the first three. In the last, the first height waited 929 ms for a retry and a handshake. A later one
+waited 618 ms for a retry on a stream that had never closed, so that sign now starts a fallback on every path.

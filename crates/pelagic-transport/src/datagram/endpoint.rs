@@ -404,6 +404,7 @@ impl Endpoint {
             link.path.is_reply_overdue(now) && (!is_idle || !self.probe_load.has_recent_answer(now));
         let may_lose_datagrams = self.conditions.is_stalled
             || now < self.overloaded_until
+            || self.probe_load.has_outage(now)
             || link.path.has_failed()
             || (delivery.is_retry && is_unanswered);
         let may_start_fallback = may_lose_datagrams
