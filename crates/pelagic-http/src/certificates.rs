@@ -141,9 +141,7 @@ async fn serve_certificate(
     format: Format,
     cache_control: HeaderValue,
 ) -> Result<ApiResponse, ApiError> {
-    // `latest` has the final height.
-    let needs_preparation = cache_control == IMMUTABLE || state.chain.needs_sync(&(height..=height));
-    if needs_preparation && state.chain.prepare_range(height, 1).await?.is_none() {
+    if state.chain.prepare_range(height, 1).await?.is_none() {
         state.chain.check_ready()?;
         return Err(ApiError::not_found("not_final", format!("height {height} is not final yet")));
     }

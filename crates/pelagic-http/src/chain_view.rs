@@ -25,8 +25,6 @@ pub(crate) struct ChainView {
     host: Arc<dyn Host>,
     history: OnceLock<Arc<History>>,
     progress: watch::Sender<Progress>,
-    /// See [`crate::ServerConfig::syncs_latest`].
-    syncs_latest: bool,
     /// Lets concurrent requests for an unsynced height share one `fsync`.
     sync_lock: Mutex<()>,
     /// Whether the last poll of [`crate::Host::check_readiness`] failed.
@@ -34,14 +32,9 @@ pub(crate) struct ChainView {
 }
 
 impl ChainView {
-    pub(crate) fn new(host: Arc<dyn Host>, syncs_latest: bool) -> Self {
+    pub(crate) fn new(host: Arc<dyn Host>) -> Self {
         let (history, progress, sync_lock, is_host_unready) = Default::default();
-        Self { host, syncs_latest, history, progress, sync_lock, is_host_unready }
-    }
-
-    /// Returns whether A1 requires a sync before `heights` are served as the newest.
-    pub(crate) fn needs_sync(&self, heights: &RangeInclusive<u64>) -> bool {
-        self.syncs_latest && self.history.get().is_some_and(|history| history.needs_sync(heights))
+        Self { host, history, progress, sync_lock, is_host_unready }
     }
 
     pub(crate) fn attach_history(&self, history: Arc<History>) {

@@ -48,9 +48,6 @@ pub struct ServerConfig {
     pub range_cache_bytes: usize,
     /// Where up to 32 popular range responses are kept as unlinked files, which Linux sends faster.
     pub body_file_directory: Option<PathBuf>,
-    /// Whether `latest` and a stream's newest heights wait for a sync of the history, as immutable responses do (A1). A
-    /// validator's need not: the receipt proves `f + 1` synced copies, from which its recovery restores `latest`.
-    pub syncs_latest: bool,
     /// How long `latest` waits for `min_height`.
     pub min_height_timeout: Duration,
     /// How long a TLS handshake may take.
@@ -89,7 +86,6 @@ impl ServerConfig {
             operator_networks: Vec::new(),
             range_cache_bytes: 32 << 20,
             body_file_directory: None,
-            syncs_latest: true,
             min_height_timeout: Duration::from_secs(2),
             handshake_timeout: Duration::from_secs(10),
             header_timeout: Duration::from_secs(30),

@@ -5,7 +5,7 @@
 //! streams, so requests and reconnections cannot delay a new height.
 //!
 //! # Invariants
-//! - A1: a height is durable before it is first served, except as [`ServerConfig::syncs_latest`] allows.
+//! - A1: a height is durable before it is first served.
 //! - A2: `latest` never decreases, and is never below the request's `min_height`.
 //! - A3: a gapless stream carries consecutive heights, and a newest-only stream increasing ones.
 //! - A4: a response is `immutable` only if it can never change. Errors are `no-store`.

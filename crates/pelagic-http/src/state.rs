@@ -28,8 +28,7 @@ pub(crate) struct State {
 
 impl State {
     pub(crate) fn new(config: ServerConfig, host: Arc<dyn Host>) -> io::Result<Self> {
-        let (chain, metrics) =
-            (Arc::new(ChainView::new(Arc::clone(&host), config.syncs_latest)), Arc::default());
+        let (chain, metrics) = (Arc::new(ChainView::new(Arc::clone(&host))), Arc::default());
         let body_files = Arc::new(BodyFiles::new(config.body_file_directory.clone()));
         let page_cache = Arc::new(PageCache::new(config.range_cache_bytes));
         Ok(Self {

@@ -8,7 +8,6 @@ use pelagic_history::{History, HistoryError};
 
 use super::framing::Framing;
 use crate::batch::{Batch, Encoding, write_certificate};
-use crate::chain_view::ChainView;
 
 /// How long a height is kept, so that a client that reconnects needs no read from storage.
 const RETENTION_MS: u64 = 10_000;
@@ -32,7 +31,6 @@ impl RecentHeights {
     /// Adds the stored heights up to `final_height`, once they are durable (A1).
     pub(super) fn extend_to(
         &mut self,
-        chain: &ChainView,
         history: &History,
         final_height: u64,
         now_ms: u64,
@@ -46,7 +44,7 @@ impl RecentHeights {
         if from > final_height {
             return Ok(());
         }
-        if chain.needs_sync(&(from..=final_height)) {
+        if history.needs_sync(&(from..=final_height)) {
             history.sync()?;
         }
         let batch = Batch::read(history, from..=final_height, Encoding::Binary)?;

@@ -232,8 +232,7 @@ fn update_head(feed: &mut Feed<'_>) -> bool {
     }
     // A subscriber reads a height that is missing here through a request thread.
     if let Some(final_height) = head.final_height
-        && let Err(error) =
-            feed.recent_heights.extend_to(&feed.context.chain, history, final_height, feed.now_ms)
+        && let Err(error) = feed.recent_heights.extend_to(history, final_height, feed.now_ms)
     {
         tracing::error!(%error, "cannot read the heights to broadcast");
     }

@@ -169,8 +169,7 @@ impl<'a> Services<'a> {
         };
         let defaults = ServerConfig::for_node();
         let operator_networks = self.config.operator_networks.clone().unwrap_or(defaults.operator_networks);
-        let server_config =
-            ServerConfig { max_connections, operator_networks, syncs_latest: false, ..defaults };
+        let server_config = ServerConfig { max_connections, operator_networks, ..defaults };
         let server = Arc::new(Server::start(listener, server_config, Arc::new(host))?);
         if let Some(history) = local.directory.get_history() {
             server.attach_history(history.clone());

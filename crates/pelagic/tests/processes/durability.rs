@@ -112,7 +112,7 @@ fn height_waits_for_three_syncs_of_a_slow_disk() {
 }
 
 #[test]
-fn block_reply_waits_for_two_syncs_and_history_read_for_one_unless_it_is_latest() {
+fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
     let mut network = start_network();
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
     // Only a reader syncs the last of these heights.
@@ -134,9 +134,6 @@ fn block_reply_waits_for_two_syncs_and_history_read_for_one_unless_it_is_latest(
     let node = &network.nodes[0];
     // The second write confirms the first (J3).
     assert_sync_count("commit", 2, &|| node.submit_block(&derive_main_block(height + 4)));
-    assert_sync_count("latest", 0, &|| {
-        drop(fetch_json(&format!("{}/v1/certificates/latest", node.client_url)).unwrap())
-    });
     assert_sync_count("read", 1, &|| {
         drop(fetch_json(&format!("{}/v1/certificates/{height}", node.client_url)).unwrap())
     });

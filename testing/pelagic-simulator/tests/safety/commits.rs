@@ -24,6 +24,52 @@ fn start_members(simulation: &mut Simulation) {
     assert!(simulation.run_until(TIMEOUT, has_published));
 }
 
+fn create_block(simulation: &Simulation, height: u64, hash_byte: u8) -> Block {
+    let parent_hash = simulation.get_certified_hash(height - 1).unwrap();
+    Block { height, round: 100 + height, block_hash: Bytes([hash_byte; 32]), parent_hash }
+}
+
+/// Submits a block to the running members, and returns the view of its final certificate.
+fn finalize_block(simulation: &mut Simulation, height: u64, hash_byte: u8) -> u32 {
+    let block = create_block(simulation, height, hash_byte);
+    for index in 0..4 {
+        if simulation.nodes[index].get_status().is_some() {
+            simulation.submit_block(index, block).unwrap();
+        }
+    }
+    assert!(
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.nodes[0].get_published_height() == Some(height))
+    );
+    simulation.nodes[0].read_certificate(height).unwrap().body.view
+}
+
+/// The checker asserts S1. Member 1 is needed only if member 3 is down.
+#[test]
+fn member_that_lost_its_vote_casts_no_other_and_delays_only_an_exact_quorum() {
+    for (is_needed, expected_view, max_duration_ms) in [(false, 0, 100), (true, 2, 1500)] {
+        let mut simulation = create_idle_simulation();
+        if is_needed {
+            simulation.crash_node(3);
+        }
+        let (journal, block) =
+            (simulation.nodes[1].read_journal(), create_block(&simulation, FINAL_HEIGHT + 1, 1));
+        simulation.submit_block(1, block).unwrap();
+        simulation.advance_time(Duration::from_millis(50));
+        simulation.crash_node(1);
+        assert!(simulation.nodes[1].read_journal() == journal, "the vote has a record");
+        simulation.start_node(1);
+        simulation.advance_time(Duration::from_secs(1));
+        let start = simulation.now;
+        assert_eq!(finalize_block(&mut simulation, FINAL_HEIGHT + 1, 2), expected_view);
+        assert!(
+            simulation.now - start < Duration::from_millis(max_duration_ms),
+            "{:?}",
+            simulation.now - start
+        );
+    }
+}
+
 /// The checker asserts P1, and P5 at each publication.
 #[test]
 fn final_height_returns_after_every_disk_has_lost_its_certificate() {
@@ -48,14 +94,7 @@ fn reserved_height_needs_two_changes_of_view_only_after_a_crash() {
         start_members(&mut simulation);
         let start = simulation.now;
         for height in FINAL_HEIGHT + 1..=FINAL_HEIGHT + 2 {
-            let parent_hash = simulation.get_certified_hash(height - 1).unwrap();
-            let block =
-                Block { height, round: 100 + height, block_hash: Bytes([height as u8; 32]), parent_hash };
-            (0..4).for_each(|index| _ = simulation.submit_block(index, block).unwrap());
-            assert!(
-                simulation.run_until(TIMEOUT, |simulation| simulation.nodes[0].get_published_height()
-                    == Some(height))
-            );
+            finalize_block(&mut simulation, height, height as u8);
         }
         // No member waits for the timeouts of views 0 and 1.
         assert!(simulation.now - start < Duration::from_secs(1), "{:?}", simulation.now - start);
