@@ -14,7 +14,7 @@ const MAX_PIPELINE_DEPTH: u64 = 256;
 /// Bounds `pipeline_depth` times the committee size, and with it the signatures that dishonest members can have buffered.
 const MAX_PIPELINE_VOTE_COUNT: u64 = 1 << 16;
 /// Bounds `max_deferred_messages` times the committee size.
-const MAX_TOTAL_DEFERRED_COUNT: u64 = 32_000;
+const MAX_TOTAL_DEFERRED_COUNT: usize = 32_000;
 /// For how long an outage can last before blocks are refused, if that exceeds `MIN_PENDING_HEIGHT_COUNT`.
 const BACKLOG_DURATION: Duration = Duration::from_secs(60);
 const MIN_PENDING_HEIGHT_COUNT: u64 = 4096;
@@ -72,9 +72,13 @@ impl HeightLimits {
                 .clamp(MIN_PENDING_HEIGHT_COUNT, MAX_PENDING_HEIGHT_COUNT)
                 as usize,
             max_recent_certificates: 4 * pipeline_depth as usize,
-            max_deferred_messages: (2 * pipeline_depth).min(MAX_TOTAL_DEFERRED_COUNT / committee_size)
-                as usize,
+            max_deferred_messages: 2 * pipeline_depth as usize,
         }
+    }
+
+    /// Returns `max_deferred_messages`, lowered so that all `committee_size` members' messages fit the memory bound.
+    pub fn compute_deferral_limit(&self, committee_size: u16) -> usize {
+        self.max_deferred_messages.min(MAX_TOTAL_DEFERRED_COUNT / usize::from(committee_size))
     }
 }
 
@@ -103,7 +107,7 @@ mod tests {
             let limits =
                 HeightLimits::new(round_interval, 43_200, committee_size, Duration::from_millis(250));
             let (pending, deferred) =
-                (limits.max_pending_heights as u64, limits.max_deferred_messages as u64);
+                (limits.max_pending_heights as u64, limits.compute_deferral_limit(committee_size) as u64);
             assert_eq!(
                 [limits.pipeline_depth, limits.window_size, limits.lag_depth, pending, deferred],
                 expected

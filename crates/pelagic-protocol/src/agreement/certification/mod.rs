@@ -86,7 +86,10 @@ impl Certifier {
         let position = message.get_position();
         if is_premature(replica, &message) {
             let messages = self.deferred.entry(sender).or_default();
-            messages.truncate(context.height_limits.max_deferred_messages - 1);
+            messages.truncate(
+                context.height_limits.compute_deferral_limit(context.get_certifying_committee().get_size())
+                    - 1,
+            );
             messages.push_front(message.clone());
         }
         // A message above the window is handled now as well, since its certificates show what to fetch.
