@@ -13,7 +13,7 @@ use pelagic_types::store::StoredSegments;
 use rangemap::RangeInclusiveSet;
 
 use super::jobs::SegmentResult;
-use super::schedule::Selection;
+use super::schedule::{Selection, find_highest};
 use super::transfer::{DownloadWindow, Transfer};
 use crate::context::Context;
 use crate::job::JobQueue;
@@ -34,10 +34,6 @@ const FAST_ROUND_TRIP_COUNT: u32 = 4;
 /// The search for the seal of one segment.
 #[derive(Default)]
 struct Search {
-    /// The first peer that has claimed the seal. It is trusted once, since it may withhold the chunks.
-    hint: Option<PeerId>,
-    has_used_hint: bool,
-    is_active: bool,
     copy: Option<(Seal, Transfer)>,
     is_storing: bool,
 }
@@ -45,6 +41,8 @@ struct Search {
 #[derive(Default)]
 pub(super) struct Copier {
     searches: BTreeMap<u64, Search>,
+    /// By segment, the first peer that has claimed its seal. It is asked only for the first copy, since it may withhold chunks.
+    hints: BTreeMap<u64, Option<PeerId>>,
     selection: Selection,
     fast_sources: Vec<PeerId>,
     /// Absent while no segment is incomplete.
@@ -53,12 +51,11 @@ pub(super) struct Copier {
 
 impl Copier {
     pub fn record_hint(&mut self, segment: u64, peer: PeerId) {
-        let search = self.searches.entry(segment).or_default();
-        search.hint = search.hint.or(Some(peer)).filter(|_| !search.has_used_hint);
+        self.hints.entry(segment).or_insert(Some(peer));
     }
 
     pub fn has_hint(&self, segment: u64) -> bool {
-        self.searches.get(&segment).is_some_and(|search| search.hint.is_some() || search.has_used_hint)
+        self.hints.contains_key(&segment)
     }
 
     pub fn is_copying(&self, segment: u64) -> bool {
@@ -67,6 +64,7 @@ impl Copier {
 
     pub fn remove_segment(&mut self, segment: u64) {
         self.searches.remove(&segment);
+        self.hints.remove(&segment);
     }
 
     pub fn iterate_transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
@@ -87,13 +85,20 @@ impl Copier {
         // One page of the backfill is quicker than a seal and its chunks.
         let copies_heights = ledger.count_missing() > context.config.limits.history_batch_size.into()
             && context.pace.get_download_rate().cost_per_second >= MIN_COPY_RATE;
-        let candidates = if copies_heights { incomplete } else { &RangeInclusiveSet::new() };
-        let selected = self.selection.select_segments(context.now, candidates, (WINDOW_SIZE, Duration::MAX));
+        let find_incomplete = |limit| find_highest(incomplete, limit).filter(|_| copies_heights);
+        let selected =
+            self.selection.select_segments(context.now, find_incomplete, (WINDOW_SIZE, Duration::MAX));
         self.retain_searches(selected.iter().chain(unsealed).copied().collect());
         let mut reserved = RangeInclusiveSet::new();
         let mut window = DownloadWindow { chunk_count: WINDOW_SIZE, fast_sources: &mut self.fast_sources };
-        for (&segment, search) in self.searches.iter_mut().rev().filter(|(_, search)| search.is_active) {
-            if !search.advance_copy(context, downloader, segment, &mut window) && selected.contains(&segment)
+        for (&segment, search) in self.searches.iter_mut().rev() {
+            if !search.advance_copy(
+                context,
+                downloader,
+                segment,
+                self.hints.get(&segment).copied().flatten(),
+                &mut window,
+            ) && selected.contains(&segment)
             {
                 self.selection.postpone_segment(segment);
             }
@@ -119,12 +124,10 @@ impl Copier {
         segment: u64,
         payload: &[u8],
     ) -> Result<(), Misbehavior> {
-        if let Some(search) =
-            self.searches.get_mut(&segment).filter(|search| search.is_active && search.copy.is_none())
-        {
+        if let Some(search) = self.searches.get_mut(&segment).filter(|search| search.copy.is_none()) {
             let seal = Seal::verify_encoding(anchor, segment, payload)?;
             let transfer = Transfer::new(context.get_rng().generate_u64(), &seal, ChunkTrust::Seal, peer);
-            search.has_used_hint |= search.hint.take().is_some();
+            self.hints.entry(segment).and_modify(|hint| *hint = None);
             search.copy = Some((seal, transfer));
         }
         Ok(())
@@ -141,15 +144,12 @@ impl Copier {
         }
     }
 
-    /// Activates the searches of `segments`. Any other copy continues only if its chunks are all checked.
+    /// Keeps the searches of `segments`. Any other continues only if its chunks are all checked.
     fn retain_searches(&mut self, segments: Vec<u64>) {
         segments.iter().for_each(|segment| _ = self.searches.entry(*segment).or_default());
         self.searches.retain(|segment, search| {
-            let is_complete =
-                search.copy.as_ref().is_some_and(|(_, transfer)| transfer.find_proofs().is_some());
-            search.is_active = is_complete || segments.contains(segment);
-            search.copy.take_if(|_| !search.is_active);
-            search.is_active || search.hint.is_some() || search.has_used_hint
+            segments.contains(segment)
+                || search.copy.as_ref().is_some_and(|(_, transfer)| transfer.find_proofs().is_some())
         });
     }
 }
@@ -161,11 +161,11 @@ impl Search {
         context: &mut Context,
         downloader: &mut Downloader,
         segment: u64,
+        hint: Option<PeerId>,
         window: &mut DownloadWindow,
     ) -> bool {
         let Some((seal, transfer)) = &mut self.copy else {
-            let download =
-                Download::new(context, Request::SegmentSeal(segment), Priority::Backfill, self.hint);
+            let download = Download::new(context, Request::SegmentSeal(segment), Priority::Backfill, hint);
             return downloader.require_item(download)
                 < Progress::Failed { attempt_count: MAX_SEAL_ATTEMPT_COUNT };
         };
@@ -179,5 +179,49 @@ impl Search {
         // The next seal may be another one.
         self.copy.take_if(|_| !is_served);
         is_served
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_certificate::compute_final_size;
+    use pelagic_segment::{CHUNK_HEIGHT_COUNT, Manifest};
+
+    use super::super::jobs::SegmentResult;
+    use super::*;
+    use crate::test_support::{Fixture, MemoryStore, create_position, run_jobs, take_messages};
+    use pelagic_types::message::Message;
+
+    /// With 40 joiners per epoch of 6 hours, more than `f` of 400 members lack the archive once its copy takes 20 hours.
+    #[test]
+    fn copy_of_eight_years_ends_within_20_hours_at_the_longest_round_trip() {
+        let (fixture, mut downloader) = (Fixture::new(4), Downloader::default());
+        let (mut context, layout) = (fixture.create_context(0), SegmentLayout::new(1, 43_200));
+        let manifest = Manifest::new(&layout, 0, 43_200, vec![[0; 32]; 43]).unwrap();
+        let mut transfer = Transfer::new(0, &manifest, ChunkTrust::Seal, fixture.get_peer(1));
+        context.set_admitted_peers([fixture.get_peer(1)].into());
+        let mut height_count = 0;
+        for _ in 0..10 {
+            downloader.begin_pass(&context, create_position(2, 0));
+            let mut window = DownloadWindow { chunk_count: WINDOW_SIZE, fast_sources: &mut Vec::new() };
+            transfer.require_chunks(&mut context, &mut downloader, &mut window);
+            for result in run_jobs(&mut context, &MemoryStore::default()) {
+                let SegmentResult::Transferred { outcome, .. } = result else { panic!("no other job runs") };
+                transfer.handle_outcome(&mut context, outcome, drop);
+            }
+            downloader.start_transfers(&mut context);
+            height_count += take_messages(&mut context)
+                .iter()
+                .filter(|(_, message)| matches!(message, Message::Request(_)))
+                .count() as u64
+                * CHUNK_HEIGHT_COUNT;
+            let step = context.config.max_round_trip / 10;
+            context.now += step;
+        }
+        let window_rate = height_count as f64 / context.config.max_round_trip.as_secs_f64();
+        let paced_rate =
+            f64::from(context.pace.get_download_rate().cost_per_second) / compute_final_size(400) as f64;
+        let hour_count = f64::from(8 * 365 * 24 * 7200) / window_rate.min(paced_rate) / 3600.0;
+        assert!(hour_count <= 20.0, "S12: the copy takes {hour_count} hours");
     }
 }

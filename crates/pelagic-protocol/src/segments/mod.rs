@@ -26,7 +26,7 @@ use pelagic_types::store::Store;
 use proposer::Proposer;
 use rangemap::RangeInclusiveSet;
 use reviewer::Reviewer;
-use schedule::{Selection, Turns};
+use schedule::{Selection, Turns, find_outside};
 use transfer::Transfer;
 
 use crate::context::Context;
@@ -69,8 +69,9 @@ impl Segments {
 
     /// Returns how many ended segments have no stored seal.
     pub fn count_unsealed(&self, ledger: &Ledger) -> u64 {
-        let unsealed = self.list_ended_except(ledger, &self.sealed);
-        unsealed.iter().map(|segments| segments.end() - segments.start() + 1).sum()
+        let ended_count = self.layout.count_ended_segments(ledger.get_final_height().0);
+        let unsealed = ended_count.checked_sub(1).map(|last| Vec::from_iter(self.sealed.gaps(&(0..=last))));
+        unsealed.into_iter().flatten().map(|segments| segments.count() as u64).sum()
     }
 
     /// Records that the seals of `segments` are missing or corrupt.
@@ -93,10 +94,12 @@ impl Segments {
         replica: &Replica,
         downloader: &mut Downloader,
     ) -> RangeInclusiveSet<u64> {
-        let (ledger, incomplete) = (replica.get_ledger(), self.list_incomplete(replica.get_ledger()));
+        let (ledger, mut incomplete) = (replica.get_ledger(), self.list_incomplete(replica.get_ledger()));
         let ended_count = self.layout.count_ended_segments(ledger.get_final_height().0);
-        let unsealed = self.list_ended_except(ledger, &(&self.sealed | &incomplete));
-        let selected = self.selection.select_segments(context.now, &unsealed, SEALING_WINDOW);
+        let find_ended = |limit: u64| Some(limit.min(ended_count.checked_sub(1)?));
+        let find_unsealed =
+            |limit| find_outside(limit, &incomplete, |limit| find_outside(limit, &self.sealed, find_ended));
+        let selected = self.selection.select_segments(context.now, find_unsealed, SEALING_WINDOW);
         let (turns, mut sought, mut due) =
             (Turns::new(context, replica, self.layout), Vec::new(), Vec::new());
         for segment in selected {
@@ -117,8 +120,8 @@ impl Segments {
         }
         self.proposer.advance_proposals(context, replica, &turns, &due);
         self.reviewer.advance_reviews(context, replica, downloader);
-        let copyable = &incomplete & &self.list_ended_except(ledger, &RangeInclusiveSet::new());
-        self.copier.advance_copies(context, ledger, downloader, self.layout, &copyable, &sought)
+        incomplete.remove(ended_count..=u64::MAX);
+        self.copier.advance_copies(context, ledger, downloader, self.layout, &incomplete, &sought)
     }
 
     /// Handles a `message` of an admitted `peer`.
@@ -196,9 +199,11 @@ impl Segments {
             SegmentResult::SealStored { segment } => self.record_seal(segment),
             SegmentResult::Transferred { transfer_id, outcome } => {
                 let mut transfers = self.iterate_transfers();
-                return transfers
-                    .find(|transfer| transfer.get_id() == transfer_id)?
-                    .handle_outcome(context, replica, outcome);
+                return transfers.find(|transfer| transfer.get_id() == transfer_id)?.handle_outcome(
+                    context,
+                    outcome,
+                    |certificates| replica.insert_chunk(certificates),
+                );
             }
         }
         None
@@ -213,14 +218,5 @@ impl Segments {
             self.layout.compute_segment(*heights.start())..=self.layout.compute_segment(*heights.end())
         };
         ledger.iterate_missing().map(convert_range).collect()
-    }
-
-    fn list_ended_except(
-        &self,
-        ledger: &Ledger,
-        excluded: &RangeInclusiveSet<u64>,
-    ) -> RangeInclusiveSet<u64> {
-        let last_segment = self.layout.count_ended_segments(ledger.get_final_height().0).checked_sub(1);
-        last_segment.map(|last| excluded.gaps(&(0..=last)).collect()).unwrap_or_default()
     }
 }

@@ -66,22 +66,22 @@ pub(super) struct Selection {
 }
 
 impl Selection {
-    /// Returns up to `count` of `candidates` in descending order, each for at most `duration` in a row.
+    /// Returns up to `count` candidates in descending order, each for at most `duration` in a row. `find_candidate` returns
+    /// the highest one up to its argument, so that a pass costs the same with any number of them.
     pub fn select_segments(
         &mut self,
         now: Duration,
-        candidates: &RangeInclusiveSet<u64>,
+        find_candidate: impl Fn(u64) -> Option<u64>,
         (count, duration): (usize, Duration),
     ) -> Vec<u64> {
         for (segment, _) in self.selected.extract_if(.., |_, time| now - *time >= duration) {
             self.postponed.insert(segment..=segment);
         }
         let list_newest = |postponed: &RangeInclusiveSet<u64>| {
-            let ranges = candidates
-                .iter()
-                .rev()
-                .flat_map(|range| Vec::from_iter(postponed.gaps(range)).into_iter().rev());
-            Vec::from_iter(ranges.flat_map(Iterator::rev).take(count))
+            let find_next = |limit| find_outside(limit, postponed, &find_candidate);
+            let segments =
+                std::iter::successors(find_next(u64::MAX), |segment| find_next(segment.checked_sub(1)?));
+            Vec::from_iter(segments.take(count))
         };
         let mut segments = list_newest(&self.postponed);
         if segments.is_empty() {
@@ -98,6 +98,24 @@ impl Selection {
     }
 }
 
+/// Returns the highest result of `find_candidate` up to `limit` that is not `excluded`.
+pub(super) fn find_outside(
+    mut limit: u64,
+    excluded: &RangeInclusiveSet<u64>,
+    find_candidate: impl Fn(u64) -> Option<u64>,
+) -> Option<u64> {
+    loop {
+        let candidate = find_candidate(limit)?;
+        let Some(range) = excluded.get(&candidate) else { return Some(candidate) };
+        limit = range.start().checked_sub(1)?;
+    }
+}
+
+/// Returns the highest of `segments` up to `limit`.
+pub(super) fn find_highest(segments: &RangeInclusiveSet<u64>, limit: u64) -> Option<u64> {
+    segments.overlapping(0..=limit).next_back().map(|range| limit.min(*range.end()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -108,7 +126,14 @@ mod tests {
             (Selection::default(), RangeInclusiveSet::from_iter([0..=1, 7..=9]));
         for (second, expected) in [(0, &[9, 8][..]), (9, &[9, 8]), (10, &[7, 1]), (20, &[0]), (30, &[9, 8])] {
             let window = (2, Duration::from_secs(10));
-            assert_eq!(selection.select_segments(Duration::from_secs(second), &candidates, window), expected);
+            assert_eq!(
+                selection.select_segments(
+                    Duration::from_secs(second),
+                    |limit| find_highest(&candidates, limit),
+                    window
+                ),
+                expected
+            );
         }
     }
 }

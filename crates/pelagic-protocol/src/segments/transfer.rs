@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use pelagic_certificate::{Certificate, TrustAnchor, compute_final_size};
+use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor, compute_final_size};
 use pelagic_segment::{
     CheckedChunk, Chunk, ChunkError, ChunkTrust, Fingerprints, Manifest, SegmentStore, apply_difference,
     compute_fingerprints, read_records,
@@ -17,7 +17,6 @@ use pelagic_types::store::StoredSegments;
 use super::jobs::{JOB_CHUNK_COUNT, SegmentResult, TransferOutcome};
 use crate::context::Context;
 use crate::job::JobQueue;
-use crate::replica::Replica;
 use crate::sync::{Download, Downloader, Priority, Progress};
 
 /// A difference is expected to have the size of its chunk divided by this.
@@ -152,12 +151,12 @@ impl Transfer {
         });
     }
 
-    /// Returns two conflicting certificates, if the job has found them.
+    /// Passes the certificates that the history lacks to `insert_chunk`. Returns two conflicting ones, if the job has found them.
     pub fn handle_outcome(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
         outcome: TransferOutcome,
+        insert_chunk: impl FnOnce(Vec<FinalCertificate>),
     ) -> Option<[Certificate; 2]> {
         match outcome {
             TransferOutcome::Compared { held, absent } => {
@@ -173,7 +172,7 @@ impl Transfer {
             TransferOutcome::Verified { first_height, verdict: Some(Ok(accepted)), .. } => {
                 self.absent.remove(&first_height);
                 self.checked.push(accepted.proof);
-                replica.insert_chunk(accepted.absent);
+                insert_chunk(accepted.absent);
             }
             TransferOutcome::Verified { verdict: Some(Err(ChunkError::Conflict(pair))), .. } => {
                 return Some(*pair);

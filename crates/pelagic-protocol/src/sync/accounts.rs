@@ -37,7 +37,8 @@ impl Accounts {
         (
             download.priority,
             download.is_draft_item != is_draft_item_preferred,
-            is_retry != is_retry_preferred,
+            // A backfill always has new items, and no sponsor whose requests would give its retries a turn.
+            download.priority != Priority::Backfill && is_retry != is_retry_preferred,
             charge,
         )
     }
@@ -57,6 +58,19 @@ mod tests {
 
     use super::*;
     use crate::test_support::Fixture;
+
+    #[test]
+    fn retry_of_a_backfill_ranks_like_its_new_items() {
+        let download = Download::new(
+            &Fixture::new(4).create_context(0),
+            Request::SegmentSeal(0),
+            Priority::Backfill,
+            None,
+        );
+        let [retry, first_attempt] =
+            [true, false].map(|is_retry| Accounts::default().rank_download(&download, is_retry));
+        assert_eq!(retry, first_attempt);
+    }
 
     #[test]
     fn retry_of_an_announced_item_precedes_a_draft_item_in_four_requests_of_five() {
