@@ -5,7 +5,7 @@ use std::time::Duration;
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::message::{Message, Request};
 use pelagic_protocol::types::store::StoredSegments;
-use pelagic_protocol::{StatusReport, UnreadyReason};
+use pelagic_protocol::{Input, StatusReport, UnreadyReason};
 use pelagic_segment::Seal;
 use pelagic_simulator::{Parameters, Role, Simulation};
 
@@ -141,4 +141,14 @@ fn member_is_ready_without_the_archive_only_while_a_quorum_holds_it() {
     record_traffic(&mut simulation, |_| true);
     wait_until(&mut simulation, |simulation| get_status(simulation, 0).archive_margin == Some(1));
     wait_until(&mut simulation, |simulation| get_status(simulation, 2).diagnostics.is_ready());
+}
+
+/// A read error can be transient, and then the store has the records that the state machine still lacks.
+#[test]
+fn heights_that_are_readable_again_stop_counting_as_missing() {
+    let mut simulation = create_simulation(Role::Correct);
+    stop_chain_at(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    simulation.deliver_input(0, Input::HistoryLost(1..=ARCHIVE_END));
+    assert_eq!(get_status(&simulation, 0).missing_height_count, ARCHIVE_END);
+    wait_until(&mut simulation, |simulation| get_status(simulation, 0).missing_height_count == 0);
 }
