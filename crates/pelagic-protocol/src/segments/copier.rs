@@ -92,6 +92,9 @@ impl Copier {
         let mut reserved = RangeInclusiveSet::new();
         let mut window = DownloadWindow { chunk_count: WINDOW_SIZE, fast_sources: &mut self.fast_sources };
         for (&segment, search) in self.searches.iter_mut().rev() {
+            if let Some((seal, transfer)) = &mut search.copy {
+                transfer.hide_heights(ledger.iterate_missing_among(seal.get_heights()).cloned().collect());
+            }
             if !search.advance_copy(
                 context,
                 downloader,

@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor, compute_final_size};
 use pelagic_segment::{
-    CheckedChunk, Chunk, ChunkError, ChunkTrust, Fingerprints, Manifest, SegmentStore, apply_difference,
-    compute_fingerprints, read_records,
+    CheckedChunk, Chunk, ChunkError, ChunkTrust, Fingerprints, Manifest, SegmentFile, SegmentStore,
+    apply_difference, compute_fingerprints, read_records,
 };
 use pelagic_types::bytes::Bytes;
 use pelagic_types::identifiers::{Height, PeerId};
 use pelagic_types::message::Request;
 use pelagic_types::store::StoredSegments;
+use rangemap::RangeInclusiveSet;
 
 use super::jobs::{JOB_CHUNK_COUNT, SegmentResult, TransferOutcome};
 use crate::context::Context;
@@ -43,6 +44,39 @@ pub(super) struct Transfer {
     /// By first height.
     absent: BTreeMap<u64, AbsentChunk>,
     checked: Vec<CheckedChunk>,
+    /// The heights that count as missing, whatever the store holds.
+    hidden: RangeInclusiveSet<u64>,
+}
+
+/// A store without the `hidden` heights. A record that was only unreadable for a while stays missing in the ledger until it
+/// is inserted again.
+struct PartialStore<'a> {
+    store: StoredSegments<'a>,
+    hidden: RangeInclusiveSet<u64>,
+}
+
+impl SegmentStore for PartialStore<'_> {
+    fn visit_records(
+        &self,
+        from_height: u64,
+        limit: usize,
+        visit: &mut dyn FnMut(&[u8]),
+    ) -> io::Result<usize> {
+        let end =
+            self.hidden.overlapping(from_height..=u64::MAX).next().map_or(u64::MAX, |range| *range.start());
+        match end.saturating_sub(from_height).min(limit as u64) as usize {
+            0 => Ok(0),
+            limit => self.store.visit_records(from_height, limit, visit),
+        }
+    }
+
+    fn read_file(&self, file: SegmentFile) -> io::Result<Option<Vec<u8>>> {
+        self.store.read_file(file)
+    }
+
+    fn write_file(&self, file: SegmentFile, contents: &[u8]) -> io::Result<()> {
+        self.store.write_file(file, contents)
+    }
 }
 
 /// How many more chunks this pass may require, and the peers that have recently served one in time.
@@ -70,11 +104,17 @@ impl Transfer {
             is_comparing: false,
             absent: BTreeMap::new(),
             checked: Vec::new(),
+            hidden: RangeInclusiveSet::new(),
         }
     }
 
     pub fn get_id(&self) -> u64 {
         self.id
+    }
+
+    /// Makes the next jobs treat `heights` as missing.
+    pub fn hide_heights(&mut self, heights: RangeInclusiveSet<u64>) {
+        self.hidden = heights;
     }
 
     /// Returns the proof of each chunk, once all are checked.
@@ -194,9 +234,12 @@ impl Transfer {
         context: &mut Context,
         task: impl FnOnce(&dyn SegmentStore) -> io::Result<TransferOutcome> + Send + 'static,
     ) {
-        let transfer_id = self.id;
+        let (transfer_id, hidden) = (self.id, self.hidden.clone());
         context.spawn_job(JobQueue::Storage, move |store| {
-            Ok(SegmentResult::Transferred { transfer_id, outcome: task(&StoredSegments(store))? })
+            Ok(SegmentResult::Transferred {
+                transfer_id,
+                outcome: task(&PartialStore { store: StoredSegments(store), hidden })?,
+            })
         });
     }
 }

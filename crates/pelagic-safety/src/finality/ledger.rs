@@ -370,6 +370,14 @@ impl Ledger {
         self.missing.iter()
     }
 
+    /// Like [`Self::iterate_missing`], for the ranges that overlap `heights`.
+    pub fn iterate_missing_among(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &RangeInclusive<u64>> {
+        self.missing.overlapping(heights)
+    }
+
     pub fn get_highest_missing(&self) -> Option<&RangeInclusive<u64>> {
         self.missing.last()
     }

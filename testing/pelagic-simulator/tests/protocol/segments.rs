@@ -148,6 +148,7 @@ fn member_is_ready_without_the_archive_only_while_a_quorum_holds_it() {
 fn heights_that_are_readable_again_stop_counting_as_missing() {
     let mut simulation = create_simulation(Role::Correct);
     stop_chain_at(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    record_traffic(&mut simulation, |message| !matches!(message, Message::Request(Request::History { .. })));
     simulation.deliver_input(0, Input::HistoryLost(1..=ARCHIVE_END));
     assert_eq!(get_status(&simulation, 0).missing_height_count, ARCHIVE_END);
     wait_until(&mut simulation, |simulation| get_status(simulation, 0).missing_height_count == 0);

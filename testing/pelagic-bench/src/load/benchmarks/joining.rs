@@ -21,7 +21,6 @@ use serde_json::{Value, json};
 use crate::load::processes::{RelayProcess, fetch_json, find_pelagic_binary, measure_usage, start_server};
 
 const TIMEOUT: Duration = Duration::from_secs(900);
-const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 const MEBIBYTE: f64 = (1 << 20) as f64;
 
 #[derive(clap::Args)]
@@ -31,7 +30,10 @@ pub struct JoiningOptions {
     epochs: u64,
     #[arg(long, default_value_t = 43_200, value_parser = clap::value_parser!(u64).range(600..=216_000))]
     epoch_length: u64,
-    /// For how many seconds the joiner's copy is measured
+    /// It sets the length of an epoch in time, over half of which a validator spreads its copy
+    #[arg(long, default_value_t = 500)]
+    round_interval_ms: u64,
+    /// For how many seconds the joiner's copy is measured, while the chain pauses
     #[arg(long, default_value_t = 30)]
     copy_seconds: u64,
     /// The first of 20 loopback ports
@@ -44,6 +46,7 @@ struct OldChain {
     nodes: Vec<NodeEntry>,
     chain: TestChain,
     final_height: u64,
+    round_interval: Duration,
 }
 
 pub fn run_benchmark(options: &JoiningOptions) -> Result<()> {
@@ -86,6 +89,7 @@ impl OldChain {
             "--base-port",
             &options.port.to_string(),
         ]);
+        command.args(["--round-interval-ms", &options.round_interval_ms.to_string()]);
         let read_nodes = || {
             let nodes = serde_json::from_slice::<Manifest>(&fs::read(directory.join("devnet.json")).ok()?)
                 .ok()?
@@ -131,7 +135,13 @@ impl OldChain {
             .iter()
             .try_for_each(|node| copy_history(&source, &node.data_directory.join("history")))?;
         fs::remove_dir_all(&nodes[3].data_directory)?;
-        Ok(Self { directory, nodes, chain, final_height })
+        Ok(Self {
+            directory,
+            nodes,
+            chain,
+            final_height,
+            round_interval: Duration::from_millis(options.round_interval_ms),
+        })
     }
 
     fn time_command(&self, name: &str, arguments: &[(&str, &PathBuf)]) -> Result<()> {
@@ -158,7 +168,7 @@ impl OldChain {
         Ok(process)
     }
 
-    /// Runs the chain, and the last validator for `copy_duration` after it is ready.
+    /// Runs the chain until the last validator is ready, and that validator for `copy_duration` longer.
     fn measure_joiner(&mut self, copy_duration: Duration) -> Result<()> {
         let (start, joiner) = (Instant::now(), self.start_node(3)?);
         let (node, height_count) = (self.nodes[3].clone(), self.final_height);
@@ -175,9 +185,7 @@ impl OldChain {
             "the joiner is ready after {:.1?}, without {initial_count} of {height_count} heights",
             start.elapsed()
         );
-        self.run_chain(|| {
-            ready_time.elapsed() > copy_duration || count_missing().is_ok_and(|count| count == 0)
-        });
+        wait_until(|| Ok(ready_time.elapsed() > copy_duration || count_missing()? == 0))?;
         let usage = measure_usage([joiner.get_pid()])?;
         print_rate(
             "its copy from peers",
@@ -197,7 +205,7 @@ impl OldChain {
         while !is_done() {
             self.final_height += 1;
             submit_block(&self.nodes, &self.chain.build_body(self.final_height));
-            std::thread::sleep(ROUND_INTERVAL);
+            std::thread::sleep(self.round_interval);
         }
     }
 }
@@ -252,7 +260,7 @@ fn wait_until(condition: impl Fn() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
     while !condition()? {
         ensure!(start.elapsed() < TIMEOUT, "a step of the benchmark exceeds {TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(50));
+        std::thread::sleep(Duration::from_millis(100));
     }
     Ok(())
 }
