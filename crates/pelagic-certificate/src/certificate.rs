@@ -46,6 +46,10 @@ impl Certificate {
             let (&[signature, receipt, ..], _) = rest.as_chunks() else {
                 return Err(body.build_length_error(bytes));
             };
+            // The others usually have the same size, and growing would move each several times.
+            if certificates.is_empty() {
+                certificates.reserve(bytes.len() / (bytes.len() - rest.len() + 2 * SIGNATURE_SIZE));
+            }
             bytes = &rest[2 * SIGNATURE_SIZE..];
             certificates.push(Self { body, signature, receipt: Some(receipt) });
         }

@@ -170,6 +170,12 @@ impl Chunk {
             return Ok(Err(ChunkError::Conflict(Box::new(pair.map(Certificate::clone)))));
         }
         let earlier = read_variants(store, first)?;
+        if earlier.is_empty()
+            && !records.iter().any(|record| self.get_heights().contains(&record.body.height))
+        {
+            let absent = certificates.into_iter().map(FinalCertificate::from_verified_unchecked).collect();
+            return Ok(Ok(AcceptedChunk { proof: CheckedChunk(*self), absent }));
+        }
         let (mut variants, mut absent) = (Variants::new(), Vec::with_capacity(certificates.len()));
         for sealed in certificates {
             let height = sealed.body.height;
