@@ -34,6 +34,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [Resizing the committee](design/resizing.md)
 - [Streaming the transcript archive](design/archive-streaming.md)
 - [One scheduler for background traffic](design/background-scheduler.md)
+- [The aggregated check, and cheaper reshares](design/aggregated-check.md)
 - [Budgets for drafts, and the handoff's serial path](design/ceremony-budgets.md)
 - [Keeping ceremonies out of certification's way](design/ceremony-interference.md)
 - [Ceremony state, storage and recovery](design/ceremony-state.md)

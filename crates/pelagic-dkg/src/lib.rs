@@ -17,6 +17,8 @@
 //! | combine the chosen dealings | everyone | [`Ceremony::derive_public_sharing`], [`build_bundle`] |
 //! | derive the share | receiver | [`ShareSources::recover_share`] |
 //!
+//! If every receiver passes [`Ceremony::check_excerpts`], only one member needs the dealings, and nobody an encryption.
+//!
 //! # Invariants
 //! - D1: every signature, proof and encryption pad binds the ceremony identifier and its sender.
 //! - D2: a complaint discloses the Diffie-Hellman key of one ciphertext, whose dealer has proved that it
@@ -36,6 +38,7 @@ mod dealer;
 mod dealing;
 mod derivation;
 mod encryption;
+mod excerpt;
 mod format;
 mod recovery;
 mod registration;
@@ -47,6 +50,7 @@ pub use ceremony::{Ceremony, CeremonyError};
 pub use complaint::{Complaint, ComplaintError};
 pub use dealing::{Dealing, DealingContent, DealingError, GenesisTerm};
 pub use encryption::{DecryptionKey, EncryptedSubShare};
+pub use excerpt::DealingExcerpt;
 pub use format::Format;
 pub use recovery::{ShareError, ShareSources};
 pub use registration::Registration;

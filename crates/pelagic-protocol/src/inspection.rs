@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pelagic_crypto::bls::PublicKey;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, CeremonyError, Complaint, ComplaintError, Dealing, DealingError, PublicSharing};
+use pelagic_types::aggregate::Aggregate;
 use pelagic_types::bytes::{Bytes, Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::{CeremonyParameters, Completion};
@@ -268,6 +269,11 @@ fn verify_archive(
         verify_complaint(ceremony, complaint, dealing)?;
     }
     let dealings = verify_dealings(ceremony, complete.iter().map(|(dealing, _)| dealing), rng)?;
+    if complete.iter().all(|(_, completion)| *completion == Completion::EMPTY) {
+        let aggregate = Aggregate::from_dealings(parameters, &Vec::from_iter(&dealings))?;
+        let is_match = aggregate.compute_root(parameters) == Some(root);
+        return is_match.then(Vec::new).ok_or(TranscriptError::RootMismatch { root });
+    }
     let items: Vec<(Dealing, Completion)> =
         dealings.into_iter().zip(complete.into_iter().map(|(_, completion)| completion)).collect();
     let mut names = Vec::new();

@@ -197,6 +197,10 @@ pub enum CeremonyStep {
     Ready,
     /// It has checked and stored a draft.
     Endorsed,
+    /// As the aggregator, it has every receiver's acknowledgement (K11).
+    Aggregated,
+    /// The aggregated check has failed or timed out, so every receiver downloads the dealings (K11).
+    FellBack,
 }
 
 /// Why a roster was refused.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_dkg::{Ceremony, Complaint, Registration};
 use pelagic_membership::{check_roster, select_fallback_key};
-use pelagic_types::bytes::{Hash, encode_value};
+use pelagic_types::aggregate::Aggregate;
+use pelagic_types::bytes::{Bytes, Hash, encode_value};
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
 use pelagic_types::derived_sharing::DerivedSharing;
@@ -173,14 +174,39 @@ impl CheckedEntry {
         }
         let items: Vec<_> = complete.iter().map(CheckedCompletion::get_items).collect();
         let Ok(sharing) = DerivedSharing::new(parameters, names, &items) else { return Ok(None) };
-        let entry = Entry::Activate { activation: sharing.activation, dealers, complaints };
+        Self::store_activation(store, parameters, &sharing, complaints).map(Some)
+    }
+
+    /// Stores the sharing of `aggregate`, if `acknowledgements` is every receiver's signature on it (K11).
+    pub fn check_aggregate(
+        store: &dyn Store,
+        parameters: &CeremonyParameters,
+        aggregate: &Aggregate,
+        acknowledgements: Bytes<48>,
+    ) -> io::Result<Option<Self>> {
+        let root = aggregate.compute_root(parameters);
+        if !root.is_some_and(|root| parameters.verify_aggregate_acknowledgements(root, acknowledgements)) {
+            return Ok(None);
+        }
+        let Some(sharing) = DerivedSharing::from_aggregate(parameters, aggregate) else { return Ok(None) };
+        Self::store_activation(store, parameters, &sharing, Vec::new()).map(Some)
+    }
+
+    fn store_activation(
+        store: &dyn Store,
+        parameters: &CeremonyParameters,
+        sharing: &DerivedSharing<'_>,
+        complaints: Vec<Complaint>,
+    ) -> io::Result<Self> {
+        let entry =
+            Entry::Activate { activation: sharing.activation, dealers: sharing.list_dealers(), complaints };
         let (hash, root) = (entry.compute_hash(), sharing.activation.transcript_root);
         for copy in 0..count_copies(&parameters.dealers) {
             let objects = sharing.encode_objects().chain([(ObjectId::Entry(hash), encode_value(&entry))]);
             EndorsementFile { ceremony: parameters.get_id(), root, entry: hash, copy }
                 .write_to(store, objects)?;
         }
-        Ok(Some(Self { hash, header: parameters.open.header, is_activation: true }))
+        Ok(Self { hash, header: parameters.open.header, is_activation: true })
     }
 
     pub fn get_hash(&self) -> Hash {

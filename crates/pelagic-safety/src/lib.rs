@@ -51,7 +51,10 @@ pub use completions::{CheckedCompletion, Exemption, is_endorser_exempt};
 pub use endorsement::{CheckedEntry, OpenInputs, VerifiedRegistration, count_copies};
 pub use keys::retention::Retention;
 pub use keys::retirement::Retirement;
-pub use keys::secrets::{Acknowledgement, DealerKey, SecretAccess, SecretName, StoredSecret};
+pub use keys::secrets::{
+    Acknowledgement, AggregateAcknowledgement, DealerKey, ReceiverSecret, SecretAccess, SecretName,
+    StoredSecret,
+};
 pub use recovery::{MAX_REPORTED_QUORUMS, RecoveryPoll, RecoveryProof};
 pub use signer::{Delivery, ObservedNonce, Signer, SigningRequest};
 pub use signing_state::SigningState;

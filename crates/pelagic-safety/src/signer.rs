@@ -23,8 +23,8 @@ use pelagic_types::identifiers::{
 };
 use pelagic_types::identity::IdentityKeys;
 use pelagic_types::message::{
-    AgreementMessage, CeremonyMessage, Contribution, Inventory, MemberSignature, Message, Outcome, Subject,
-    WireCertificate,
+    AggregationStep, AgreementMessage, CeremonyMessage, Contribution, Inventory, MemberSignature, Message,
+    Outcome, Subject, WireCertificate,
 };
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::{Checkpoint, JournalWrite, Record};
@@ -45,7 +45,7 @@ use super::wal::WriteAheadLog;
 use crate::finality::{Epochs, Ledger};
 use crate::keys::key_store::{Erasure, KeyStore};
 use crate::keys::retention::Retention;
-use crate::keys::secrets::Acknowledgement;
+use crate::keys::secrets::{Acknowledgement, AggregateAcknowledgement};
 use crate::readiness::{ReadinessFacts, claims_readiness};
 
 pub use self::freshness::ObservedNonce;
@@ -673,18 +673,38 @@ impl Signer {
     /// Records the acknowledged ciphertext, and withholds the signature for `dealer` until that is durable (S9).
     pub fn request_acknowledgement(&mut self, acknowledgement: &Acknowledgement, dealer: PeerId) {
         let Acknowledgement { ceremony, sub_share, signature } = *acknowledgement;
+        if self.record_sub_share(ceremony, sub_share) {
+            let contribution =
+                Contribution { ceremony, acknowledgement: Some(signature), ..Default::default() };
+            self.wal.withhold_message(vec![dealer], contribution.into());
+        }
+    }
+
+    /// Like [`Self::request_acknowledgement`], for all the ciphertexts of an aggregate.
+    pub fn request_aggregate_acknowledgement(
+        &mut self,
+        acknowledgement: &AggregateAcknowledgement,
+        aggregator: PeerId,
+    ) {
+        let AggregateAcknowledgement { ceremony, ref sub_shares, signature } = *acknowledgement;
+        if sub_shares.iter().all(|sub_share| self.record_sub_share(ceremony, *sub_share)) {
+            let step = AggregationStep { acknowledgement: Some(signature), ..Default::default() };
+            let contribution =
+                Contribution { ceremony, aggregation: Some(Box::new(step)), ..Default::default() };
+            self.wal.withhold_message(vec![aggregator], contribution.into());
+        }
+    }
+
+    /// S9: returns whether `sub_share` is the one that is recorded for its dealer, in a `ceremony` that has not ended.
+    fn record_sub_share(&mut self, ceremony: CeremonyId, sub_share: EncryptedSubShare) -> bool {
         if self.checkpoint.excludes_ceremony(ceremony) {
-            return;
+            return false;
         }
         let recorded = self.acknowledged.entry((ceremony, sub_share.dealer)).or_insert_with(|| {
             self.wal.append_record(&Record::Acknowledgement { ceremony, sub_share });
             sub_share
         });
-        if *recorded == sub_share {
-            let contribution =
-                Contribution { ceremony, acknowledgement: Some(signature), ..Default::default() };
-            self.wal.withhold_message(vec![dealer], contribution.into());
-        }
+        *recorded == sub_share
     }
 
     pub fn list_acknowledged(&self, ceremony: CeremonyId) -> Vec<EncryptedSubShare> {
@@ -728,7 +748,10 @@ impl Signer {
 
     /// Returns this validator's ticket for `claim`. A ticket commits to nothing.
     pub fn create_ticket(&self, claim: &Claim) -> Ticket {
-        assert!(!matches!(claim, Claim::Acknowledgement { .. }), "S9: an acknowledgement is no ticket");
+        assert!(
+            !matches!(claim, Claim::Acknowledgement { .. } | Claim::Aggregate { .. }),
+            "S9: an acknowledgement is no ticket"
+        );
         Ticket(Bytes(
             sign_message(&self.identity.vote_key, &claim.hash_to_curve(&self.genesis.hash)).to_bytes(),
         ))

@@ -107,6 +107,16 @@ impl BorshDeserialize for Completion {
 }
 
 impl Completion {
+    /// Stands for the completion of an aggregated dealing in an archive. It is never valid.
+    pub const EMPTY: Self = Self {
+        dealing_hash: Hash::ZERO,
+        late_receivers: Vec::new(),
+        bitmap: Vec::new(),
+        acknowledgements: Bytes([0; 48]),
+        encryption: Vec::new(),
+        signature: Bytes([0; 80]),
+    };
+
     /// Returns the hash by which an `encoded` completion is announced, fetched and named in a transcript.
     pub fn compute_hash(encoded: &[u8]) -> Hash {
         Hash::compute_tagged("PELAGIC-COMPLETION-HASH-V1", &encoded)
@@ -120,12 +130,9 @@ impl Completion {
     fn compute_max_size(format: Format, dealers: &Committee, receivers: &Committee) -> usize {
         let member_count = receivers.get_members().len();
         let without_encryption = Self {
-            dealing_hash: Bytes([0; 32]),
             late_receivers: vec![0; Self::count_max_late_receivers(dealers)],
             bitmap: vec![0; member_count.div_ceil(8)],
-            acknowledgements: Bytes([0; 48]),
-            encryption: Vec::new(),
-            signature: Bytes([0; 80]),
+            ..Self::EMPTY
         };
         encode_value(&without_encryption).len()
             + compute_encryption_size(format, member_count - receivers.get_quorum())

@@ -55,6 +55,10 @@ pub struct Config {
     pub candidate_delay: Duration,
     /// The time that a draft has to get its endorsements before the next tier starts; at most a phase window.
     pub endorsement_delay: Duration,
+    /// With fewer receivers, all dealings together are too small for the aggregated check to gain anything (K11).
+    pub min_aggregated_committee_size: u16,
+    /// The least time that the aggregated check must have. It grows by as much for each 256 members.
+    pub aggregation_delay: Duration,
     /// For how long a ceremony's dealings are kept and served after its end.
     pub ceremony_linger: Duration,
 
@@ -120,6 +124,8 @@ impl Config {
             completion_grace_period: Duration::from_secs(1),
             candidate_delay: scale_round_trip(280),
             endorsement_delay: scale_round_trip(2000),
+            min_aggregated_committee_size: 64,
+            aggregation_delay: scale_round_trip(3200),
             ceremony_linger: Duration::from_secs(15),
 
             batching_delay_per_member: Duration::from_micros(200),

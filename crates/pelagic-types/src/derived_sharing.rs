@@ -2,8 +2,9 @@
 
 use std::borrow::Borrow;
 
-use pelagic_dkg::{CeremonyError, Dealing, Format, build_bundle, compute_bundle_digest};
+use pelagic_dkg::{CeremonyError, Dealing, Format, PublicSharing, build_bundle, compute_bundle_digest};
 
+use super::aggregate::Aggregate;
 use super::bytes::Bytes;
 use super::completion::{CeremonyParameters, Completion};
 use super::entry::{Activation, CompleteDealing};
@@ -25,6 +26,10 @@ fn assemble_bundle(format: Format, receiver: u16, encryptions: &[(u16, Vec<u16>,
         receiver,
         encryptions.iter().map(|(dealer, receivers, encoding)| (*dealer, &receivers[..], *encoding)),
     )
+}
+
+fn describe_activation(record: &SharingRecord, public: &PublicSharing) -> Activation {
+    Activation { transcript_root: record.encode().0, group_key: Bytes(public.get_group_key().to_bytes()) }
 }
 
 impl<'a> DerivedSharing<'a> {
@@ -57,11 +62,19 @@ impl<'a> DerivedSharing<'a> {
             },
             public_sharing: public.encode(),
         };
-        let activation = Activation {
-            transcript_root: record.encode().0,
-            group_key: Bytes(public.get_group_key().to_bytes()),
-        };
-        Ok(Self { activation, record, format, encryptions })
+        Ok(Self { activation: describe_activation(&record, &public), record, format, encryptions })
+    }
+
+    /// Returns the sharing of `aggregate`, if that is a consistent one for this ceremony (K11). It has no bundles.
+    pub fn from_aggregate(parameters: &CeremonyParameters, aggregate: &Aggregate) -> Option<Self> {
+        let record = aggregate.build_record(parameters)?;
+        let public = parameters.ceremony.decode_sharing(&record.public_sharing)?;
+        let (activation, format) = (describe_activation(&record, &public), parameters.ceremony.get_format());
+        Some(Self { activation, record, format, encryptions: Vec::new() })
+    }
+
+    pub fn list_dealers(&self) -> Vec<u16> {
+        self.record.transcript.dealings.iter().map(|named| named.dealer).collect()
     }
 
     /// Returns every bundle and the sharing, each encoded when the iterator reaches it.

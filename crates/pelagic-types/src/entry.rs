@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_dkg::{Complaint, Format, Registration};
 
+use super::aggregate::Aggregate;
 use super::bytes::{Bytes, Hash, encode_value};
 use super::identifiers::{CeremonyId, LogPosition, PeerId};
 use super::report::CeremonyKind;
@@ -128,6 +129,8 @@ pub enum Draft {
     Open(Open),
     /// `q` dealings, and complaints against other dealers. Both ascend by dealer.
     Activate { dealings: Vec<CompleteDealing>, complaints: Vec<Complaint> },
+    /// An Activate of `aggregate`, with the sum of every receiver's signature on it (K11).
+    Aggregate { aggregate: Aggregate, acknowledgements: Bytes<48> },
 }
 
 impl Entry {

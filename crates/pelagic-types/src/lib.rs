@@ -6,6 +6,7 @@
 )]
 
 pub mod address;
+pub mod aggregate;
 pub mod block;
 pub mod bundle_file;
 pub mod bytes;

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::{Certificate, compute_final_size, compute_quorum};
 use pelagic_crypto::bls::HINT_SIZE;
-use pelagic_dkg::{Complaint, Format, compute_bundle_size, compute_encryption_size};
+use pelagic_dkg::{Complaint, DealingExcerpt, Format, compute_bundle_size, compute_encryption_size};
 use pelagic_segment::{Fingerprints, MAX_MANIFEST_SIZE};
 
 use super::bytes::{Bytes, Hash, encode_value};
@@ -222,6 +222,31 @@ pub struct Contribution {
     /// The sender's uncompressed signature on the acknowledgement of the recipient's dealing.
     pub acknowledgement: Option<Bytes<96>>,
     pub complaints: Vec<Complaint>,
+    /// `None` if the sender does not aggregate, or has fallen back (K11).
+    pub aggregation: Option<Box<AggregationStep>>,
+}
+
+/// The part of a [`Contribution`] that belongs to the aggregated check (K11).
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AggregationStep {
+    /// The recipient's part of the sender's dealing.
+    pub excerpt: Option<DealingExcerpt>,
+    /// From the aggregator: the `transcript_root` of its aggregate.
+    pub root: Option<Hash>,
+    /// To the aggregator: the sender's uncompressed signature on that.
+    pub acknowledgement: Option<Bytes<96>>,
+    /// From the aggregator: the sum of every receiver's signature.
+    pub acknowledgements: Option<Bytes<48>>,
+}
+
+impl AggregationStep {
+    /// Fills the missing fields from an `earlier` step.
+    pub fn merge_earlier(&mut self, earlier: &Self) {
+        self.excerpt = self.excerpt.or(earlier.excerpt);
+        self.root = self.root.or(earlier.root);
+        self.acknowledgement = self.acknowledgement.or(earlier.acknowledgement);
+        self.acknowledgements = self.acknowledgements.or(earlier.acknowledgements);
+    }
 }
 
 /// The answer to a poll.
@@ -290,6 +315,8 @@ pub enum Request {
     SegmentSeal(u64),
     /// The [`pelagic_segment::Chunk`] with these fields, or its difference from the records that have these `fingerprints`.
     Chunk { first_height: Height, height_count: u16, hash: Hash, fingerprints: Option<Fingerprints> },
+    /// The [`super::aggregate::Aggregate`] with this `transcript_root`.
+    Aggregate(Hash),
 }
 
 impl Lane {
@@ -320,7 +347,7 @@ impl Request {
             Self::Registration(_) | Self::Contribution(_) => 0,
             Self::Decision(_) => compute_final_size(committee_size),
             Self::Object(ObjectId::Bundle { .. }) => compute_bundle_size(Format::V2, quorum),
-            Self::Object(_) | Self::Draft(_) => 160 * member_count,
+            Self::Object(_) | Self::Draft(_) | Self::Aggregate(_) => 160 * member_count,
             Self::GenesisSeal => compute_final_size(committee_size) + 2 * quorum,
             Self::SegmentSeal(_) => MAX_MANIFEST_SIZE,
             Self::Dealing(_) => 52 * member_count,

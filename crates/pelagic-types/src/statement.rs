@@ -59,6 +59,8 @@ pub enum Claim {
     Proposer { committee_root: Hash, position: Position, view: View },
     /// The signature is a [`Ticket`] that ranks the signer's drafts of an Activate.
     Candidate { committee_root: Hash, position: LogPosition },
+    /// The signer has stored sub-shares that yield its share of this sharing, which covers its ceremony (K11).
+    Aggregate { transcript_root: Hash },
 }
 
 /// A compressed signature on a [`Claim`]. It is unique, so its hash is a random number that only the signer can predict.

@@ -33,7 +33,9 @@ pub fn create_candidate(
 ) -> CeremonyMessage {
     let kind = match draft {
         Draft::Open(open) => DraftKind::Open(open.header),
-        Draft::Activate { .. } => DraftKind::Activate(create_ticket(keys, genesis_hash, committee, position)),
+        Draft::Activate { .. } | Draft::Aggregate { .. } => {
+            DraftKind::Activate(create_ticket(keys, genesis_hash, committee, position))
+        }
     };
     CeremonyMessage::Candidate { position, draft: draft.compute_hash(), kind }
 }
@@ -52,6 +54,7 @@ pub fn create_ticket(
 fn censor_draft(context: &Context, mut draft: Draft) -> Option<Draft> {
     match &mut draft {
         Draft::Activate { complaints, .. } => complaints.clear(),
+        Draft::Aggregate { .. } => {}
         Draft::Open(open) => {
             let receivers = context.read_object::<Committee>(open.header.receivers)?;
             let keys = receivers.get_members().iter().zip(&open.keys);

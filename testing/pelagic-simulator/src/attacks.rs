@@ -136,7 +136,12 @@ fn draw_synchronous_parameters(rng: &mut Rng, parameters: Parameters) -> Paramet
         committee_size: parameters.committee_size,
         epoch_length: 32,
         phase_window_ms: 1000,
-        config: Config { collector_count: parameters.config.collector_count, ..Config::default() },
+        config: Config {
+            collector_count: parameters.config.collector_count,
+            min_aggregated_committee_size: parameters.config.min_aggregated_committee_size,
+            aggregation_delay: parameters.config.aggregation_delay,
+            ..Config::default()
+        },
         max_backlog: 1000,
         max_latency: Duration::from_millis(choose_item(rng, &[5, 40, 80, MAX_LATENCY_MS])),
         is_synchronous: true,

@@ -4,6 +4,7 @@ mod complaints;
 mod dealings;
 mod decoders;
 mod encryptions;
+mod excerpts;
 mod fixture;
 mod formats;
 mod lifecycle;

@@ -163,19 +163,29 @@ impl Context {
             recipients.into_iter().partition(|peer| *peer == self.own_peer);
         let others = sample_items(&mut self.rng, others, usize::MAX);
         let lane = message.get_lane().unwrap_or(Lane::Background);
-        self.broadcasts.push_message(self.now, others, lane, message.encode().into(), spacing);
+        let payload: Arc<[u8]> = message.encode().into();
+        let messages = others.into_iter().map(|peer| (peer, payload.clone())).collect();
+        self.broadcasts.push_messages(self.now, messages, lane, spacing);
         if !own.is_empty() {
             self.outbox.push_local_message(message);
         }
         self.advance_broadcasts();
     }
 
+    /// Like [`Self::send_paced`] on the Background lane, with another message for each peer other than this validator.
+    pub fn send_each_paced(&mut self, messages: Vec<(PeerId, impl Into<Message>)>) {
+        let messages = messages.into_iter().map(|(peer, message)| (peer, message.into().encode().into()));
+        let messages = sample_items(&mut self.rng, messages.collect(), usize::MAX);
+        self.broadcasts.push_messages(self.now, messages, Lane::Background, Duration::ZERO);
+        self.advance_broadcasts();
+    }
+
     /// Sends the batches of paced messages that are due.
     pub fn advance_broadcasts(&mut self) {
-        while let Some((recipients, lane, payload)) =
-            self.broadcasts.poll_batch(self.now, &self.environment.pace)
-        {
-            self.send_payload(recipients, lane, payload);
+        while let Some((messages, lane)) = self.broadcasts.poll_batch(self.now, &self.environment.pace) {
+            for group in messages.chunk_by(|left, right| Arc::ptr_eq(&left.1, &right.1)) {
+                self.send_payload(group.iter().map(|(peer, _)| *peer).collect(), lane, group[0].1.clone());
+            }
         }
         if let Some(deadline) = self.broadcasts.get_deadline() {
             self.set_timer(Timer::Upload, deadline);

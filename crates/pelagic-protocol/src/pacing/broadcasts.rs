@@ -9,10 +9,12 @@ use pelagic_types::message::Lane;
 
 use super::Pace;
 
+/// Each recipient with its payload.
+type Messages = Vec<(PeerId, Arc<[u8]>)>;
+
 struct Broadcast {
-    recipients: Vec<PeerId>,
+    messages: Messages,
     lane: Lane,
-    payload: Arc<[u8]>,
     due_at: Duration,
     /// The least time per recipient.
     spacing: Duration,
@@ -24,31 +26,27 @@ pub(crate) struct Broadcasts {
 }
 
 impl Broadcasts {
-    pub fn push_message(
-        &mut self,
-        now: Duration,
-        recipients: Vec<PeerId>,
-        lane: Lane,
-        payload: Arc<[u8]>,
-        spacing: Duration,
-    ) {
-        self.pending.push(Broadcast { recipients, lane, payload, due_at: now, spacing });
+    pub fn push_messages(&mut self, now: Duration, messages: Messages, lane: Lane, spacing: Duration) {
+        self.pending.push(Broadcast { messages, lane, due_at: now, spacing });
     }
 
     /// Returns a batch that is due. Each recipient gets its messages in order, since one may supersede another.
-    pub fn poll_batch(&mut self, now: Duration, pace: &Pace) -> Option<(Vec<PeerId>, Lane, Arc<[u8]>)> {
-        self.pending.retain(|broadcast| !broadcast.recipients.is_empty());
+    pub fn poll_batch(&mut self, now: Duration, pace: &Pace) -> Option<(Messages, Lane)> {
+        self.pending.retain(|broadcast| !broadcast.messages.is_empty());
         let due_index = self.pending.iter().position(|broadcast| broadcast.due_at <= now)?;
-        let batch: Vec<PeerId> =
-            self.pending[due_index].recipients.iter().copied().take(pace.broadcast_batch_size).collect();
+        let batch: Vec<PeerId> = self.pending[due_index]
+            .messages
+            .iter()
+            .map(|(peer, _)| *peer)
+            .take(pace.broadcast_batch_size)
+            .collect();
         self.pending.iter_mut().enumerate().find_map(
-            |(index, Broadcast { recipients, lane, payload, due_at, spacing })| {
+            |(index, Broadcast { messages, lane, due_at, spacing })| {
                 if index == due_index {
                     *due_at = now + pace.get_broadcast_interval().max(*spacing * batch.len() as u32);
                 }
-                let recipients: Vec<PeerId> =
-                    recipients.extract_if(.., |peer| batch.contains(peer)).collect();
-                (!recipients.is_empty()).then(|| (recipients, *lane, payload.clone()))
+                let messages = Vec::from_iter(messages.extract_if(.., |(peer, _)| batch.contains(peer)));
+                (!messages.is_empty()).then_some((messages, *lane))
             },
         )
     }
@@ -72,24 +70,16 @@ mod tests {
             (Broadcasts::default(), Pace::new(400, Duration::from_secs(8), &Config::default()));
         pace.set_plan(crate::pacing::Plan::new(819_200.0, 1));
         let peers = (0..160).map(|byte| PeerId([byte; 32]));
-        broadcasts.push_message(
-            Duration::ZERO,
-            peers.clone().collect(),
-            Lane::Background,
-            [1].into(),
-            Duration::ZERO,
-        );
-        broadcasts.push_message(
-            Duration::ZERO,
-            peers.rev().collect(),
-            Lane::Background,
-            [2].into(),
-            Duration::ZERO,
-        );
+        for (peers, byte) in [(Vec::from_iter(peers.clone()), 1), (peers.rev().collect(), 2)] {
+            let messages = peers.into_iter().map(|peer| (peer, [byte].into())).collect();
+            broadcasts.push_messages(Duration::ZERO, messages, Lane::Background, Duration::ZERO);
+        }
         let (mut received, mut sent_at) = (BTreeMap::<PeerId, Vec<u8>>::new(), Duration::ZERO);
         while let Some(now) = broadcasts.get_deadline() {
-            while let Some((recipients, _, payload)) = broadcasts.poll_batch(now, &pace) {
-                recipients.into_iter().for_each(|peer| received.entry(peer).or_default().push(payload[0]));
+            while let Some((messages, _)) = broadcasts.poll_batch(now, &pace) {
+                messages
+                    .into_iter()
+                    .for_each(|(peer, payload)| received.entry(peer).or_default().push(payload[0]));
                 sent_at = now;
             }
         }

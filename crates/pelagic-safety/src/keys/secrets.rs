@@ -6,7 +6,10 @@ use std::sync::Arc;
 use pelagic_crypto::bls::{PublicKey, sign_message};
 use pelagic_crypto::random::RandomGenerator;
 use pelagic_crypto::scalar::SecretScalar;
-use pelagic_dkg::{Complaint, Dealing, DecryptionKey, EncryptedSubShare, Registration, ShareSources};
+use pelagic_dkg::{
+    Complaint, Dealing, DealingExcerpt, DecryptionKey, EncryptedSubShare, Registration, ShareSources,
+};
+use pelagic_types::aggregate::Aggregate;
 use pelagic_types::bytes::{Bytes, Hash};
 use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
 use pelagic_types::entry::KeyRegistration;
@@ -55,6 +58,13 @@ pub struct ReceiverSecret {
 pub struct Acknowledgement {
     pub(crate) ceremony: CeremonyId,
     pub(crate) sub_share: EncryptedSubShare,
+    pub(crate) signature: Bytes<96>,
+}
+
+/// The signature on an aggregate that `sub_shares` match. Only the signer can release it (S5, S9).
+pub struct AggregateAcknowledgement {
+    pub(crate) ceremony: CeremonyId,
+    pub(crate) sub_shares: Vec<EncryptedSubShare>,
     pub(crate) signature: Bytes<96>,
 }
 
@@ -165,8 +175,7 @@ impl ReceiverSecret {
         dealings: &[&Dealing],
         rng: &mut RandomGenerator,
     ) -> (Vec<Acknowledgement>, Vec<Complaint>) {
-        let named_key = parameters.open.keys[usize::from(receiver)].get_encryption_key();
-        assert_eq!(named_key, Some(Bytes(self.key.get_encryption_key())), "S9: the Open names this key");
+        self.assert_named(parameters, receiver);
         let complaints = parameters.ceremony.check_sub_shares(receiver, &self.key, dealings, rng);
         let is_valid = |dealing: &&&Dealing| {
             complaints.iter().all(|complaint| complaint.dealing_hash != dealing.get_hash())
@@ -182,6 +191,41 @@ impl ReceiverSecret {
             }
         };
         (dealings.iter().filter(is_valid).map(acknowledge).collect(), complaints)
+    }
+
+    /// Returns an acknowledgement if `excerpts`, each from its dealer, yield the share of `receiver` in `aggregate` (K11).
+    pub fn check_aggregate(
+        &self,
+        parameters: &CeremonyParameters,
+        receiver: u16,
+        aggregate: &Aggregate,
+        excerpts: &[DealingExcerpt],
+        rng: &mut RandomGenerator,
+    ) -> Option<AggregateAcknowledgement> {
+        self.assert_named(parameters, receiver);
+        let record = aggregate.build_record(parameters)?;
+        let sharing = parameters.ceremony.decode_sharing(&record.public_sharing)?;
+        let sub_shares = Vec::from_iter(excerpts.iter().map(|excerpt| excerpt.sub_share));
+        // The share is later derived from the stored sub-shares of the dealings that the transcript names.
+        let names = record.transcript.dealings.iter().map(|named| (named.dealer, named.dealing_hash.0));
+        let is_valid = names
+            .eq(sub_shares.iter().map(|sub_share| (sub_share.dealer, sub_share.dealing_hash)))
+            && parameters.ceremony.check_excerpts(receiver, &self.key, excerpts, &sharing, rng);
+        is_valid.then(|| {
+            let claim = Claim::Aggregate { transcript_root: record.encode().0 };
+            let signature =
+                sign_message(&self.identity.vote_key, &claim.hash_to_curve(&parameters.genesis_hash));
+            AggregateAcknowledgement {
+                ceremony: record.ceremony,
+                sub_shares,
+                signature: Bytes(signature.to_uncompressed()),
+            }
+        })
+    }
+
+    fn assert_named(&self, parameters: &CeremonyParameters, receiver: u16) {
+        let named_key = parameters.open.keys[usize::from(receiver)].get_encryption_key();
+        assert_eq!(named_key, Some(Bytes(self.key.get_encryption_key())), "S9: the Open names this key");
     }
 
     /// Derives and stores the share of the sharing `root`. The result is empty if `sources` do not yield it, or if it has

@@ -212,6 +212,27 @@ fn acknowledges_one_dealing_per_dealer_once_its_ciphertext_is_durable() {
 }
 
 #[test]
+fn acknowledges_an_aggregate_only_if_each_of_its_ciphertexts_is_the_durable_one() {
+    let (mut harness, ceremony) = (Harness::new(), create_position(1, 0));
+    let [first, second] = [1, 2].map(|byte| {
+        let sub_shares = [(0, 0), (1, byte)].map(|(dealer, byte)| EncryptedSubShare {
+            dealer,
+            dealing_hash: [0; 32],
+            ephemeral_key: [0; 48],
+            ciphertext: [byte; 32],
+        });
+        AggregateAcknowledgement { ceremony, sub_shares: sub_shares.into(), signature: Bytes([0; 96]) }
+    });
+    harness.signer.request_aggregate_acknowledgement(&first, harness.fixture.get_peer(1));
+    assert_eq!(harness.count_awaited_writes(), 2);
+    harness.signer = harness.fixture.create_signer(0, &harness.journal);
+    harness.commit_journal();
+    harness.signer.request_aggregate_acknowledgement(&second, harness.fixture.get_peer(1));
+    assert!(harness.signer.poll_message().is_none());
+    assert_eq!(harness.signer.list_acknowledged(ceremony), first.sub_shares);
+}
+
+#[test]
 fn acknowledges_no_dealing_after_the_end_of_its_ceremony() {
     let (mut harness, ceremony) = (Harness::new(), create_position(1, 0));
     let checkpoint = Checkpoint { head: create_position(1, 2), ..Checkpoint::default() };

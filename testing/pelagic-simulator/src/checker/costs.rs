@@ -8,7 +8,7 @@ use std::time::Duration;
 use pelagic_dkg::{Format, compute_encryption_size};
 use pelagic_protocol::types::endorsement_file::ENDORSEMENT_PREFIX;
 use pelagic_protocol::types::identifiers::{CeremonyId, ControlLogId, LogPosition};
-use pelagic_protocol::types::message::{CeremonyMessage, DraftKind, Message, Request};
+use pelagic_protocol::types::message::{CeremonyMessage, Contribution, DraftKind, Message, Request};
 use pelagic_protocol::{Effect, Event, Hash, JobQueue};
 
 use super::ControlLog;
@@ -47,7 +47,7 @@ pub(super) struct Costs {
     drafts: BTreeMap<ProposalKey, (u32, BTreeSet<Hash>)>,
     /// The dealers that have announced a completion.
     complete_dealers: BTreeMap<CeremonyId, BTreeSet<usize>>,
-    /// By the position of an Activate: when `q` dealers had. No endorser is ready earlier.
+    /// By the position of an Activate: when `q` dealers had, or an aggregate was acknowledged. No endorser is ready earlier.
     ready_times: BTreeMap<LogPosition, Duration>,
 }
 
@@ -113,11 +113,22 @@ impl Costs {
                 // An endorser counts its own completion before it announces it.
                 if dealers.insert(sender) && dealers.len() + 1 == get_committee(ceremony.log).get_quorum() {
                     self.ready_times
-                        .insert(LogPosition { index: ceremony.index + 1, ..ceremony }, cluster.now);
+                        .entry(LogPosition { index: ceremony.index + 1, ..ceremony })
+                        .or_insert(cluster.now);
                 }
+            }
+            Message::Ceremony(CeremonyMessage::Contribution(Contribution {
+                ceremony,
+                aggregation: Some(step),
+                ..
+            })) if step.acknowledgements.is_some() => {
+                self.ready_times
+                    .entry(LogPosition { index: ceremony.index + 1, ..*ceremony })
+                    .or_insert(cluster.now);
             }
             Message::Request(
                 request @ (Request::Dealing(_)
+                | Request::Aggregate(_)
                 | Request::Completion(_)
                 | Request::Draft(_)
                 | Request::CompletionList { .. }),

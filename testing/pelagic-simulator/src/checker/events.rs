@@ -1,6 +1,6 @@
 //! The attribution of faults, and the counts of reported events.
 
-use pelagic_protocol::Event;
+use pelagic_protocol::{CeremonyStep, Event};
 
 use super::control_log::ControlLog;
 use crate::cluster::Cluster;
@@ -33,6 +33,8 @@ pub(super) fn check_event(cluster: Cluster<'_>, log: &ControlLog, index: usize, 
         Event::LeaderChanged { .. } => cluster.increment_counter("leader_changes"),
         Event::Retried { .. } => cluster.increment_counter("retries"),
         Event::Variant { .. } => cluster.increment_counter("variants"),
+        Event::CeremonyStep(CeremonyStep::Aggregated) => cluster.increment_counter("aggregates"),
+        Event::CeremonyStep(CeremonyStep::FellBack) => cluster.increment_counter("aggregation_fallbacks"),
         _ => {}
     }
 }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use pelagic_dishonest::MessageClass;
 use pelagic_protocol::types::entry::Entry;
 use pelagic_protocol::types::identifiers::{CeremonyId, Height, InstanceId, View};
-use pelagic_protocol::types::message::{AgreementMessage, CeremonyMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{
+    AgreementMessage, CeremonyMessage, Contribution, Message, Outcome, Subject,
+};
 use pelagic_protocol::types::object::{ObjectId, ObjectKind, Origin};
 use pelagic_protocol::types::record::Record;
 use pelagic_protocol::types::sharing::Sharing;
@@ -270,6 +272,16 @@ impl Sender<'_> {
                 dealers.all(|dealer| {
                     self.signatures.acknowledgements.contains(&(self.index, contribution.ceremony, dealer))
                 })
+            }
+            CeremonyMessage::Contribution(Contribution { ceremony, aggregation: Some(ref step), .. })
+                if step.acknowledgement.is_some() =>
+            {
+                let stored = self
+                    .signatures
+                    .acknowledgements
+                    .range((self.index, ceremony, 0)..=(self.index, ceremony, u16::MAX));
+                stored.count() >= self.log.get_committees()[ceremony.log.0 as usize].get_quorum()
+                    || self.signatures.get_journal(self.index).excludes_ceremony(ceremony)
             }
             CeremonyMessage::Endorsement { position, entry, .. } => {
                 self.is_statement_durable(Statement::Endorsement { position, entry })

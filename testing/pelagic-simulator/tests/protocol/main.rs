@@ -1,5 +1,6 @@
 //! Tests of the protocol under the simulator.
 
+mod aggregation;
 mod backlogs;
 mod carry_overs;
 mod ceremonies;

@@ -64,10 +64,17 @@ impl Board {
         self.is_downloading_dealings
     }
 
-    /// K2: downloads every announced dealing.
-    pub fn require_dealings(&mut self, context: &Context, downloader: &mut Downloader) {
+    /// K2: downloads the announced dealing of each dealer that `is_required`.
+    pub fn require_dealings(
+        &mut self,
+        context: &Context,
+        downloader: &mut Downloader,
+        is_required: impl Fn(u16) -> bool,
+    ) {
         self.is_downloading_dealings = false;
-        for (dealer, announcement) in self.items.iterate_announcements() {
+        for (dealer, announcement) in
+            self.items.iterate_announcements().filter(|(dealer, _)| is_required(*dealer))
+        {
             if let Some(request) = announcement.dealing.map(Request::Dealing)
                 && self.items.get_status(&request) == ItemStatus::Missing
             {

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pelagic_crypto::random::RandomGenerator;
-use pelagic_dkg::Dealing;
+use pelagic_dkg::{Dealing, DealingExcerpt};
 use pelagic_safety::{CheckedCompletion, DealerKey, SecretName, Signer};
 use pelagic_types::bytes::Bytes;
 use pelagic_types::combiner::{Combiner, Keys};
 use pelagic_types::completion::{CeremonyParameters, Completion, HashedCompletion};
 use pelagic_types::identifiers::{Height, PeerId};
-use pelagic_types::message::{Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
+use pelagic_types::message::{AggregationStep, Contribution, MAX_INLINE_COMPLETION_SIZE, MemberSignature};
 use pelagic_types::report::CeremonyKind;
 use pelagic_types::statement::Claim;
 use pelagic_types::store::{Store, read_intact_blob};
@@ -104,6 +104,12 @@ impl Dealer {
         Contribution { ceremony: self.parameters.get_id(), dealing, ..Contribution::default() }
     }
 
+    /// K11: returns the part of the dealing for `peer`, if that is a receiver.
+    pub fn create_excerpt(&self, peer: &PeerId) -> Option<DealingExcerpt> {
+        let Phase::Gathering(dealing) = &self.phase else { return None };
+        Some(dealing.create_excerpt(self.parameters.receivers.find_index(peer)?))
+    }
+
     /// Returns the receivers whose acknowledgements would still count.
     pub fn iterate_missing(&self) -> impl Iterator<Item = u16> {
         let receivers = self.parameters.iterate_keyed_receivers();
@@ -138,6 +144,7 @@ impl Dealer {
         }
     }
 
+    /// Announces the dealing, with its excerpts if the ceremony has an `aggregator`.
     pub fn handle_dealt(
         &mut self,
         context: &mut Context,
@@ -145,6 +152,7 @@ impl Dealer {
         absent: &BTreeSet<PeerId>,
         dealing: Arc<Dealing>,
         stored_completion: Option<CheckedCompletion>,
+        aggregator: Option<PeerId>,
     ) {
         items.set_dealing(Bytes(dealing.get_hash()), Some(dealing.clone()));
         context.report_event(Event::CeremonyStep(CeremonyStep::Dealt));
@@ -153,6 +161,9 @@ impl Dealer {
             return self.handle_completed(context, items, absent, Ok(completion));
         }
         self.phase = Phase::Gathering(dealing);
+        if let Some(aggregator) = aggregator {
+            return self.announce_excerpts(context, aggregator);
+        }
         let spacing = self.compute_dealing_spacing(context, absent.len());
         self.announce_progress(context, items, absent, spacing);
     }
@@ -258,6 +269,20 @@ impl Dealer {
             return Duration::ZERO;
         }
         DEALING_SPACING.min(context.get_phase_window() * MAX_DEALING_WINDOW_COUNT / member_count.into())
+    }
+
+    /// K11: the `aggregator` learns of the dealing at once, since everyone waits for its downloads.
+    fn announce_excerpts(&self, context: &mut Context, aggregator: PeerId) {
+        let build_message = |peer: PeerId| {
+            let step = AggregationStep { excerpt: self.create_excerpt(&peer), ..AggregationStep::default() };
+            (peer, Contribution { aggregation: Some(Box::new(step)), ..self.build_announcement() })
+        };
+        let first_peers = BTreeSet::from([context.own_peer, aggregator]);
+        for (peer, contribution) in first_peers.iter().copied().map(build_message) {
+            context.send_message([peer], contribution);
+        }
+        let others = context.admitted_peers.iter().copied().filter(|peer| !first_peers.contains(peer));
+        context.send_each_paced(others.map(build_message).collect());
     }
 
     /// The `absent` receivers get the announcement once they send anything (K9).

@@ -34,6 +34,8 @@ pub(super) struct ActivateDrafts<'a> {
     pub confirmations: &'a mut Confirmations,
     /// The valid complaints, by dealer.
     pub complaints: &'a BTreeMap<u16, Complaint>,
+    /// A valid [`Draft::Aggregate`] (K11).
+    pub aggregate_draft: Option<&'a Draft>,
 }
 
 impl DraftSource for OpenDrafts<'_> {
@@ -103,10 +105,14 @@ fn is_well_formed(names: &[CompleteDealing], complaints: &[Complaint], quorum: u
 impl DraftSource for ActivateDrafts<'_> {
     fn poll_readiness(&mut self, context: &mut Context, downloader: &mut Downloader) -> bool {
         let is_qualified = |dealer| !self.complaints.contains_key(&dealer);
-        self.selection.poll_dealings(context, downloader, self.board, is_qualified)
+        self.aggregate_draft.is_some()
+            || self.selection.poll_dealings(context, downloader, self.board, is_qualified)
     }
 
     fn build_draft(&self) -> Option<Draft> {
+        if let Some(draft) = self.aggregate_draft {
+            return Some(draft.clone());
+        }
         let dealings = self
             .selection
             .find_dealings(&self.board.items, |dealer| !self.complaints.contains_key(&dealer))?;
@@ -114,7 +120,8 @@ impl DraftSource for ActivateDrafts<'_> {
     }
 
     fn poll_validity(&mut self, draft: &Draft) -> Preparation<()> {
-        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        // A proposer has built an aggregate's draft, or endorsed it.
+        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Ready(()) };
         // This validator can serve only those accused dealings for good that their dealers announced to it.
         let is_announced = |complaint: &Complaint| {
             self.board
@@ -169,7 +176,16 @@ impl DraftSource for ActivateDrafts<'_> {
         draft: &Draft,
         proposer: u16,
     ) -> Preparation {
-        let Draft::Activate { dealings, complaints } = draft else { return Preparation::Invalid };
+        let (dealings, complaints) = match draft {
+            Draft::Open(_) => return Preparation::Invalid,
+            Draft::Activate { dealings, complaints } => (dealings, complaints),
+            &Draft::Aggregate { ref aggregate, acknowledgements } => {
+                let (parameters, aggregate) = (self.board.items.get_parameters().clone(), aggregate.clone());
+                return Preparation::Ready(Box::new(move |store| {
+                    CheckedEntry::check_aggregate(store, &parameters, &aggregate, acknowledgements)
+                }));
+            }
+        };
         if !is_well_formed(dealings, complaints, self.board.items.get_parameters().dealers.get_quorum()) {
             return Preparation::Invalid;
         }

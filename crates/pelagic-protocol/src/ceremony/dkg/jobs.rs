@@ -13,6 +13,7 @@ use pelagic_types::identifiers::{CeremonyId, LogPosition, PeerId};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::store::Store;
 
+use super::aggregation::AggregationResult;
 use super::bundles::SweptBundles;
 use crate::context::Context;
 use crate::job::{JobQueue, JobResult};
@@ -40,6 +41,8 @@ pub(crate) enum SessionResult {
     DealingsVerified(Vec<(Hash, Option<Arc<Dealing>>)>),
     /// Each hash with the completion, if that is valid.
     CompletionsVerified(Vec<(Hash, Option<CheckedCompletion>)>),
+    /// `None` if the aggregated check has failed.
+    Aggregated(Option<AggregationResult>),
     ComplaintsVerified {
         valid: Vec<Complaint>,
         false_accusers: BTreeMap<PeerId, Misbehavior>,

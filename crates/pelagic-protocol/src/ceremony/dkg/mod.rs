@@ -1,4 +1,4 @@
-//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K10.
+//! Ceremonies: key generation, handoffs and refreshes. `docs/protocol/ceremonies.md` has the rules K1 to K11.
 //!
 //! ```text
 //! register -> Open -> deal -> acknowledge or complain -> complete -> Activate -> derive the share
@@ -7,6 +7,7 @@
 //! A dealing is *complete* when every receiver has acknowledged it, or has a verifiable encryption of its sub-share.
 //! Only complete dealings are activated, so every receiver can derive its share, however long it was away (P7).
 
+mod aggregation;
 mod board;
 mod bundles;
 mod complaints;
@@ -108,7 +109,7 @@ impl Ceremonies {
                 self.registry.key_holders.handle_confirmation(sender, holder, inviter_id, round);
             }
             CeremonyMessage::Contribution(contribution) => {
-                self.participation.handle_contribution(sender, contribution)?;
+                self.participation.handle_contribution(context, sender, contribution)?;
             }
             CeremonyMessage::Candidate { position, draft, kind } => {
                 self.candidates.handle_candidate(sender, position, kind, draft)
@@ -164,7 +165,7 @@ impl Ceremonies {
         }
     }
 
-    /// Takes in a solicited dealing, completion, completion list or draft.
+    /// Takes in a solicited dealing, completion, completion list, aggregate or draft.
     pub fn handle_response(
         &mut self,
         context: &Context,
@@ -180,7 +181,7 @@ impl Ceremonies {
         }
     }
 
-    /// Returns the payload for `request` if it names a dealing, completion, completion list or draft that is held.
+    /// Returns the payload for `request` if it names a dealing, completion, completion list, aggregate or draft that is held.
     pub fn encode_item(&mut self, request: &Request) -> Option<Vec<u8>> {
         match request {
             Request::Draft(hash) => self.candidates.encode_draft(hash),

@@ -19,9 +19,6 @@ use crate::context::Context;
 use crate::job::JobQueue;
 use crate::sync::{Downloader, Objects};
 
-/// About this many members keep the dealings for `verify-transcript` without being configured to. No promise needs them.
-const DEFAULT_ARCHIVE_COUNT: u16 = 24;
-
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -63,6 +60,7 @@ impl Participation {
 
     pub fn handle_contribution(
         &mut self,
+        context: &Context,
         sender: PeerId,
         mut contribution: Contribution,
     ) -> Result<(), Misbehavior> {
@@ -74,7 +72,7 @@ impl Participation {
         let inline_size = contribution.encoded_completion.as_ref().map_or(0, Vec::len);
         Misbehavior::check_count("encoded_completion", inline_size, MAX_INLINE_COMPLETION_SIZE)?;
         if let Some(session) = session {
-            return session.handle_contribution(sender, contribution);
+            return session.handle_contribution(context, sender, contribution);
         }
         if let Some(earlier) =
             self.mailbox.remove(&sender).filter(|earlier| earlier.ceremony == contribution.ceremony)
@@ -86,6 +84,11 @@ impl Participation {
                 contribution.encoded_completion = earlier.encoded_completion;
             }
             contribution.acknowledgement = contribution.acknowledgement.or(earlier.acknowledgement);
+            contribution.aggregation =
+                contribution.aggregation.zip(earlier.aggregation).map(|(mut step, earlier)| {
+                    step.merge_earlier(&earlier);
+                    step
+                });
             contribution.complaints.extend(earlier.complaints);
             contribution.complaints.truncate(max_complaint_count);
         }
@@ -104,16 +107,17 @@ impl Participation {
         {
             let dealer_count = parameters.dealers.get_size().into();
             self.stage = Stage::Running(Box::new(Session::new(
+                context,
                 parameters,
-                &context.own_keys,
                 signer.create_exemption(),
+                self.retain_transcripts,
             )));
             for (sender, mut contribution) in std::mem::take(&mut self.mailbox) {
                 if contribution.ceremony == ceremony {
                     contribution.complaints.truncate(dealer_count);
                 }
                 if context.admitted_peers.binary_search(&sender).is_ok()
-                    && let Err(misbehavior) = self.handle_contribution(sender, contribution)
+                    && let Err(misbehavior) = self.handle_contribution(context, sender, contribution)
                 {
                     context.report_misbehavior(sender, misbehavior);
                 }
@@ -131,13 +135,9 @@ impl Participation {
                 prepare_session(context, log, objects, running).map_or(Stage::Idle, Stage::Preparing)
             }
             (Stage::Running(session), None) => Stage::Lingering {
+                needs_archive: session.has_archive(),
                 session,
                 until: context.now + context.config.ceremony_linger,
-                needs_archive: self.retain_transcripts
-                    || log.get_current_epoch().own_index.is_some_and(|index| {
-                        index % log.get_current_epoch().committee.get_size().div_ceil(DEFAULT_ARCHIVE_COUNT)
-                            == 0
-                    }),
             },
             (Stage::Lingering { until, .. }, None) if context.now >= until => Stage::Idle,
             (Stage::Preparing(_), None) => Stage::Idle,

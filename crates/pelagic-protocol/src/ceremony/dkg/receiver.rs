@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pelagic_dkg::Dealing;
-use pelagic_safety::{Acknowledgement, Signer};
+use pelagic_safety::{Acknowledgement, ReceiverSecret, Signer};
 use pelagic_types::completion::CeremonyParameters;
 
 use super::item_store::ItemStore;
@@ -19,6 +19,16 @@ pub(super) struct Receiver {
     is_checking: bool,
 }
 
+/// Returns the key that the Open names for `receiver`, if this validator has it.
+pub(super) fn find_receiver_key(
+    signer: &Signer,
+    parameters: &CeremonyParameters,
+    receiver: u16,
+) -> Option<ReceiverSecret> {
+    let named_key = parameters.open.keys[usize::from(receiver)].get_encryption_key()?;
+    signer.get_keys().find_receiver_key(parameters.get_id(), &named_key)
+}
+
 impl Receiver {
     pub fn new(parameters: Arc<CeremonyParameters>, index: u16) -> Self {
         Self { parameters, index, acknowledgements: BTreeMap::new(), is_checking: false }
@@ -29,13 +39,8 @@ impl Receiver {
         if self.is_checking {
             return;
         }
-        let (index, named_key) =
-            (self.index, self.parameters.open.keys[usize::from(self.index)].get_encryption_key());
-        let Some(key) =
-            named_key.and_then(|key| signer.get_keys().find_receiver_key(self.parameters.get_id(), &key))
-        else {
-            return;
-        };
+        let index = self.index;
+        let Some(key) = find_receiver_key(signer, &self.parameters, index) else { return };
         let dealers = (0..self.parameters.dealers.get_size())
             .filter(|dealer| !self.acknowledgements.contains_key(dealer));
         let dealings: Vec<Arc<Dealing>> =

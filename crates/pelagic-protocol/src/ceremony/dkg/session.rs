@@ -5,16 +5,17 @@ use std::sync::Arc;
 
 use pelagic_dkg::Complaint;
 use pelagic_safety::{Exemption, Signer};
+use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::completion::CeremonyParameters;
-use pelagic_types::entry::{CompleteDealing, ReceiverKey};
+use pelagic_types::entry::{CompleteDealing, Draft, ReceiverKey};
 use pelagic_types::evidence::Offense;
 use pelagic_types::identifiers::{CeremonyId, Height, PeerId};
-use pelagic_types::identity::PublicKeys;
-use pelagic_types::message::{Contribution, Request};
+use pelagic_types::message::{AggregationStep, Contribution, Request};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::report::{DealingStatus, Phase};
 
+use super::aggregation::Aggregation;
 use super::board::{Board, Evidence};
 use super::complaints::Complaints;
 use super::confirmations::Confirmations;
@@ -25,11 +26,15 @@ use super::jobs::SessionResult;
 use super::overdue::{MissingSenders, OverdueMessages};
 use super::receiver::Receiver;
 use super::selection::DealerSelection;
-use super::transcript::write_archive;
+use super::transcript::{write_aggregated_archive, write_archive};
 use crate::ceremony::reconfiguration::Preparation;
 use crate::context::Context;
+use crate::io::{CeremonyStep, Event};
 use crate::job::JobQueue;
 use crate::sync::Downloader;
+
+/// About this many members keep the dealings for `verify-transcript` without being configured to. No promise needs them.
+const DEFAULT_ARCHIVE_COUNT: u16 = 24;
 
 /// What a session has seen of its dealers.
 pub(crate) struct DealerObservations {
@@ -50,6 +55,12 @@ pub(super) struct Session {
     complaints: Complaints,
     dealer: Option<Dealer>,
     receiver: Option<Receiver>,
+    /// `None` unless the ceremony aggregates and has not fallen back (K11).
+    aggregation: Option<Aggregation>,
+    /// The result of that, which outlasts a fallback.
+    aggregate_draft: Option<Draft>,
+    /// Whether this validator keeps the dealings for `verify-transcript`.
+    has_archive: bool,
     /// The receivers that did not register and have sent nothing since. The Open has already waited for them.
     absent: BTreeSet<PeerId>,
     /// Those that have left `absent` since the last pass, and so lack the own announcements.
@@ -60,7 +71,13 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(parameters: Arc<CeremonyParameters>, own_keys: &PublicKeys, exemption: Exemption) -> Self {
+    pub fn new(
+        context: &Context,
+        parameters: Arc<CeremonyParameters>,
+        exemption: Exemption,
+        retain_transcripts: bool,
+    ) -> Self {
+        let own_keys = &context.own_keys;
         let CeremonyParameters { dealers, receivers, .. } = &*parameters;
         let unregistered = receivers
             .iterate_peers()
@@ -74,6 +91,12 @@ impl Session {
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
+            aggregation: Aggregation::new(context, parameters.clone()),
+            aggregate_draft: None,
+            has_archive: retain_transcripts
+                || dealers
+                    .find_member(own_keys)
+                    .is_some_and(|index| index % dealers.get_size().div_ceil(DEFAULT_ARCHIVE_COUNT) == 0),
             returned: Vec::new(),
             overdue: OverdueMessages::default(),
             own_complaints: Vec::new(),
@@ -86,18 +109,27 @@ impl Session {
         self.parameters.get_id()
     }
 
+    pub fn has_archive(&self) -> bool {
+        self.has_archive
+    }
+
     pub fn take_observations(&mut self) -> DealerObservations {
         let (items, dealers) = (&self.board.items, self.parameters.dealers.clone());
-        let find_status =
-            |(dealer, announcement): (u16, &Announcement)| match items.find_announced_dealing(dealer) {
-                _ if self.complaints.get_valid().contains_key(&dealer) => DealingStatus::Disqualified,
-                Some(_) if announcement.completion.is_some() => DealingStatus::Complete,
-                Some(_) => DealingStatus::Dealt,
-                None => DealingStatus::Missing,
-            };
+        let find_status = |(dealer, announcement): (u16, &Announcement)| match items
+            .find_announced_dealing(dealer)
+        {
+            _ if self.complaints.get_valid().contains_key(&dealer) => DealingStatus::Disqualified,
+            _ if self.aggregate_draft.is_some() && announcement.dealing.is_some() => DealingStatus::Complete,
+            _ if self.aggregation.is_some() && announcement.dealing.is_some() => DealingStatus::Dealt,
+            Some(_) if announcement.completion.is_some() => DealingStatus::Complete,
+            Some(_) => DealingStatus::Dealt,
+            None => DealingStatus::Missing,
+        };
         let complete =
             items.iterate_announcements().filter(|(_, announcement)| announcement.completion.is_some());
-        let phase = if complete.count() >= dealers.get_quorum() {
+        let phase = if let Some(aggregation) = &self.aggregation {
+            aggregation.get_phase()
+        } else if complete.count() >= dealers.get_quorum() {
             Phase::Derive
         } else if self.dealer.as_ref().is_some_and(Dealer::has_acknowledgement) {
             Phase::Respond
@@ -120,6 +152,7 @@ impl Session {
 
     pub fn handle_contribution(
         &mut self,
+        context: &Context,
         sender: PeerId,
         contribution: Contribution,
     ) -> Result<(), Misbehavior> {
@@ -130,8 +163,12 @@ impl Session {
             encoded_completion,
             acknowledgement,
             complaints,
+            aggregation: step,
             ..
         } = contribution;
+        if let Some(aggregation) = &mut self.aggregation {
+            aggregation.handle_step(context, sender, step.as_deref());
+        }
         self.returned.extend(self.absent.take(&sender));
         if let Some(dealer) = self.parameters.dealers.find_index(&sender) {
             let items = &mut self.board.items;
@@ -160,7 +197,14 @@ impl Session {
     pub fn repeat_contribution(&self, context: &mut Context, signer: &mut Signer, peer: PeerId) {
         let announcement = self.dealer.as_ref().map(Dealer::build_announcement).unwrap_or_default();
         let complaints = self.own_complaints.clone();
-        context.send_message([peer], Contribution { ceremony: self.get_id(), complaints, ..announcement });
+        let aggregation = self.aggregation.as_ref().map(|aggregation| {
+            let excerpt = self.dealer.as_ref().and_then(|dealer| dealer.create_excerpt(&peer));
+            Box::new(AggregationStep { excerpt, ..aggregation.repeat_step(context, signer, peer) })
+        });
+        context.send_message(
+            [peer],
+            Contribution { ceremony: self.get_id(), complaints, aggregation, ..announcement },
+        );
         if let Some((receiver, dealer)) =
             self.receiver.as_ref().zip(self.parameters.dealers.find_index(&peer))
         {
@@ -174,6 +218,9 @@ impl Session {
         request: Request,
         payload: Vec<u8>,
     ) -> Result<(), Misbehavior> {
+        if let (Request::Aggregate(root), Some(aggregation)) = (request, &mut self.aggregation) {
+            return aggregation.handle_response(root, &payload);
+        }
         let Request::CompletionList { ceremony, member } = request else {
             return self.board.items.insert_payload(request, payload);
         };
@@ -190,13 +237,32 @@ impl Session {
     }
 
     pub fn encode_item(&self, request: &Request) -> Option<Vec<u8>> {
-        self.board.items.encode_item(request)
+        match request {
+            Request::Aggregate(root) => self.aggregation.as_ref()?.encode_aggregate(root),
+            _ => self.board.items.encode_item(request),
+        }
     }
 
     pub fn handle_job_result(&mut self, context: &mut Context, signer: &mut Signer, result: SessionResult) {
         match (result, &mut self.dealer, &mut self.receiver) {
             (SessionResult::Dealt(dealing, completion), Some(dealer), _) => {
-                dealer.handle_dealt(context, &mut self.board.items, &self.absent, dealing, completion)
+                // Only a dealer that had fallen back has stored a completion.
+                self.aggregation.take_if(|_| completion.is_some());
+                let aggregator = self.aggregation.as_ref().map(Aggregation::get_aggregator);
+                dealer.handle_dealt(
+                    context,
+                    &mut self.board.items,
+                    &self.absent,
+                    dealing,
+                    completion,
+                    aggregator,
+                )
+            }
+            (SessionResult::Aggregated(result), ..) => {
+                if let Some(aggregation) = &mut self.aggregation {
+                    aggregation.handle_result(context, signer, result);
+                    self.aggregate_draft = aggregation.build_draft();
+                }
             }
             (SessionResult::Completed(result), Some(dealer), _) => {
                 dealer.handle_completed(context, &mut self.board.items, &self.absent, result);
@@ -234,30 +300,48 @@ impl Session {
         for peer in std::mem::take(&mut self.returned) {
             self.repeat_contribution(context, signer, peer);
         }
+        if let Some(aggregation) = &mut self.aggregation
+            && !aggregation.advance_steps(context, signer, downloader, &self.board.items, next_height)
+        {
+            self.fall_back(context);
+        }
         if let Some(dealer) = &mut self.dealer {
             dealer.advance_phase(context, signer, next_height, &self.absent);
         }
-        if let Some(receiver) = &mut self.receiver {
+        if let Some(receiver) = self.receiver.as_mut().filter(|_| self.aggregation.is_none()) {
             receiver.check_dealings(context, signer, &self.board.items);
         }
         // The peers are downloading too, and have not acknowledged what they lack.
-        if self.board.is_downloading_dealings() {
+        if self.board.is_downloading_dealings() && self.aggregation.is_none() {
             self.overdue = OverdueMessages::default();
             return;
         }
-        let (request, missing) = (Request::Contribution(self.get_id()), self.list_missing_senders());
+        let (request, missing) = (Request::Contribution(self.get_id()), self.list_missing_senders(context));
         let interval = context.get_repeat_interval() + context.get_broadcast_duration();
         self.overdue.require_messages(context, downloader, request, missing, interval);
     }
 
     pub fn borrow_drafts(&mut self) -> ActivateDrafts<'_> {
-        let Self { board, selection, confirmations, complaints, .. } = self;
-        ActivateDrafts { board, selection, confirmations, complaints: complaints.get_valid() }
+        let Self { board, selection, confirmations, complaints, aggregate_draft, .. } = self;
+        let aggregate_draft = aggregate_draft.as_ref();
+        ActivateDrafts {
+            board,
+            selection,
+            confirmations,
+            complaints: complaints.get_valid(),
+            aggregate_draft,
+        }
     }
 
     /// Starts the downloads and verifications that are due. Complaints count even after the ceremony's end.
     pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
-        self.board.require_dealings(context, downloader);
+        let dealers = self
+            .aggregation
+            .as_ref()
+            .map(|aggregation| aggregation.list_required_dealers(context, self.has_archive));
+        self.board.require_dealings(context, downloader, |dealer| {
+            dealers.is_none_or(|dealers| dealers.binary_search(&dealer).is_ok())
+        });
         self.complaints.verify_complaints(context, &self.board.items);
         self.board.finish_pass(context, downloader);
     }
@@ -270,12 +354,36 @@ impl Session {
         names: &[CompleteDealing],
     ) -> bool {
         let (ceremony, complaints) = (self.get_id(), self.list_valid_complaints());
+        if names.iter().all(|named| named.completion_hash == Hash::ZERO) {
+            let find_dealing =
+                |named: &CompleteDealing| self.board.items.find_dealing(&named.dealing_hash).cloned();
+            let Some(dealings) = names.iter().map(find_dealing).collect::<Option<Vec<_>>>() else {
+                return false;
+            };
+            context.spawn_job(JobQueue::Arithmetic, move |store| {
+                write_aggregated_archive(store, ceremony, &dealings)
+            });
+            return true;
+        }
         let preparation = self.board.require_evidence(context, downloader, names, &complaints, None);
         let Preparation::Ready(Evidence { complete, accused }) = preparation else { return false };
         context.spawn_job(JobQueue::Arithmetic, move |store| {
             write_archive(store, ceremony, &complete, &accused)
         });
         true
+    }
+
+    /// K11: continues with K3. A contribution without a step tells every participant to do the same.
+    fn fall_back(&mut self, context: &mut Context) {
+        let Some(aggregation) = self.aggregation.take() else { return };
+        if aggregation.has_started() {
+            context.report_event(Event::CeremonyStep(CeremonyStep::FellBack));
+            let announcement = self.dealer.as_ref().map(Dealer::build_announcement).unwrap_or_default();
+            context.send_paced(
+                context.admitted_peers.to_vec(),
+                Contribution { ceremony: self.get_id(), ..announcement },
+            );
+        }
     }
 
     /// K3: sends everyone the own `complaints` against dealers that are still qualified.
@@ -294,7 +402,10 @@ impl Session {
     }
 
     /// Returns the sender of each dealing, acknowledgement and completion that this validator awaits.
-    fn list_missing_senders(&self) -> MissingSenders {
+    fn list_missing_senders(&self, context: &Context) -> MissingSenders {
+        if let Some(aggregation) = &self.aggregation {
+            return MissingSenders { present: aggregation.list_missing_senders(context), absent: Vec::new() };
+        }
         let CeremonyParameters { dealers, receivers, .. } = &*self.parameters;
         // While this dealer gathers acknowledgements, so do the others.
         let needs_completions = self.dealer.as_ref().is_some_and(|dealer| !dealer.is_gathering())

@@ -149,7 +149,7 @@ impl Endorser {
 
     /// Returns the best-ranked endorsed draft of an Activate. Proposing it again costs the endorsers nothing.
     pub fn find_endorsed_activation(&self) -> Option<&Draft> {
-        self.drafts.get(&self.best_endorsed?).filter(|draft| matches!(draft, Draft::Activate { .. }))
+        self.drafts.get(&self.best_endorsed?).filter(|draft| !matches!(draft, Draft::Open(_)))
     }
 
     pub fn get_committee(&self) -> &Committee {

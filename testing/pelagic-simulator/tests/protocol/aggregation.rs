@@ -1,0 +1,185 @@
+//! The aggregated check, and its fallback (K11).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use pelagic_crypto::bls::UncheckedSignature;
+use pelagic_crypto::threshold::aggregate_signatures;
+use pelagic_protocol::types::entry::Draft;
+use pelagic_protocol::types::message::{AggregationStep, CeremonyMessage, Message, Request};
+use pelagic_protocol::types::object::{ObjectKind, Origin};
+use pelagic_protocol::types::sharing::Sharing;
+use pelagic_protocol::{Bytes, Config, load_ceremony, verify_transcript};
+use pelagic_safety::CheckedEntry;
+use pelagic_simulator::{Envelope, Parameters, Simulation};
+
+use crate::support::{Traffic, mark_dishonest, record_traffic, wait_for_height, wait_until};
+
+const EPOCH_LENGTH: u64 = 60;
+
+fn create_parameters(committee_size: usize) -> Parameters {
+    let config = Config {
+        min_aggregated_committee_size: 4,
+        aggregation_delay: Duration::from_secs(1),
+        ..Config::default()
+    };
+    let parameters = Parameters::new_fault_free(0);
+    Parameters { committee_size, epoch_length: EPOCH_LENGTH, phase_window_ms: 500, config, ..parameters }
+}
+
+/// Returns seven members whose genesis has aggregated.
+fn start_chain() -> Simulation {
+    let mut simulation = Simulation::new(create_parameters(7));
+    wait_for_height(&mut simulation, 2);
+    assert_eq!(count_outcomes(&simulation), [1, 0]);
+    simulation
+}
+
+/// Returns how many aggregates were acknowledged, and how often a member has fallen back.
+fn count_outcomes(simulation: &Simulation) -> [u64; 2] {
+    ["aggregates", "aggregation_fallbacks"].map(|name| simulation.get_counter(name))
+}
+
+fn get_step(message: &Message) -> Option<&AggregationStep> {
+    let Message::Ceremony(CeremonyMessage::Contribution(contribution)) = message else { return None };
+    contribution.aggregation.as_deref()
+}
+
+fn find_step<T>(traffic: &Traffic, select: impl Fn(&AggregationStep) -> Option<T>) -> Option<(usize, T)> {
+    traffic
+        .borrow()
+        .iter()
+        .find_map(|(envelope, message)| Some((envelope.sender, select(get_step(message)?)?)))
+}
+
+fn assert_handoff(simulation: &mut Simulation) {
+    wait_for_height(simulation, EPOCH_LENGTH + 2);
+    assert_eq!(simulation.get_counter("handoffs"), 1);
+}
+
+#[test]
+fn only_the_aggregator_and_the_archives_download_dealings() {
+    let mut simulation = Simulation::new(Parameters { max_backlog: 0, ..create_parameters(25) });
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes.iter().all(|node| node.get_status().is_some_and(|status| status.has_share))
+    });
+    simulation.advance_time(Duration::from_secs(2));
+    let (aggregator, root) = find_step(&traffic, |step| step.root).unwrap();
+    let requests = traffic
+        .take()
+        .into_iter()
+        .filter(|(_, message)| matches!(message, Message::Request(Request::Dealing(_))));
+    let expected = BTreeSet::from_iter((0..25).step_by(2).chain([aggregator]));
+    assert_eq!(BTreeSet::from_iter(requests.map(|(envelope, _)| envelope.sender)), expected);
+    let (report, _) =
+        verify_transcript(simulation.nodes[2].get_store(), simulation.genesis.hash, root).unwrap();
+    assert_eq!(report.dealers, Vec::from_iter(0..17));
+}
+
+#[test]
+fn receivers_that_lose_power_after_acknowledging_derive_their_shares() {
+    let mut simulation = start_chain();
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_until(&mut simulation, |simulation| simulation.get_counter("aggregates") == 2);
+    let (aggregator, _) = find_step(&traffic, |step| step.root).unwrap();
+    let others = Vec::from_iter((0..7).filter(|index| *index != aggregator));
+    others[..2].iter().for_each(|index| simulation.crash_node(*index));
+    assert_handoff(&mut simulation);
+    others[..2].iter().for_each(|index| simulation.start_node(*index));
+    others[2..4].iter().for_each(|index| simulation.crash_node(*index));
+    wait_for_height(&mut simulation, EPOCH_LENGTH + 8);
+    assert_eq!((count_outcomes(&simulation), simulation.get_counter("refreshes")), ([2, 0], 0));
+}
+
+#[test]
+fn handoff_falls_back_if_any_step_is_withheld() {
+    let selectors: [fn(&AggregationStep) -> bool; 4] = [
+        |step| step.excerpt.is_some(),
+        |step| step.root.is_some(),
+        |step| step.acknowledgement.is_some(),
+        |step| step.acknowledgements.is_some(),
+    ];
+    for is_withheld in selectors {
+        let mut simulation = start_chain();
+        // The aggregator's own draft would supply the sum.
+        let is_draft = |message: &Message| {
+            matches!(message, Message::Response { request: Request::Draft(_), payload }
+                if matches!(borsh::from_slice(payload), Ok(Draft::Aggregate { .. })))
+        };
+        record_traffic(&mut simulation, move |message| {
+            !get_step(message).is_some_and(is_withheld) && !is_draft(message)
+        });
+        assert_handoff(&mut simulation);
+        assert_eq!(count_outcomes(&simulation)[1], 7);
+    }
+}
+
+#[test]
+fn invalid_excerpt_causes_a_fallback_without_a_timeout() {
+    let mut simulation = start_chain();
+    mark_dishonest(&mut simulation, 0);
+    let traffic = Traffic::default();
+    let withheld = traffic.clone();
+    simulation.set_message_filter(move |envelope| {
+        let message = Message::decode(&envelope.payload).unwrap();
+        let is_withheld = (envelope.sender, envelope.recipient) == (0, 6)
+            && get_step(&message).is_some_and(|step| step.excerpt.is_some());
+        withheld.borrow_mut().extend(is_withheld.then(|| (envelope.clone(), message)));
+        !is_withheld
+    });
+    wait_until(&mut simulation, |_| !traffic.borrow().is_empty());
+    let (envelope, Message::Ceremony(CeremonyMessage::Contribution(mut contribution))) =
+        traffic.take().remove(0)
+    else {
+        unreachable!("only contributions have steps")
+    };
+    contribution.aggregation.as_mut().unwrap().excerpt.as_mut().unwrap().sub_share.ciphertext[31] ^= 1;
+    simulation.inject_message(Envelope { payload: Message::from(contribution).encode().into(), ..envelope });
+    assert!(simulation.run_until(Duration::from_secs(1), |simulation| simulation.get_committee(1).is_some()));
+    assert_handoff(&mut simulation);
+    assert_eq!(count_outcomes(&simulation), [1, 6]);
+}
+
+#[test]
+fn handoff_with_an_unregistered_receiver_or_a_short_lead_does_not_aggregate() {
+    let mut simulation = start_chain();
+    simulation.crash_node(6);
+    assert_handoff(&mut simulation);
+    assert_eq!(count_outcomes(&simulation), [1, 0]);
+
+    let mut simulation = Simulation::new(Parameters { epoch_length: 20, ..create_parameters(7) });
+    wait_for_height(&mut simulation, 22);
+    assert_eq!((count_outcomes(&simulation), simulation.get_counter("handoffs")), ([1, 0], 1));
+}
+
+#[test]
+fn endorser_requires_the_acknowledgement_of_every_receiver() {
+    let mut simulation = Simulation::new(Parameters { max_backlog: 0, ..create_parameters(7) });
+    let traffic = record_traffic(&mut simulation, |_| true);
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes.iter().all(|node| node.get_status().is_some_and(|status| status.has_share))
+    });
+    let (_, root) = find_step(&traffic, |step| step.root).unwrap();
+    let (_, full_sum) = find_step(&traffic, |step| step.acknowledgements).unwrap();
+    let traffic = traffic.take();
+    let aggregate = traffic.iter().find_map(|(_, message)| match message {
+        Message::Response { request: Request::Aggregate(_), payload } => borsh::from_slice(payload).ok(),
+        _ => None,
+    });
+    // The aggregator sends its own acknowledgement to nobody.
+    let points =
+        BTreeSet::from_iter(traffic.iter().filter_map(|(_, message)| get_step(message)?.acknowledgement));
+    let signatures =
+        Vec::from_iter(points.iter().map(|point| UncheckedSignature::from_uncompressed(&point.0).unwrap()));
+    assert_eq!(signatures.len(), 6);
+    let partial_sum = Bytes(aggregate_signatures(&signatures).unwrap().to_bytes());
+
+    let disk = simulation.nodes[0].get_store();
+    let ceremony = Sharing::read_from(disk, root, Origin::OwnStore).ok().unwrap().ceremony;
+    let parameters = load_ceremony(disk, simulation.genesis.hash, ceremony).unwrap().unwrap();
+    let verdicts = [full_sum, partial_sum].map(|sum| {
+        CheckedEntry::check_aggregate(disk, &parameters, aggregate.as_ref().unwrap(), sum).unwrap().is_some()
+    });
+    assert_eq!(verdicts, [true, false]);
+}
