@@ -1,5 +1,5 @@
 // LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, a sync of the certificate record file, of a roster
-// or of the next binary does not return.
+// or of the next binary does not return. If that file is a symbolic link, only the sync of its target does not.
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
@@ -16,6 +16,11 @@ static void wait_for_trigger_removal(int descriptor, const char *name) {
     char path[PATH_MAX] = {0};
     (void)snprintf(link_path, sizeof link_path, "/proc/self/fd/%d", descriptor);
     if (readlink(link_path, path, sizeof path - 1) > 0 && strstr(path, name) != NULL) {
+        char target[PATH_MAX] = {0};
+        if (trigger_path != NULL && readlink(trigger_path, target, sizeof target - 1) > 0 &&
+            strstr(target, name) == NULL) {
+            return;
+        }
         while (trigger_path != NULL && access(trigger_path, F_OK) == 0) {
             usleep(POLL_INTERVAL_MICROSECONDS);
         }

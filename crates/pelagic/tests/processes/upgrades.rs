@@ -216,17 +216,14 @@ fn next_binary_runs_although_the_sync_of_a_refused_binary_fails() {
 }
 
 #[test]
-#[should_panic(expected = "height 2 is final")]
 fn quorum_certifies_while_a_member_syncs_its_binary_after_the_switch() {
     let mut network = start_network(0..4, 1, "");
     let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
-    fs::write(&trigger_path, "").unwrap();
+    std::os::unix::fs::symlink(network.workspace.join(BINARY_NAME), trigger_path).unwrap();
     network.submit_block(&derive_main_block(1));
-    let mut syncing = network.processes[0].take().unwrap();
-    syncing.wait_for_output("switching to upgrade_binary");
     wait_for_switch(&mut network);
     network.kill_nodes([3]);
-    (1..3).for_each(|index| network.nodes[index].submit_block(&derive_main_block(2)));
+    (0..3).for_each(|index| network.nodes[index].submit_block(&derive_main_block(2)));
     wait_until("height 2 is final", Duration::from_secs(10), || {
         (fetch_url(format!("{}/v1/certificates/2", network.nodes[1].client_url)).status == 200).then_some(())
     });

@@ -39,6 +39,15 @@ pub(crate) struct Upgrade {
 impl Upgrade {
     /// Returns the pending upgrade of `config`, after syncing its binary and running it with `--version`.
     pub(crate) async fn load(config: &NodeConfig) -> Result<Option<Self>, NodeError> {
+        Self::load_after_switch(config, None).await
+    }
+
+    /// Like [`Self::load`], but does not wait for the sync of `switched_binary`, which was durable when the switch to it
+    /// was announced. The quorum may need this node at once.
+    async fn load_after_switch(
+        config: &NodeConfig,
+        switched_binary: Option<&Path>,
+    ) -> Result<Option<Self>, NodeError> {
         let (Some(height), Some(binary)) = (config.upgrade_height, config.upgrade_binary.clone()) else {
             return Ok(None);
         };
@@ -46,10 +55,19 @@ impl Upgrade {
             |reason| NodeError::Config(format!("`upgrade_binary` {}: {reason}", binary.display()));
         // A path without a directory would be searched in PATH.
         let binary = std::path::absolute(&binary).map_err(|error| create_error(error.to_string()))?;
-        // Also after the switch, which a build without this sync may have made.
         let path = binary.clone();
-        let result = spawn_blocking(move || sync_linked_files([&path])).await;
-        result.map_err(|error| create_error(error.to_string()))??;
+        if switched_binary == Some(&binary) {
+            // The operator may have replaced the file since.
+            let thread = std::thread::Builder::new().name("binary-sync".into()).spawn(move || {
+                if let Err(error) = sync_linked_files([&path]) {
+                    tracing::warn!(%error, "upgrade_binary may not survive a power loss");
+                }
+            });
+            thread.map_err(|error| create_error(error.to_string()))?;
+        } else {
+            let result = spawn_blocking(move || sync_linked_files([&path])).await;
+            result.map_err(|error| create_error(error.to_string()))??;
+        }
         let version = query_version(&binary).await.map_err(create_error)?;
         if version.wire <= config.wire_version {
             tracing::info!(%version, "no upgrade is pending, because upgrade_binary has no higher wire version");
@@ -68,12 +86,11 @@ impl Upgrade {
         if config.upgrade_height.is_none() {
             return Ok((None, UpgradeProblems::default()));
         }
-        let result = Self::load(config).await;
         let Some(record) = UpgradeRecord::read_from(&config.data_directory)? else {
-            return Ok((result?, UpgradeProblems::default()));
+            return Ok((Self::load(config).await?, UpgradeProblems::default()));
         };
         let has_left = record.get_wire_version() >= config.wire_version;
-        match result {
+        match Self::load_after_switch(config, record.binary.as_deref().filter(|_| !has_left)).await {
             Ok(Some(upgrade)) if has_left && upgrade.is_recorded(&record) => {
                 Err(upgrade.create_error(config))
             }
