@@ -1,5 +1,5 @@
 // LD_PRELOAD library: while FAULT_TRIGGER_PATH exists, a sync of the certificate record file, of a roster
-// or of the next binary does not return. If that file is a symbolic link, only the sync of its target does not.
+// or of the next binary does not return. If that file is a symbolic link, only its target's sync hangs.
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
