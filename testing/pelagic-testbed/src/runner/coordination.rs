@@ -7,14 +7,20 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use super::{context::Context, status::Status, targets::TargetResolver};
+use super::{
+    context::{Context, REQUEST_TIMEOUT},
+    status::Status,
+    targets::TargetResolver,
+};
 use crate::record::{Event, get_time_ms};
 
-/// The time from the end of the genesis to round 0, in which relays start and every host learns of it.
+/// The time from the end of the genesis to round 0, in which relays start.
 const CHAIN_START_DELAY_MS: u64 = 2_000;
+/// The same on several hosts, each of which must learn of it.
+const DISTRIBUTED_START_DELAY_MS: u64 = 7_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A question to the first host.
@@ -53,10 +59,14 @@ pub async fn serve_queries(context: Arc<Context>, resolver: Arc<TargetResolver>)
 pub async fn ask_first_host<Answer: DeserializeOwned>(context: &Context, query: &Query) -> Result<Answer> {
     let plan = &context.layout.plan;
     let address = plan.hosts[0].format_address(plan.get_supervisor_port(&plan.hosts[0]));
-    let mut stream = TcpStream::connect(address).await?;
-    stream.write_all(&serde_json::to_vec(query)?).await?;
-    stream.shutdown().await?;
-    read_json(&mut stream).await
+    let exchange = async {
+        let mut stream = TcpStream::connect(address).await?;
+        stream.write_all(&serde_json::to_vec(query)?).await?;
+        stream.shutdown().await?;
+        read_json(&mut stream).await
+    };
+    // After a few lost packets, a new connection is faster than TCP's backoff.
+    timeout(REQUEST_TIMEOUT, exchange).await?
 }
 
 async fn read_json<Value: DeserializeOwned>(stream: &mut TcpStream) -> Result<Value> {
@@ -96,5 +106,6 @@ pub async fn decide_chain_start(
     polls.join_all().await;
     let end_ms = get_time_ms();
     context.recorder.record_event(Event::GenesisEnded { elapsed_ms: end_ms - genesis_start_ms });
-    end_ms + CHAIN_START_DELAY_MS
+    end_ms
+        + if context.layout.addresses.len() > 1 { DISTRIBUTED_START_DELAY_MS } else { CHAIN_START_DELAY_MS }
 }

@@ -322,6 +322,10 @@ impl Part {
             "a member without a fault had no share after expect.genesis_ms {genesis_ms}"
         );
         let start_ms = decision.await?;
+        if let Some(delay_ms) = get_time_ms().checked_sub(start_ms) {
+            let message = format!("host {} learned of round 0 only {delay_ms} ms after it", context.address);
+            context.recorder.record_event(Event::Failure(message));
+        }
         replace_file(&self.chain_start_path, start_ms.to_string().as_bytes())?;
         Ok(*context.chain_start_ms.get_or_init(|| start_ms))
     }
