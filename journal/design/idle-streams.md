@@ -27,6 +27,26 @@ Background streams would need the same exemption, in `Router::close_idle_connect
 With 160 validators, 70 s after the genesis, one had 24 Certification and 63 Background streams, 139 descriptors, and 159 connected
 peers. Before, it had 318 streams. The Background streams are those of the last 30 s of heartbeats, so neither count depends on `n`.
 
+400 validators at 500 ms on an idle machine with 32 cores, 72 s after the genesis; medians of one run each. The second build also has
+the journal with three syncs, so its processor time is not attributable, and is omitted.
+
+| | cb76323c | 3a4bb607 |
+| --- | --- | --- |
+| descriptors | 846 | 143 |
+| TCP sockets on the machine | 321,231 | 45,001 |
+| resident; anonymous; peak, MiB | 32.5; 17.7; 46.0 | 30.7; 15.0; 48.0 |
+
+With 100 validators, the anonymous memory is 9.9 MiB. Linear extrapolation gives 41 MiB resident at 1,000, which was not measured.
+
+The median had risen by 6 MiB between 0.3.0 and 3b399a55. With 100 validators the rise is 3 MiB: 1.7 of mapped code, which processes
+share; 0.5 that a validator without peers has too; and 0.4 that is live only with peers, with the allocator's caches on top. No single
+structure was identified. `tcache_max:1024` for jemalloc saved 2 MiB there, and `narenas:2` another 2. Neither is set: relays share the
+binary and were not measured, and a shared arena lets a low-priority thread block the main one.
+
+In that run the leader's main thread took 51 ms per height, with eleven collectors for all three steps. The kernel had 54% of it, and
+22% alone was an unlock that ends the wake-up of a recipient on the same machine. No function of the transport had over 2%, so
+fewer packets are the remaining gain.
+
 The cost is a handshake when UDP fails. Emulated regions, 0.2% loss, exactly `q` running, four shared cores; all datagrams are
 suddenly dropped after the streams have closed. Latency during the fault, one run each:
 

@@ -1,6 +1,7 @@
 //! Whole transports on one runtime, for the cases that need a scripted resolver or clock.
 
 mod idle_streams;
+mod saturation;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -242,7 +242,7 @@ impl Connection {
     }
 
     /// Returns whether bytes are unsent or unacknowledged.
-    pub(super) fn has_pending_data(&self) -> io::Result<bool> {
+    pub(crate) fn has_pending_data(&self) -> io::Result<bool> {
         let has_ciphertext = !self.writer.lock().ciphertext.is_empty();
         Ok(has_ciphertext || self.read_send_state()?.pending_bytes > 0)
     }
