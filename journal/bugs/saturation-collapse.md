@@ -43,6 +43,13 @@ Options that were only reasoned about:
 
 Two dishonest members can keep the timeouts at their maximum of 120 s. Agreement then uses datagrams beside any stalled stream.
 
+## What 64 validators did not show
+
+On 24 hosts with 1,000 validators, each still sent 430 datagrams per second before any dealing, and the genesis did not end. Some
+hosts had queues of seconds while others had none, so neither the congestion signal nor the shared round trip applied. By reading, each
+slow peer counted as silent: every validator then reported one to all others, and probed all, every 15 s. Reports now need a quiet
+interval, those cycles back off, and all other probes share one budget. This was tested with one endpoint, and not on those hosts.
+
 ## What got worse
 
 With the short queue, genesis became slower. A validator wrote 2.2 MB to its Background streams where 0.33 MB are needed, because the

@@ -24,7 +24,7 @@ use super::packet::{MAX_PLAINTEXT_SIZE, PacketCodec, Rejection, SessionId, read_
 use super::path::{COMPARISON_INTERVAL, Medium, Path};
 use super::probe_load::ProbeLoad;
 use super::responsiveness::Responsiveness;
-use super::sweep::Sweep;
+use super::sweep::{PROBES_PER_FAILURE, Sweep};
 use crate::TransportEvent;
 
 /// A later answer is from a process that was paused, and says nothing about a queue.
@@ -299,7 +299,9 @@ impl Endpoint {
                 if link.path.is_confirmed() != was_confirmed {
                     self.output.path_changes.push((peer, !was_confirmed));
                     if was_confirmed {
-                        self.sweep.record_failure();
+                        if self.probe_load.admit_extra_probes(now, PROBES_PER_FAILURE) {
+                            self.sweep.record_failure();
+                        }
                         self.suspect_until = now + COMPARISON_INTERVAL;
                     }
                 }
@@ -311,10 +313,11 @@ impl Endpoint {
     /// they are all told, unless it `was_reported` by one of them.
     fn handle_silence(&mut self, now: Instant, suspect: PeerId, was_reported: bool) {
         self.sweep.request_fast_cycle();
-        if was_reported || self.conditions.is_congested || now < self.next_report_at {
+        // Any earlier silence suppresses the report, or a saturated committee would send `n^2` of them per interval.
+        let next_report_at = std::mem::replace(&mut self.next_report_at, now + REPORT_INTERVALS.0);
+        if was_reported || self.conditions.is_congested || now < next_report_at {
             return;
         }
-        self.next_report_at = now + REPORT_INTERVALS.0;
         let select_medium =
             |link: &Link| if link.path.is_confirmed() { Medium::Datagram } else { Medium::Stream };
         let others = self.links.iter().filter(|(peer, _)| **peer != suspect);
@@ -328,6 +331,7 @@ impl Endpoint {
         if let Some(link) = self.links.get_mut(&suspect)
             && !std::mem::replace(&mut link.is_suspected, true)
             && !link.path.is_awaiting_answer()
+            && self.probe_load.admit_extra_probes(now, 1)
         {
             self.send_probe(now, suspect);
         }
@@ -491,7 +495,10 @@ impl Endpoint {
         }
         for peer in std::mem::take(&mut self.probed_peers) {
             match self.links.get(&peer).map(|link| &link.path).filter(|path| path.is_awaiting_answer()) {
-                Some(path) if path.has_probe_expired(now, self.probe_load.get_probe_timeout()) => {
+                Some(path)
+                    if path.has_probe_expired(now, self.probe_load.get_probe_timeout())
+                        && self.probe_load.admit_extra_probes(now, 1) =>
+                {
                     self.send_probe(now, peer)
                 }
                 Some(_) => drop(self.probed_peers.insert(peer)),

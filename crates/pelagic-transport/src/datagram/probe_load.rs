@@ -15,6 +15,10 @@ const ANSWER_COUNT: usize = 8;
 const COMPARISON_RATE: Rate = Rate { cost_per_second: 2, burst: Duration::from_secs(4) };
 /// The idle streams that are opened under congestion. Datagrams are then late, but probably work.
 const CONGESTED_OPENING_RATE: Rate = Rate { cost_per_second: 8, burst: Duration::from_secs(2) };
+/// The probes outside the sweep: repeated ones, and those that a report or a failed path causes. The burst finds a silent
+/// third of 1,000 members at once.
+const EXTRA_PROBE_RATE: Rate = Rate { cost_per_second: 24, burst: Duration::from_secs(45) };
+
 /// Datagrams have failed altogether once this many responsive peers in a row have not answered. That takes three ticks.
 const OUTAGE_PROBE_COUNT: usize = 6;
 
@@ -26,11 +30,12 @@ pub(super) struct ProbeLoad {
     unanswered_count: usize,
     comparison_limiter: RateLimiter,
     opening_limiter: RateLimiter,
+    extra_probe_limiter: RateLimiter,
 }
 
-fn admit_event(limiter: &mut RateLimiter, now: Instant, rate: Rate) -> bool {
+fn admit_events(limiter: &mut RateLimiter, now: Instant, rate: Rate, count: usize) -> bool {
     let is_admitted = limiter.compute_delay(now, rate).is_zero();
-    limiter.charge_cost(now, rate, is_admitted.into());
+    limiter.charge_cost(now, rate, if is_admitted { count } else { 0 });
     is_admitted
 }
 
@@ -42,6 +47,7 @@ impl ProbeLoad {
             unanswered_count: 0,
             comparison_limiter: RateLimiter::new(now),
             opening_limiter: RateLimiter::new(now),
+            extra_probe_limiter: RateLimiter::new(now),
         }
     }
 
@@ -75,12 +81,17 @@ impl ProbeLoad {
         now < self.answered_at + REPLY_TIMEOUT
     }
 
+    /// Returns whether `probe_count` probes may be sent outside the sweep.
+    pub(super) fn admit_extra_probes(&mut self, now: Instant, probe_count: usize) -> bool {
+        admit_events(&mut self.extra_probe_limiter, now, EXTRA_PROBE_RATE, probe_count)
+    }
+
     pub(super) fn admit_comparison(&mut self, now: Instant) -> bool {
-        admit_event(&mut self.comparison_limiter, now, COMPARISON_RATE)
+        admit_events(&mut self.comparison_limiter, now, COMPARISON_RATE, 1)
     }
 
     /// Returns whether an idle stream may be opened because datagrams might fail.
     pub(super) fn admit_opening(&mut self, now: Instant, is_congested: bool) -> bool {
-        !is_congested || admit_event(&mut self.opening_limiter, now, CONGESTED_OPENING_RATE)
+        !is_congested || admit_events(&mut self.opening_limiter, now, CONGESTED_OPENING_RATE, 1)
     }
 }

@@ -105,3 +105,24 @@ fn false_reports_cause_one_probe_per_interval_and_no_silence() {
     (0..200).for_each(|_| committee.advance_step());
     assert_eq!(committee.endpoints[0].responsiveness.changes, []);
 }
+
+#[test]
+fn probes_and_reports_stay_bounded_while_most_peers_answer_late() {
+    let (origin, [cipher, _]) = (Instant::now(), run_handshake());
+    let (mut endpoint, mut packet_count) = (Endpoint::new(origin), 0);
+    for index in 0..999 {
+        let address = SocketAddr::from(([127, 0, 0, 1], index as u16));
+        let event = StreamEvent::Opened { session_id: index as u64, cipher: cipher.clone(), address };
+        endpoint.handle_stream_event(origin, create_peer(index), event);
+    }
+    for step in 0..6000 {
+        let now = origin + STEP_DURATION * step;
+        // Each peer answers once in 10 s, and so keeps falling silent and returning.
+        for index in (step as usize % 200..999).step_by(200) {
+            endpoint.responsiveness.record_answer(create_peer(index));
+        }
+        let count = endpoint.poll_datagrams(now).len() + endpoint.output.stream_messages.drain(..).count();
+        packet_count += if step >= 3600 { count } else { 0 };
+    }
+    assert!(packet_count / 120 <= 100, "{} packets per second", packet_count / 120);
+}

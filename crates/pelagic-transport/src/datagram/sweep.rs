@@ -13,11 +13,13 @@ const MAX_DEMANDED_PROBES: usize = 4;
 /// A cycle ends before the protocol polls a peer that it has not heard, after five sixths of `presence_timeout`.
 const MAX_TICKS_PER_CYCLE: usize = 188;
 /// Paths tend to fail together, so each failure adds this many probes to the next tick.
-const PROBES_PER_FAILURE: usize = 8;
+pub(super) const PROBES_PER_FAILURE: usize = 8;
 /// Hosts do too, so a silent one causes a cycle of this many ticks, unless the link is congested.
 const TICKS_PER_FAST_CYCLE: usize = 16;
 /// The least time between the starts of two such cycles.
 const FAST_CYCLE_INTERVAL: Duration = Duration::from_secs(15);
+/// That time doubles this often while each cycle is followed by another. Peers that keep falling silent are only slow.
+const MAX_DOUBLING_COUNT: u32 = 4;
 
 pub(super) struct Sweep {
     /// The peers that the current cycle has yet to probe.
@@ -29,6 +31,7 @@ pub(super) struct Sweep {
     failure_count: usize,
     is_fast_cycle_requested: bool,
     next_fast_cycle_at: Instant,
+    doubling_count: u32,
     /// The probes that remain of the fast cycle.
     fast_probe_count: usize,
     /// The fraction of a probe that the last ticks have left, in units of one over [`MAX_TICKS_PER_CYCLE`].
@@ -45,6 +48,7 @@ impl Sweep {
             failure_count: 0,
             is_fast_cycle_requested: false,
             next_fast_cycle_at: now,
+            doubling_count: 0,
             fast_probe_count: 0,
             probe_credit: 0,
         }
@@ -81,7 +85,11 @@ impl Sweep {
         let demand = if is_congested { MAX_DEMANDED_PROBES } else { message_count.min(MAX_DEMANDED_PROBES) };
         if self.is_fast_cycle_requested && !is_congested && now >= self.next_fast_cycle_at {
             (self.is_fast_cycle_requested, self.fast_probe_count) = (false, peers.len());
-            self.next_fast_cycle_at = now + FAST_CYCLE_INTERVAL;
+            if now >= self.next_fast_cycle_at + FAST_CYCLE_INTERVAL {
+                self.doubling_count = 0;
+            }
+            self.next_fast_cycle_at = now + FAST_CYCLE_INTERVAL * (1 << self.doubling_count);
+            self.doubling_count = MAX_DOUBLING_COUNT.min(self.doubling_count + 1);
         }
         self.probe_credit = self.probe_credit % MAX_TICKS_PER_CYCLE + peers.len();
         let paced_count = match self.fast_probe_count {
