@@ -26,7 +26,7 @@ This was argued before the code, and not model-checked: `pelagic-model` has no p
 Let `D` be the dealers, `F` the published polynomial, and `H` the weighted sum of the correct dealers' polynomials.
 
 **P7.** An endorser requires the signature of every receiver on the transcript. A correct one has stored `q` ciphertexts whose combination is the logarithm of `F(j)`, and whose
-hashes the transcript names. The usual derivation reads exactly those. S9 keeps one ciphertext per dealer, so a fallback cannot replace one. If a dishonest dealer's excerpt differs
+hashes the transcript names. The usual derivation reads exactly those, [by dealer and hash](../bugs/excerpt-names-foreign-hash.md). S9 keeps one ciphertext per dealer, so a fallback cannot replace one. If a dishonest dealer's excerpt differs
 from its dealing, the receiver does not acknowledge that dealing, and gets an encryption or the dealer is left out. The correct receivers are at least `q`, so `F` is
 the polynomial through their shares. That answers the objection in [dealing-verification.md](dealing-verification.md), where only `f + 1` correct members checked.
 

@@ -87,7 +87,10 @@ impl ShareSources<'_> {
             if let Some((_, sub_share)) = bundled.iter().find(|entry| entry.0 == dealer) {
                 share += &(sub_share * weight);
             } else {
-                let ciphertext = self.acknowledged.iter().find(|entry| entry.dealing_hash == dealing_hash);
+                // An excerpt's `dealing_hash` is only its dealer's claim, and may be that of another dealer.
+                let mut entries = self.acknowledged.iter();
+                let ciphertext =
+                    entries.find(|entry| (entry.dealer, entry.dealing_hash) == (dealer, dealing_hash));
                 acknowledged.push(*ciphertext.ok_or(ShareError::MissingSubShare(dealer))?);
                 acknowledged_weights.push(weight);
             }

@@ -1,6 +1,6 @@
 //! The aggregated check.
 
-use pelagic_dkg::{Dealing, DealingExcerpt, PublicSharing};
+use pelagic_dkg::{Dealing, DealingExcerpt, PublicSharing, ShareSources};
 
 use crate::fixture::{Fixture, MEMBER_COUNT, THRESHOLD};
 
@@ -77,4 +77,31 @@ fn reshare_rejects_a_sharing_of_another_key() {
     let dealings = other.create_dealings(1..=THRESHOLD as u16);
     let encoded = derive_sharing(&other, &dealings).encode();
     assert_eq!(Fixture::create_reshare().ceremony.decode_sharing(&encoded), None);
+}
+
+#[test]
+fn excerpt_with_the_hash_of_another_dealing_does_not_replace_that_sub_share() {
+    for mut fixture in Fixture::create_both_kinds() {
+        // Dealer 0 names the hash of dealer 1 in its excerpts. The fallback then activates the dealers from 1.
+        let dealings = fixture.create_dealings(0..=THRESHOLD as u16);
+        let (sharing, foreign_hash) = (derive_sharing(&fixture, &dealings[1..]), dealings[1].get_hash());
+        let names = Vec::from_iter(dealings.iter().map(|dealing| (dealing.get_dealer(), dealing.get_hash())));
+        for receiver in 0..MEMBER_COUNT {
+            let mut acknowledged =
+                Vec::from_iter(dealings.iter().map(|dealing| dealing.get_encrypted_sub_share(receiver)));
+            acknowledged[0].dealing_hash = foreign_hash;
+            let sources = ShareSources {
+                format: fixture.format,
+                ceremony_id: dealings[0].to_content().ceremony_id,
+                is_genesis: fixture.source.is_none(),
+                receiver,
+                dealings: &names[1..],
+                acknowledged: &acknowledged,
+                bundle: &[],
+                bundle_digest: None,
+                sharing: &sharing,
+            };
+            assert_eq!(sources.recover_share(&fixture.decryption_keys[usize::from(receiver)]).err(), None);
+        }
+    }
 }
