@@ -554,11 +554,11 @@ fn sweep_of_the_largest_committee_ends_before_the_protocol_polls() {
 
 #[test]
 fn probe_is_not_repeated_within_the_round_trip_that_all_answers_have() {
-    let mut pair = Pair::connect();
-    (pair.datagram_delay, pair.is_stream_blocked) = (2 * SECOND, true);
-    pair.advance_time(60 * SECOND);
-    pair.stream_message_count = 0;
-    pair.advance_time(20 * SECOND);
-    // One comparison per answered probe.
-    assert!(pair.stream_message_count <= 10, "{}", pair.stream_message_count);
+    let ([own, remote], origin) = (run_handshake(), Instant::now());
+    let (mut endpoint, mut sender) = (Endpoint::new(origin), PacketCodec::new(0, remote));
+    open_session(&mut endpoint, origin, 0, own);
+    let answers = [&[0, 9], &Control::Answer { sent_at_us: 0 }.encode()[..]].concat().repeat(8);
+    endpoint.handle_datagram(origin + 2 * SECOND, &sender.encrypt_datagram(&answers)).unwrap();
+    let probe_counts = [2, 3, 5, 6].map(|seconds| endpoint.poll_datagrams(origin + seconds * SECOND).len());
+    assert_eq!(probe_counts, [1, 0, 0, 1]);
 }
