@@ -73,12 +73,16 @@ impl DiskFile {
     /// whether those blocks were readable. The kernel must read a block to change a part of it.
     pub fn read_block_margins(&self, offset: u64, size: usize) -> Result<([Vec<u8>; 2], bool), FileError> {
         let (mut margins, mut is_readable) = ([Vec::new(), Vec::new()], true);
+        let (mut block, mut block_start) = ([0; BLOCK_SIZE], None);
         for (index, boundary) in [offset, offset + size as u64].into_iter().enumerate() {
             let block_offset = (boundary % BLOCK_SIZE as u64) as usize;
             if block_offset > 0 {
                 // A read of the margin alone would not reach the block if the file ends before it.
-                let mut block = [0; BLOCK_SIZE];
-                is_readable &= self.read_readable_blocks(&mut block, boundary - block_offset as u64)?;
+                let start = boundary - block_offset as u64;
+                if block_start.replace(start) != Some(start) {
+                    block.fill(0);
+                    is_readable &= self.read_readable_blocks(&mut block, start)?;
+                }
                 margins[index] = <[_; 2]>::from(block.split_at(block_offset))[index].to_vec();
             }
         }

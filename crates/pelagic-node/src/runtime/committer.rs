@@ -1,11 +1,13 @@
 //! Executes journal writes, on whichever thread the driver chooses.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pelagic_protocol::JournalWrite;
 use pelagic_storage::{DataDirectory, Journal};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::NodeError;
 use crate::telemetry::metrics::Metrics;
@@ -45,5 +47,38 @@ impl Committer {
 
     pub(crate) fn sync_history(&self) -> Result<(), NodeError> {
         Ok(self.directory.get_history().map_or(Ok(()), |history| history.sync_as_writer())?)
+    }
+}
+
+/// The thread `journal`, which commits one write at a time. It ends after this is dropped.
+pub(crate) struct CommitThread {
+    writes: mpsc::Sender<JournalWrite>,
+    results: UnboundedReceiver<Result<Commit, NodeError>>,
+    is_busy: bool,
+}
+
+impl CommitThread {
+    pub(crate) fn spawn(committer: Arc<Committer>) -> io::Result<Self> {
+        let ((writes, pending_writes), (result_sender, results)) = (mpsc::channel(), unbounded_channel());
+        let commit_writes = move || {
+            pending_writes.iter().for_each(|write| drop(result_sender.send(committer.commit_write(write))))
+        };
+        std::thread::Builder::new().name("journal".into()).spawn(commit_writes)?;
+        Ok(Self { writes, results, is_busy: false })
+    }
+
+    pub(crate) fn submit_write(&mut self, write: JournalWrite) {
+        self.writes.send(write).expect("the thread runs while its sender exists");
+        self.is_busy = true;
+    }
+
+    /// Returns the result of the submitted write, or `None` if there is none. It is cancellation-safe.
+    pub(crate) async fn wait_for_commit(&mut self) -> Option<Result<Commit, NodeError>> {
+        if !self.is_busy {
+            return None;
+        }
+        let result = self.results.recv().await.expect("the thread answers each write");
+        self.is_busy = false;
+        Some(result)
     }
 }

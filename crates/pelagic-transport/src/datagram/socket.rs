@@ -1,7 +1,7 @@
 //! The UDP socket: batches of datagrams in one system call.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use nix::errno::Errno;
@@ -10,7 +10,7 @@ use nix::sys::socket::{
 };
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
 
 use super::pacer::Datagram;
 use super::packet::MAX_DATAGRAM_SIZE;
@@ -44,7 +44,7 @@ pub fn bind_datagram_socket(address: SocketAddr) -> io::Result<Socket> {
 }
 
 pub(super) struct DatagramSocket {
-    socket: UdpSocket,
+    socket: AsyncFd<UdpSocket>,
     reader: BatchReader,
     taken_overflow_count: u32,
 }
@@ -52,7 +52,9 @@ pub(super) struct DatagramSocket {
 impl DatagramSocket {
     /// Registers `socket` with the current runtime.
     pub(super) fn new(socket: Socket) -> io::Result<Self> {
-        let socket = UdpSocket::from_std(socket.into())?;
+        // With an interest in writing, each sent datagram would wake the thread again.
+        #[expect(deprecated, reason = "its replacement is unsafe; an owned `UdpSocket` keeps its descriptor")]
+        let socket = AsyncFd::with_interest(socket.into(), Interest::READABLE)?;
         let reader =
             BatchReader { buffers: Box::new([[0; MAX_DATAGRAM_SIZE]; BATCH_SIZE]), overflow_count: 0 };
         Ok(Self { socket, reader, taken_overflow_count: 0 })
@@ -64,8 +66,8 @@ impl DatagramSocket {
 
     /// Passes up to [`BATCH_SIZE`] datagrams to `handle_datagram`, without waiting. Returns whether more may be ready.
     pub(super) fn receive_batch(&mut self, mut handle_datagram: impl FnMut(&[u8])) -> bool {
-        let result = self.socket.try_io(Interest::READABLE, || {
-            match self.reader.read_batch(&self.socket, &mut handle_datagram)? {
+        let result = self.socket.try_io(Interest::READABLE, |socket| {
+            match self.reader.read_batch(socket, &mut handle_datagram)? {
                 BATCH_SIZE => Ok(()),
                 // A short batch has emptied the socket. Clearing its readiness now saves a second system call.
                 _ => Err(io::ErrorKind::WouldBlock.into()),
@@ -78,7 +80,7 @@ impl DatagramSocket {
     pub(super) fn discard_datagrams(&mut self) -> usize {
         let mut total_count = 0;
         while total_count < MAX_BUFFERED_COUNT
-            && let Ok(count @ 1..) = self.reader.read_batch(&self.socket, |_| {})
+            && let Ok(count @ 1..) = self.reader.read_batch(self.socket.get_ref(), |_| {})
         {
             total_count += count;
         }
