@@ -74,6 +74,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The scrub of logs, objects and bundles](design/blob-scrub.md)
 - [Durable evidence for every irreversible step](design/durable-evidence.md)
 - [A simulated disk under the real stores](design/simulated-disk.md)
+- [Three syncs per height](design/mirrored-journal.md)
 - [A journal commit with one round of syncs](design/one-sync-journal.md)
 - [History store](design/history-store.md)
 - [Sealed segments, and readiness without the archive](design/sealed-segments.md)

@@ -1,5 +1,7 @@
 # How many syncs a journal commit waits for
 
+[Two mirrors](mirrored-journal.md) have since replaced this design.
+
 ## Problem
 
 A start must tell a torn commit, which it drops, from a damaged one, which it must not forget (bug 7). Syncing the end position after

@@ -1,6 +1,6 @@
 # A journal commit with one round of syncs
 
-The default has not changed. The variants and their measurements are in [a patch](one-sync-journal.patch) against 8887da1b, as
+[Two mirrors](mirrored-journal.md) have since replaced all of these. The variants and their measurements are in [a patch](one-sync-journal.patch) against 8887da1b, as
 `crates/pelagic-storage/src/journal/variants.rs` and `tests/crashes/variants.rs`. No node runs them yet.
 
 ## Problem

@@ -1,7 +1,12 @@
 //! Restarts of all members with reserved heights, or without the last writes of their journals.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use pelagic_protocol::types::identifiers::{Height, Position};
+use pelagic_protocol::types::message::Message;
+use pelagic_protocol::types::record::Record;
 use pelagic_protocol::{Block, Bytes, Input};
 use pelagic_simulator::Simulation;
 
@@ -52,12 +57,23 @@ fn member_that_lost_its_vote_casts_no_other_and_delays_only_an_exact_quorum() {
         if is_needed {
             simulation.crash_node(3);
         }
-        let (journal, block) =
-            (simulation.nodes[1].read_journal(), create_block(&simulation, FINAL_HEIGHT + 1, 1));
-        simulation.submit_block(1, block).unwrap();
-        simulation.advance_time(Duration::from_millis(50));
+        let has_voted = Rc::new(Cell::new(false));
+        let observed = has_voted.clone();
+        simulation.set_message_filter(move |envelope| {
+            let is_agreement = matches!(Message::decode(&envelope.payload), Ok(Message::Agreement(_)));
+            observed.set(observed.get() || (envelope.sender == 1 && is_agreement));
+            true
+        });
+        simulation.submit_block(1, create_block(&simulation, FINAL_HEIGHT + 1, 1)).unwrap();
+        assert!(simulation.run_until(TIMEOUT, |_| has_voted.get()));
+        // The write of the vote may already be running.
+        simulation.parameters.commit_loss_probability = 1.0;
         simulation.crash_node(1);
-        assert!(simulation.nodes[1].read_journal() == journal, "the vote has a record");
+        let is_vote_record = |record: &Vec<u8>| {
+            matches!(borsh::from_slice(record), Ok(Record::Instance(record))
+                if record.instance.get_position() == Position::Height(Height(FINAL_HEIGHT + 1)))
+        };
+        assert!(!simulation.nodes[1].read_journal().iter().any(is_vote_record));
         simulation.start_node(1);
         simulation.advance_time(Duration::from_secs(1));
         let start = simulation.now;
