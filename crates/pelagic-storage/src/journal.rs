@@ -17,8 +17,9 @@
 //! - J4: the last commit is lost without an error if its entry and its trailer are both damaged, since a power loss during
 //!   its write can leave the same bytes. So nothing that a validator must remember may depend on it yet.
 
+mod alternating;
 mod file_access;
-pub(crate) mod frames;
+mod frames;
 mod mirror;
 mod recovery;
 mod repair;
@@ -27,12 +28,10 @@ mod tests;
 
 use std::path::Path;
 
-use self::file_access::get_path;
-pub(crate) use self::file_access::{JournalFiles, Location, MAX_FILE_SIZE, get_file_index, read_file};
+use self::file_access::{JournalFiles, Location, get_file_index, get_path};
 use self::mirror::{Commit, Mirror};
 use self::recovery::{Recovery, recover_records};
 use crate::files::{Disk, FileError};
-use crate::migrations::alternating_journal;
 
 const MAX_RETAINED_BUFFER_SIZE: usize = 32 << 10;
 
@@ -82,7 +81,7 @@ impl Journal {
                 }
             }
             None => {
-                let (records, file_index) = alternating_journal::read_records(disk, directory, files)?;
+                let (records, file_index) = alternating::read_records(disk, directory, files)?;
                 let random_number = getrandom::u64().expect("the operating system supplies entropy");
                 // The file with those records stays until the other has them.
                 Self::replace_files(
@@ -93,7 +92,7 @@ impl Journal {
                 )?
             }
         };
-        alternating_journal::delete_end_files(disk, directory)?;
+        alternating::delete_end_files(disk, directory)?;
         let records = journal.records.clone();
         Ok((journal, records))
     }
@@ -103,7 +102,7 @@ impl Journal {
         let files = JournalFiles::read_from(disk, directory)?;
         match recover_records(&files.contents).map_err(|location| location.describe_corruption(directory))? {
             Some(recovery) => Ok(recovery.records),
-            None => Ok(alternating_journal::read_records(disk, directory, files)?.0),
+            None => Ok(alternating::read_records(disk, directory, files)?.0),
         }
     }
 

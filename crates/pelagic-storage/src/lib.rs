@@ -25,7 +25,6 @@ pub mod identity_file;
 pub mod initial_key;
 mod initial_key_files;
 mod journal;
-mod migrations;
 mod overflow;
 mod secrets;
 mod stopped_node;

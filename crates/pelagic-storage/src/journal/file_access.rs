@@ -7,24 +7,24 @@ use crate::files::{BLOCK_SIZE, Disk, FileError, OpenOptions, allow_missing};
 /// The initial size of each journal file, and the step by which it grows.
 pub(super) const INITIAL_FILE_SIZE: usize = 128 << 10;
 /// Bounds the memory for reading a file.
-pub(crate) const MAX_FILE_SIZE: usize = 256 << 20;
+pub(super) const MAX_FILE_SIZE: usize = 256 << 20;
 
 /// An offset in one of the two journal files. As an error, it is the first byte that is known to be corrupt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Location {
-    pub(crate) file_index: usize,
-    pub(crate) offset: usize,
+pub(super) struct Location {
+    pub(super) file_index: usize,
+    pub(super) offset: usize,
 }
 
 /// The content of both journal files, with zeros for unreadable blocks.
 #[derive(Default)]
-pub(crate) struct JournalFiles {
-    pub(crate) contents: [Vec<u8>; 2],
-    pub(crate) has_unreadable_block: [bool; 2],
+pub(super) struct JournalFiles {
+    pub(super) contents: [Vec<u8>; 2],
+    pub(super) has_unreadable_block: [bool; 2],
 }
 
 impl Location {
-    pub(crate) fn describe_corruption(self, directory: &Path) -> FileError {
+    pub(super) fn describe_corruption(self, directory: &Path) -> FileError {
         let damage = format!("it is corrupt at offset {}", self.offset);
         create_damage_error(&get_path(directory, self.file_index), &damage)
     }
@@ -52,12 +52,12 @@ pub(super) fn get_path(directory: &Path, file_index: usize) -> PathBuf {
 }
 
 /// Returns the index of the file that a commit occupies, from its sequence number. Before version 6, from its generation.
-pub(crate) fn get_file_index(tag: u64) -> usize {
+pub(super) fn get_file_index(tag: u64) -> usize {
     (tag % 2) as usize
 }
 
 /// Returns the content of `path`, and whether all its blocks are readable, if it exists.
-pub(crate) fn read_file(disk: &Disk, path: &Path) -> Result<Option<(Vec<u8>, bool)>, FileError> {
+pub(super) fn read_file(disk: &Disk, path: &Path) -> Result<Option<(Vec<u8>, bool)>, FileError> {
     let file = allow_missing(disk.open_file(path, OpenOptions::READ))?;
     file.map(|file| file.read_readable_content(MAX_FILE_SIZE as u64)).transpose()
 }

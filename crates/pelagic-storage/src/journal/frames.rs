@@ -12,12 +12,12 @@
 
 use crate::files::BLOCK_SIZE;
 
-pub(crate) const HEADER_SIZE: usize = 16;
-pub(crate) const PADDING_MARKER: [u8; 4] = [0xff; 4];
+pub(super) const HEADER_SIZE: usize = 16;
+pub(super) const PADDING_MARKER: [u8; 4] = [0xff; 4];
 
 /// A frame of one format is invalid in the other.
 #[derive(Clone, Copy)]
-pub(crate) enum Format {
+pub(super) enum Format {
     /// That of data directories before version 6.
     Alternating = 0,
     Mirrored = 1,
@@ -44,7 +44,7 @@ pub(super) struct Frame {
 
 impl Format {
     /// Returns the header of a frame at `offset`.
-    pub(crate) fn encode_header(self, tag: u64, offset: usize, payload: &[u8]) -> [u8; HEADER_SIZE] {
+    pub(super) fn encode_header(self, tag: u64, offset: usize, payload: &[u8]) -> [u8; HEADER_SIZE] {
         let mut header = [0; HEADER_SIZE];
         header[..8].copy_from_slice(&tag.to_le_bytes());
         header[8..12].copy_from_slice(&(payload.len() as u32).to_le_bytes());
@@ -57,7 +57,7 @@ impl Format {
     }
 
     /// Returns the tag and payload of the frame at `offset`, if it is valid.
-    pub(crate) fn decode_frame(self, content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
+    pub(super) fn decode_frame(self, content: &[u8], offset: usize) -> Option<(u64, &[u8])> {
         let (header, remainder) = content.get(offset..)?.split_first_chunk::<HEADER_SIZE>()?;
         let tag = u64::from_le_bytes(*header.first_chunk()?);
         let payload = remainder.get(..u32::from_le_bytes(*header[8..].first_chunk()?) as usize)?;
@@ -111,7 +111,7 @@ pub(super) fn encode_frame(
 }
 
 /// Appends the records of `payload` to `records`. Returns whether padding follows them.
-pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<bool> {
+pub(super) fn decode_records(mut payload: &[u8], records: &mut Vec<Vec<u8>>) -> Option<bool> {
     while !payload.is_empty() && !payload.starts_with(&PADDING_MARKER) {
         let (size, remainder) = payload.split_first_chunk()?;
         let (record, remainder) = remainder.split_at_checked(u32::from_le_bytes(*size) as usize)?;

@@ -15,9 +15,11 @@ use crate::support::{TIMEOUT, create_simulation, stop_chain_at};
 const FINAL_HEIGHT: u64 = 4;
 
 fn create_idle_simulation() -> Simulation {
-    // The reservations outlast the pause at its end.
     let mut simulation = create_simulation(100);
-    stop_chain_at(&mut simulation, FINAL_HEIGHT);
+    // The earlier heights are a backlog, whose votes reserve nothing.
+    stop_chain_at(&mut simulation, FINAL_HEIGHT - 1);
+    finalize_block(&mut simulation, FINAL_HEIGHT, 0x44);
+    simulation.advance_time(Duration::from_secs(1));
     simulation
 }
 

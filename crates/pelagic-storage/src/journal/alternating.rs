@@ -19,10 +19,10 @@ use self::recovery::check_padded_end;
 use self::scan::Scan;
 use self::stored_files::{END_FILES, POSITION_FILE, StoredFiles};
 use crate::files::{Disk, FileError};
-use crate::journal::{JournalFiles, Location};
+use crate::journal::file_access::{JournalFiles, Location};
 
 /// Returns the records of `journals`, and the index of the file that holds them.
-pub(crate) fn read_records(
+pub(super) fn read_records(
     disk: &Disk,
     directory: &Path,
     journals: JournalFiles,
@@ -43,7 +43,7 @@ pub(crate) fn read_records(
 }
 
 /// Deletes the files that only this format has. They would revive an outdated commit in a damaged journal.
-pub(crate) fn delete_end_files(disk: &Disk, directory: &Path) -> Result<(), FileError> {
+pub(super) fn delete_end_files(disk: &Disk, directory: &Path) -> Result<(), FileError> {
     let mut has_deleted = false;
     for path in END_FILES.into_iter().chain([POSITION_FILE]).map(|name| directory.join(name)) {
         if disk.path_exists(&path)? {

@@ -5,8 +5,8 @@ use super::frames::{
 };
 use super::stored_files::StoredFiles;
 use crate::files::BLOCK_SIZE;
+use crate::journal::file_access::{Location, MAX_FILE_SIZE, get_file_index};
 use crate::journal::frames::{HEADER_SIZE, decode_records};
-use crate::journal::{Location, MAX_FILE_SIZE, get_file_index};
 
 /// The valid commits of the newest generation, up to the first invalid frame.
 pub(super) struct Scan {

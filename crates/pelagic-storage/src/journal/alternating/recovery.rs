@@ -4,7 +4,7 @@ use std::cmp::Ordering::{self, Equal, Greater, Less};
 
 use super::scan::Scan;
 use crate::files::BLOCK_SIZE;
-use crate::journal::Location;
+use crate::journal::file_access::Location;
 
 /// What the files show about the end of a journal.
 #[derive(Clone, Copy, Debug)]

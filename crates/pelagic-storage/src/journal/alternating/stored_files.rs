@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use crate::files::{Disk, FileError};
-use crate::journal::read_file;
+use crate::journal::file_access::read_file;
 
 pub(super) const END_FILES: [&str; 2] = ["journal-copy-0", "journal-copy-1"];
 pub(super) const POSITION_FILE: &str = "journal-end";
