@@ -55,7 +55,25 @@ and its remedy then discarded the locks too.
 
 ## Gains
 
-@@GAINS@@
+`pelagic bench --devnet --churn 0 --epoch-length 43200 --phase-window-ms 4000` on an idle 32-core EPYC without IFMA, with one disk. Three alternating runs per pair of rows;
+those of 400 members are single runs. Latency is in ms, and the last two columns are per height and validator.
+
+| 200 members at 100 ms | p50 | p99 | core-ms | syncs |
+| --- | --- | --- | --- | --- |
+| 3b399a55 | 194 to 240 | 354 to 375 | 8.8 | 8.4 to 8.7 |
+| This change alone, with the withdrawn patch | 65 to 66 | 74 to 77 | 6.9 to 7.0 | 3.1 |
+| Later, with compression, faster arithmetic and the runtime changes below | 55 to 60 | 64 to 75 | 5.7 to 6.1 | 3.1 |
+| The same with `skip_journal_confirmations` | 47 to 48 | 53 to 59 | 5.5 | 2.1 |
+| Target | 30 | 45 | 3.5 | 3 |
+
+| 400 members at 500 ms | p50 | p99 | core-ms | syncs |
+| --- | --- | --- | --- | --- |
+| The later build | 118 | 143 | 10.1 | 3.1 |
+| The same with the switch | 117 | 161 | 10.6 | 2.1 |
+| Target | 60 | 80 | | 3 |
+
+At 200 members a round of syncs costs 7 to 10 ms, and the vote step, which has none, 10 ms. At 400 the switch gained nothing, and 4 core-seconds per height are 126 ms on 32 cores.
+So processor time now bounds that run, not the disk. Both were measured with about eleven collectors per step.
 
 Four members on tmpfs, with every sync delayed by the testbed. One run each, on four cores of a loaded machine; p50 / p99 in ms.
 
@@ -74,6 +92,11 @@ then destroy both files' ends.
 
 By count, the journal alone takes a height from nine syncs to six, and the rounds stay at six. The unconfirmed certificate saves one round and one sync. The reservation saves two rounds,
 and deferring the block's record their two syncs. They were not timed separately.
+
+## The runtime
+
+A profile of 16 members at 100 ms without IFMA, after the journal's change, gave per height and validator: 4.1 ms of cryptography, 1.7 in the kernel, 0.5 of allocation, 0.4 in tokio, 0.3 each
+in the transport and the protocol, and under 0.1 in the node. Most of those members collect. The control pass, the chain API and the status threads were each below 1%.
 
 ## What reservations cost
 
