@@ -142,9 +142,16 @@ impl Segments {
                     return Ok(());
                 }
                 let start_time = *self.start_times.entry(segment).or_insert(context.now);
-                let delay = Turns::new(context, replica, self.layout).compute_review_delay(&peer, segment);
+                let turns = Turns::new(context, replica, self.layout);
+                let delay = turns.compute_review_delay(&peer, segment);
                 if peer == context.own_peer || delay.is_some_and(|delay| context.now >= start_time + delay) {
-                    self.reviewer.handle_proposal(peer, manifest, sharing);
+                    self.reviewer.handle_proposal(
+                        context.now,
+                        turns.get_turn_duration(),
+                        peer,
+                        manifest,
+                        sharing,
+                    );
                 }
             }
             SegmentMessage::Signature { segment, digest, sharing, signature } => {

@@ -1,6 +1,7 @@
 //! Checks the manifests that members propose, and has the signer sign them (G2).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use pelagic_segment::{ChunkTrust, Manifest};
 use pelagic_types::bytes::{Bytes, Hash};
@@ -22,6 +23,7 @@ struct Review {
     manifest: Manifest,
     /// The sharing under which the proposer awaits a signature.
     requested_sharing: Option<Hash>,
+    protected_until: Duration,
     /// Absent until the review becomes active.
     transfer: Option<Transfer>,
 }
@@ -34,25 +36,41 @@ pub(super) struct Reviewer {
 }
 
 impl Reviewer {
-    /// Replaces any other manifest of that segment from `proposer`.
-    pub fn handle_proposal(&mut self, proposer: PeerId, manifest: Manifest, sharing: Hash) {
-        let is_repeated = |review: &&mut Review| review.proposer == proposer && review.manifest == manifest;
-        if let Some(review) = self.reviews.iter_mut().find(is_repeated) {
-            return review.requested_sharing = Some(sharing);
+    /// Replaces any other manifest of that segment from `proposer`, or else its oldest beyond the limit. An unfinished review
+    /// is not replaced within `turn_duration`, so that no proposer can queue up jobs.
+    pub fn handle_proposal(
+        &mut self,
+        now: Duration,
+        turn_duration: Duration,
+        proposer: PeerId,
+        manifest: Manifest,
+        sharing: Hash,
+    ) {
+        let indices =
+            Vec::from_iter((0..self.reviews.len()).filter(|index| self.reviews[*index].proposer == proposer));
+        let is_same_segment =
+            |index: &&usize| self.reviews[**index].manifest.get_segment() == manifest.get_segment();
+        let oldest = indices.iter().min_by_key(|index| self.reviews[**index].protected_until);
+        if let Some(&index) =
+            indices.iter().find(is_same_segment).or(oldest.filter(|_| indices.len() >= SEALING_WINDOW.0))
+        {
+            let review = &mut self.reviews[index];
+            if review.manifest == manifest {
+                return review.requested_sharing = Some(sharing);
+            }
+            if now < review.protected_until
+                && review.transfer.as_ref().and_then(Transfer::find_proofs).is_none()
+            {
+                return;
+            }
+            self.reviews.remove(index);
         }
-        let mut surplus_count = (self.reviews.iter().filter(|review| review.proposer == proposer).count()
-            + 1)
-        .saturating_sub(SEALING_WINDOW.0);
-        self.reviews.retain(|review| {
-            let is_dropped = review.proposer == proposer
-                && (surplus_count > 0 || review.manifest.get_segment() == manifest.get_segment());
-            surplus_count = surplus_count.saturating_sub(is_dropped.into());
-            !is_dropped
-        });
+        let protected_until = now + turn_duration;
         self.reviews.push_back(Review {
             proposer,
             manifest,
             requested_sharing: Some(sharing),
+            protected_until,
             transfer: None,
         });
     }
@@ -115,5 +133,29 @@ impl Review {
                 SegmentMessage::Signature { segment, digest, sharing, signature },
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pelagic_segment::SegmentLayout;
+
+    use super::*;
+
+    #[test]
+    fn proposer_starts_at_most_four_reviews_per_turn() {
+        let (mut reviewer, layout, turn_duration) =
+            (Reviewer::default(), SegmentLayout::new(1, 10), Duration::from_secs(2));
+        let mut propose_manifests = |now, hash_byte| {
+            for segment in 0..6 {
+                let manifest = Manifest::new(&layout, segment, 10, vec![[hash_byte; 32]]).unwrap();
+                reviewer.handle_proposal(now, turn_duration, PeerId([1; 32]), manifest, Hash::ZERO);
+            }
+            let chunks = reviewer.reviews.iter().flat_map(|review| review.manifest.iterate_chunks());
+            Vec::from_iter(chunks.map(|chunk| chunk.hash[0]))
+        };
+        assert_eq!(propose_manifests(Duration::ZERO, 1), [1; 4]);
+        assert_eq!(propose_manifests(turn_duration / 2, 2), [1; 4]);
+        assert_eq!(propose_manifests(turn_duration, 3), [3; 4]);
     }
 }

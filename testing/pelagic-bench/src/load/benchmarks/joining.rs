@@ -30,6 +30,9 @@ pub struct JoiningOptions {
     epochs: u64,
     #[arg(long, default_value_t = 43_200, value_parser = clap::value_parser!(u64).range(600..=216_000))]
     epoch_length: u64,
+    /// The final heights of the current epoch, which a joiner verifies by their signatures
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    open_heights: u64,
     /// It sets the length of an epoch in time, over half of which a validator spreads its copy
     #[arg(long, default_value_t = 500)]
     round_interval_ms: u64,
@@ -110,12 +113,9 @@ impl OldChain {
         let [past, chain] = [400, 4].map(|size| TestChain::from_secret(anchor.clone(), secret.clone(), size));
         let [committee_root, transcript_root] = ["committee_root", "transcript_root"]
             .map(|name| decode_hex_array(first[name].as_str().unwrap_or_default()));
-        let final_height = options.epochs * options.epoch_length + 1;
-        let tip = CertificateBody {
-            committee_root: committee_root?,
-            transcript_root: transcript_root?,
-            ..chain.build_body(final_height)
-        };
+        let last_sealed_height = options.epochs * options.epoch_length;
+        let final_height = last_sealed_height + options.open_heights.min(options.epoch_length - 1);
+        let (committee_root, transcript_root) = (committee_root?, transcript_root?);
         let source = nodes[0].data_directory.join("history");
         nodes.iter().try_for_each(|node| fs::remove_dir_all(node.data_directory.join("history")))?;
         let history = History::open(&source, &anchor)?;
@@ -129,7 +129,10 @@ impl OldChain {
             history.insert(&certificates)?;
             past.seal_certificates(&certificates).write_to(&history)?;
         }
-        history.insert(&[chain.sign_body(tip)])?;
+        let sign_height = |height| {
+            chain.sign_body(CertificateBody { committee_root, transcript_root, ..chain.build_body(height) })
+        };
+        history.insert(&Vec::from_iter((last_sealed_height + 1..=final_height).map(sign_height)))?;
         history.sync()?;
         nodes[1..3]
             .iter()
