@@ -71,6 +71,10 @@ impl Census {
 }
 
 fn audit_disk(program: &Path, data_directory: &Path) -> Result<BTreeSet<StoredCertificate>> {
+    // A joiner can be killed within its first start, before it has stored anything.
+    if !["format.json", "anchor.json", "history"].iter().any(|name| data_directory.join(name).exists()) {
+        return Ok(BTreeSet::new());
+    }
     let output =
         Command::new(program).args(["audit", "--list", "--data-directory"]).arg(data_directory).output()?;
     if !output.status.success() {
