@@ -60,7 +60,7 @@ impl DownloadWindow {
         let size = self.get_size(context);
         if self.grows_at.take_if(|time| context.now >= *time).is_some() {
             let timely_size = std::mem::take(&mut self.timely_size);
-            let max_delay = context.pace.scale_delay(context.config.target_queueing_delay) / 2;
+            let max_delay = context.pace.scale_delay(context.config.target_queueing_delay);
             if self.estimate_delay().is_zero() && context.get_queueing_delay() < max_delay {
                 let max_growth = if context.pace.is_urgent() { size } else { size / GENTLE_GROWTH_DIVISOR };
                 let growth = timely_size.min(max_growth).max(item_size);

@@ -1,6 +1,8 @@
 //! The aggregated check, and its fallback (K11).
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use pelagic_crypto::bls::UncheckedSignature;
@@ -115,30 +117,59 @@ fn handoff_falls_back_if_any_step_is_withheld() {
     }
 }
 
-#[test]
-fn invalid_excerpt_causes_a_fallback_without_a_timeout() {
+/// Changes the first step for which `edit`, given the recipient, returns `true`. Requires a handoff within a second,
+/// which is before the fallback's timeout.
+fn assert_prompt_fallback(edit: fn(usize, &mut AggregationStep) -> bool) {
     let mut simulation = start_chain();
-    mark_dishonest(&mut simulation, 0);
-    let traffic = Traffic::default();
-    let withheld = traffic.clone();
+    let edited = Rc::new(RefCell::new(None));
+    let first = edited.clone();
     simulation.set_message_filter(move |envelope| {
-        let message = Message::decode(&envelope.payload).unwrap();
-        let is_withheld = (envelope.sender, envelope.recipient) == (0, 6)
-            && get_step(&message).is_some_and(|step| step.excerpt.is_some());
-        withheld.borrow_mut().extend(is_withheld.then(|| (envelope.clone(), message)));
-        !is_withheld
+        let Ok(Message::Ceremony(CeremonyMessage::Contribution(mut contribution))) =
+            Message::decode(&envelope.payload)
+        else {
+            return true;
+        };
+        let is_edited = first.borrow().is_none()
+            && contribution.aggregation.as_mut().is_some_and(|step| edit(envelope.recipient, step));
+        if is_edited {
+            first.replace(Some(Envelope {
+                payload: Message::from(contribution).encode().into(),
+                ..envelope.clone()
+            }));
+        }
+        !is_edited
     });
-    wait_until(&mut simulation, |_| !traffic.borrow().is_empty());
-    let (envelope, Message::Ceremony(CeremonyMessage::Contribution(mut contribution))) =
-        traffic.take().remove(0)
-    else {
-        unreachable!("only contributions have steps")
-    };
-    contribution.aggregation.as_mut().unwrap().excerpt.as_mut().unwrap().sub_share.ciphertext[31] ^= 1;
-    simulation.inject_message(Envelope { payload: Message::from(contribution).encode().into(), ..envelope });
+    wait_until(&mut simulation, |_| edited.borrow().is_some());
+    let envelope = edited.borrow().clone().unwrap();
+    mark_dishonest(&mut simulation, envelope.sender);
+    simulation.inject_message(envelope);
     assert!(simulation.run_until(Duration::from_secs(1), |simulation| simulation.get_committee(1).is_some()));
     assert_handoff(&mut simulation);
     assert_eq!(count_outcomes(&simulation), [1, 6]);
+}
+
+#[test]
+fn invalid_excerpt_causes_a_prompt_fallback() {
+    assert_prompt_fallback(|recipient, step| {
+        let excerpt = step.excerpt.as_mut().filter(|excerpt| (excerpt.sub_share.dealer, recipient) == (0, 6));
+        excerpt.map(|excerpt| excerpt.sub_share.ciphertext[31] ^= 1).is_some()
+    });
+}
+
+/// The receiver could not find that sub-share by the transcript's hash.
+#[test]
+fn excerpt_of_another_dealing_causes_a_prompt_fallback() {
+    assert_prompt_fallback(|_, step| {
+        let excerpt = step.excerpt.as_mut().filter(|excerpt| excerpt.sub_share.dealer == 0);
+        excerpt.map(|excerpt| excerpt.sub_share.dealing_hash[0] ^= 1).is_some()
+    });
+}
+
+#[test]
+fn invalid_acknowledgement_causes_a_prompt_fallback() {
+    assert_prompt_fallback(|_, step| {
+        step.acknowledgement.as_mut().map(|signature| signature.0[95] ^= 1).is_some()
+    });
 }
 
 #[test]

@@ -42,6 +42,9 @@ const GENESIS_MULTIPLE: u32 = 4;
 /// The least time is `aggregation_delay`, and as much again for each this many members.
 const MEMBERS_PER_DELAY: u32 = 256;
 
+/// With every acknowledgement, it grows by this many `D`.
+const EXTENSION_DELAY_COUNT: u32 = 2;
+
 /// The result of a job, which is `None` after a failure.
 pub(crate) enum AggregationResult {
     Derived(Aggregate),
@@ -197,7 +200,7 @@ impl Aggregation {
 
     /// Returns the draft of the Activate, once every receiver has acknowledged the aggregate.
     pub fn build_draft(&self) -> Option<Draft> {
-        let (acknowledgements, _) = self.sum.filter(|(_, is_verified)| *is_verified)?;
+        let (acknowledgements, _) = self.sum.filter(|_| self.has_verified_sum())?;
         Some(Draft::Aggregate { aggregate: self.aggregate.clone()?, acknowledgements })
     }
 
@@ -242,8 +245,14 @@ impl Aggregation {
                 compute_timeout(context, &self.parameters, next_height)?,
             ))
         });
+        // A fallback would be wasted while a valid draft gets its endorsements.
+        let extension = context.config.endorsement_delay.min(context.get_phase_window())
+            * EXTENSION_DELAY_COUNT
+            * self.has_verified_sum().into();
         if self.has_failed
-            || self.deadline.is_none_or(|(start, timeout)| start.poll_elapsed(context, next_height, timeout))
+            || self
+                .deadline
+                .is_none_or(|(start, timeout)| start.poll_elapsed(context, next_height, timeout + extension))
         {
             return false;
         }
@@ -349,6 +358,10 @@ impl Aggregation {
             }
             Some((_, true)) | None => {}
         }
+    }
+
+    fn has_verified_sum(&self) -> bool {
+        self.sum.is_some_and(|(_, is_verified)| is_verified)
     }
 
     fn spawn_job(
