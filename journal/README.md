@@ -37,6 +37,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The aggregated check, and cheaper reshares](design/aggregated-check.md)
 - [Budgets for drafts, and the handoff's serial path](design/ceremony-budgets.md)
 - [Keeping ceremonies out of certification's way](design/ceremony-interference.md)
+- [Pacing a handoff behind finality](design/ceremony-pacing.md)
 - [Ceremony state, storage and recovery](design/ceremony-state.md)
 - [Complete dealings, and their cost](design/complete-dealings.md)
 - [Dealing format and verification](design/dealing-verification.md)

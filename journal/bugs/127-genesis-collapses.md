@@ -45,3 +45,14 @@ Each row is one simulated run, with 12 hosts in the last four. The parts of the 
 fill it, so it also grows by one item per second without any response.
 
 **Tests.** `genesis_on_saturated_links_downloads_each_dealing_once_and_needs_no_encryption`, and those of the window in the downloader.
+
+## Before the Open
+
+A second run of 1,000 on 24 hosts, with the window, decided its Open only after 271 s. Each host's tunnel was at its limit of about 50,000 packets per second from the
+tenth second on, before any dealing. Most of the steady load was [the transport's](saturation-collapse.md). The ceremony added to it in three ways, which were found by reading:
+
+| cause | fix |
+| --- | --- |
+| Each member sent its registration to 1,000 peers within 1.6 s, with a handshake for each. | A broadcast takes at least `n` × 12 µs per peer. |
+| K9 asked all missing peers at once, whenever fewer than an eighth had arrived in 2 s. Proposers repeated their drafts as often. | It asks 16 per interval while any arrive, and each interval is at least four times the queueing delay. |
+| The registrations' window closed after 76 s, so the proposers' Opens differed, and each member endorsed 9.6. | At genesis it grows like that of the acknowledgements. |

@@ -284,7 +284,10 @@ impl Registry {
             next_height,
             arrived_count,
             missing_count,
-            WindowLimits::new(compute_registration_window(context, &plan.header)),
+            WindowLimits::for_registrations(
+                plan.header.kind,
+                compute_registration_window(context, &plan.header),
+            ),
         )
     }
 

@@ -18,7 +18,7 @@ const GROWTH_LIMITS: (u32, Duration) = (8, Duration::from_secs(60));
 
 /// The acknowledgements follow the downloads, so their window may also grow to the handoff lead over this.
 const LEAD_DIVISOR: u32 = 4;
-/// At genesis, which has no deadline, it grows by this factor up to this time. That covers a host at half the speed.
+/// At genesis, which has no deadline, each window grows by this factor up to this time. That covers a host at half the speed.
 const GENESIS_GROWTH: (u32, Duration) = (4, Duration::from_secs(900));
 
 /// How long a window stays open.
@@ -69,18 +69,25 @@ impl Timestamp {
 }
 
 impl WindowLimits {
-    pub fn new(duration: Duration) -> Self {
+    fn new(duration: Duration) -> Self {
         let max_scaled_duration = (duration * GROWTH_LIMITS.0).min(duration + GROWTH_LIMITS.1);
         Self { duration, growth_factor: GROWTH_FACTOR, max_scaled_duration }
     }
 
+    /// Returns the limits for the registrations of a ceremony of this `kind`.
+    pub fn for_registrations(kind: CeremonyKind, duration: Duration) -> Self {
+        Self::with_limit(kind, duration, Duration::ZERO)
+    }
+
     /// Returns the limits for the acknowledgements of a ceremony of this `kind`.
     pub fn for_acknowledgements(context: &Context, kind: CeremonyKind, duration: Duration) -> Self {
+        Self::with_limit(kind, duration, context.genesis.schedule.compute_handoff_duration() / LEAD_DIVISOR)
+    }
+
+    fn with_limit(kind: CeremonyKind, duration: Duration, reshare_limit: Duration) -> Self {
         let (growth_factor, limit) = match kind {
             CeremonyKind::Genesis => GENESIS_GROWTH,
-            CeremonyKind::Handoff | CeremonyKind::Refresh => {
-                (GROWTH_FACTOR, context.genesis.schedule.compute_handoff_duration() / LEAD_DIVISOR)
-            }
+            CeremonyKind::Handoff | CeremonyKind::Refresh => (GROWTH_FACTOR, reshare_limit),
         };
         Self {
             duration,
