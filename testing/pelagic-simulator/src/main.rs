@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use std::{panic, thread};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
-use pelagic_protocol::Config;
 use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
 use pelagic_simulator::overload::Overload;
 use pelagic_simulator::short_rounds::Condition;
-use pelagic_simulator::{Attack, Link, Outcome, Parameters, Scenario, Statistics, run_seed};
+use pelagic_simulator::{
+    Attack, Geography, Hardware, Link, Outcome, Parameters, Scenario, Statistics, run_seed,
+};
 
 /// Runs seeded simulations of the Pelagic protocol, and prints each failing seed with its cause.
 ///
@@ -57,7 +58,7 @@ struct Arguments {
 enum Command {
     /// Searches every state of the agreement rules for two conflicting certificates.
     Explore,
-    /// Prints the latency of a committee in three regions, in virtual time. Computation takes no time.
+    /// Prints the latency and the cost of a height under each kind of fault, in virtual time.
     Latency(LatencyArguments),
     /// Prints what happens when links or processors are overloaded, in virtual time.
     Overload(OverloadArguments),
@@ -116,9 +117,21 @@ struct LatencyArguments {
     /// The committee size.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(4..=1000))]
     validators: u16,
-    /// The number of ranked collectors.
-    #[arg(long, default_value_t = Config::default().collector_count as u16, value_parser = clap::value_parser!(u16).range(1..))]
-    collectors: u16,
+    /// Where the members are.
+    #[arg(long, default_value = "three-regions")]
+    geography: Geography,
+    /// The round interval.
+    #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    round_interval_ms: u64,
+    /// The percentage of the packets that is lost on every path.
+    #[arg(long, default_value_t = 0.2)]
+    loss_percent: f64,
+    /// The rate of each member's link.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    link_mbit_s: u64,
+    /// Prints every event.
+    #[arg(long)]
+    trace: bool,
     /// The number of measured heights.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..=100_000))]
     heights: u64,
@@ -131,16 +144,27 @@ struct LatencyArguments {
 }
 
 fn print_latencies(arguments: &LatencyArguments) {
+    let hardware = Hardware {
+        core_count: 2.0,
+        loss_probability: arguments.loss_percent / 100.0,
+        ..Hardware::new(Link::new(arguments.link_mbit_s * 1_000_000))
+    };
     let parameters = Parameters {
         committee_size: arguments.validators.into(),
-        config: Config { collector_count: arguments.collectors.into(), ..Config::default() },
+        round_interval_ms: arguments.round_interval_ms,
+        geography: arguments.geography,
+        hardware: Some(hardware),
         max_block_jitter: Duration::from_millis(arguments.block_jitter_ms.into()),
+        corrupts_shadows: false,
+        is_tracing: arguments.trace,
         ..Parameters::new_fault_free(arguments.seed)
     };
     let scenarios =
         if arguments.scenarios.is_empty() { Scenario::value_variants() } else { &arguments.scenarios };
-    println!("| scenario | p50 / p99 / maximum, ms | messages per height | heights with several bitmaps |");
-    println!("| --- | --- | --- | --- |");
+    println!(
+        "| scenario | floor | maximum in the first 5 s | then p50 / p99 / maximum, ms | KiB sent | busiest core-ms | variants |"
+    );
+    println!("| --- | --- | --- | --- | --- | --- | --- |");
     thread::scope(|scope| {
         let threads: Vec<_> = scenarios
             .iter()

@@ -140,7 +140,8 @@ impl Network {
         let mut delay = match (chosen_delay, parameters.regional_loss_probability) {
             (Some(delay), _) => delay,
             (None, Some(probability)) => {
-                let probability = if sender % 3 == recipient % 3 { 0.0 } else { probability };
+                let find_site = |index| parameters.geography.find_site(index, parameters.committee_size);
+                let probability = if find_site(sender) == find_site(recipient) { 0.0 } else { probability };
                 draw_regional_delay(
                     &mut scheduler.rng,
                     parameters.get_round_trip(sender, recipient),

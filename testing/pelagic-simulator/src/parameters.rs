@@ -8,11 +8,9 @@ use pelagic_dishonest::{Behavior, list_behaviors};
 use pelagic_protocol::{Config, HeightLimits, Limits};
 
 use crate::disk_faults::DiskLoss;
+use crate::geography::Geography;
 use crate::hardware::Hardware;
 use crate::plan::{Plan, Role};
-
-/// In milliseconds. Node `index` is in region `index % 3`.
-const ROUND_TRIPS: [[u64; 3]; 3] = [[1, 80, 160], [80, 1, 220], [160, 220, 1]];
 
 /// The size, timing and fault rates of one run. Probabilities apply during the fault phase only.
 #[derive(Debug, Clone)]
@@ -35,8 +33,10 @@ pub struct Parameters {
     pub max_backlog: u64,
     /// The maximum delay of a message that is not held back.
     pub max_latency: Duration,
-    /// If set, the nodes are in three regions, with this packet loss between them, and `max_latency` does not apply.
+    /// If set, `geography` places the nodes, with this packet loss between its sites, and `max_latency` does not apply.
     pub regional_loss_probability: Option<f64>,
+    /// The sites, if `regional_loss_probability` is set.
+    pub geography: Geography,
     /// If set, messages travel in packets, and links and processors are limited. Their queues and their packet loss
     /// then replace the random and the adversary's delays.
     pub hardware: Option<Hardware>,
@@ -178,7 +178,7 @@ impl Parameters {
     /// Returns the round trip between two nodes without queues. Random delays count with their mean.
     pub(crate) fn get_round_trip(&self, sender: usize, recipient: usize) -> Duration {
         match self.regional_loss_probability {
-            Some(_) => Duration::from_millis(ROUND_TRIPS[sender % 3][recipient % 3]),
+            Some(_) => self.geography.get_round_trip([sender, recipient], self.committee_size),
             None => self.max_latency,
         }
     }
@@ -196,6 +196,7 @@ impl Parameters {
             max_backlog: 4,
             max_latency: Duration::from_millis(5),
             regional_loss_probability: None,
+            geography: Geography::ThreeRegions,
             hardware: None,
             max_block_jitter: Duration::from_millis(40),
             is_synchronous: false,

@@ -1,4 +1,4 @@
-//! Three regions, and the latency of certification in them under each kind of fault.
+//! The latency and the cost of certification in several regions, under each kind of fault.
 
 use std::fmt;
 use std::time::Duration;
@@ -11,20 +11,28 @@ use crate::percentiles::Percentiles;
 use crate::plan::{Placement, Plan};
 use crate::simulation::Simulation;
 
-/// The faults start after this many heights, in which the leader settles.
-const WARM_UP_HEIGHT_COUNT: u64 = 20;
+/// The faults start after this long, in which the collectors settle.
+const WARM_UP_DURATION: Duration = Duration::from_secs(10);
+/// For this long after the faults, only the highest latency is reported.
+const TRANSITION_DURATION: Duration = Duration::from_secs(5);
 
-/// A fault of `f` members of a committee in three regions.
+/// A fault of up to `f` members.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// No fault.
     NoFaults,
     /// Random members stop.
     Crashes,
-    /// The same, with 0.2% packet loss between regions.
+    /// One member less stops, so a vote quorum has a choice of bitmaps.
+    FewerCrashes,
+    /// Random members stop, and streams lose 0.2% of their packets between regions if there is no packet model.
     CrashesAndLoss,
-    /// The leader, its deputies and the collectors of the next heights stop.
+    /// The leader loses power.
+    LeaderCrash,
+    /// Every collector that a member lists stops, with the ranked ones of the next heights.
     CollectorCrashes,
+    /// Random members withhold their signatures, and delay their outcomes by 100 ms.
+    SlowCollectors,
     /// Random members withhold their signatures, and equivocate just before the hedging delay ends.
     Equivocation,
     /// The same, by the collectors of consecutive heights.
@@ -37,10 +45,16 @@ pub enum Scenario {
 
 /// What the correct members saw in a scenario.
 pub struct Measurement {
-    /// The latency of each height at each correct member, ascending.
+    /// The latency of three steps in which every correct member sends to all, without computation.
+    pub floor: Percentiles,
+    /// The highest latency during [`TRANSITION_DURATION`].
+    pub transition_latency: Duration,
+    /// The latency of each later height at each correct member, ascending.
     pub latencies: Vec<Duration>,
-    /// The mean number of messages on the certification lane.
-    pub messages_per_height: u64,
+    /// The bytes sent per height and running member, with headers. The packet model counts them.
+    pub sent_size: u64,
+    /// The processor time per height of the busiest host in the packet model.
+    pub peak_core_time: Duration,
     /// The portion of the heights that have certificates with different bitmaps.
     pub variant_percent: u64,
 }
@@ -49,18 +63,33 @@ impl Scenario {
     /// Measures `height_count` heights. The scenario sets the epoch, the network and the faults of `parameters`.
     pub fn measure_latency(self, parameters: Parameters, height_count: u64) -> Measurement {
         let fault_bound = (parameters.committee_size - 1) / 3;
+        let [warm_up_count, transition_count] = [WARM_UP_DURATION, TRANSITION_DURATION]
+            .map(|duration| (duration.as_millis() as u64).div_ceil(parameters.round_interval_ms));
         let placement = match self {
-            Self::CollectorCrashes | Self::CollectorEquivocation => {
-                Placement::Collectors(WARM_UP_HEIGHT_COUNT + 1)
-            }
+            Self::CollectorCrashes | Self::CollectorEquivocation => Placement::Collectors(warm_up_count + 1),
             _ => Placement::Random,
         };
         // A correct collector has its last vote at least 80 ms after the coalition.
         let delay_ms = parameters.config.hedging_delay.as_millis() as u64 + 75;
-        let plan = matches!(self, Self::Equivocation | Self::CollectorEquivocation)
-            .then(|| Plan::new(placement, Behavior::LateEquivocatingCollector { delay_ms }, fault_bound));
-        let crash_count =
-            if plan.is_some() || matches!(self, Self::NoFaults | Self::Forks) { 0 } else { fault_bound };
+        let behavior = match self {
+            Self::Equivocation | Self::CollectorEquivocation => {
+                Some(Behavior::LateEquivocatingCollector { delay_ms })
+            }
+            Self::SlowCollectors => Some(Behavior::Combined(vec![
+                Behavior::SlowCollector { delay_ms: 100 },
+                Behavior::WithheldVotes,
+                Behavior::WithheldPartials,
+            ])),
+            _ => None,
+        };
+        let plan = behavior.map(|behavior| Plan::new(placement, behavior, fault_bound));
+        let crash_count = match self {
+            _ if plan.is_some() => 0,
+            Self::NoFaults | Self::Forks => 0,
+            Self::LeaderCrash => 1,
+            Self::FewerCrashes => fault_bound - 1,
+            _ => fault_bound,
+        };
         let mut simulation = Simulation::new(Parameters {
             first_height: 1,
             epoch_length: 1 << 20,
@@ -73,12 +102,14 @@ impl Scenario {
             plan,
             ..parameters
         });
-        await_publication(&mut simulation, WARM_UP_HEIGHT_COUNT);
+        await_publication(&mut simulation, warm_up_count);
 
         let mut indices = simulation.rank_placement(placement);
-        if self == Self::CollectorCrashes {
+        if matches!(self, Self::CollectorCrashes | Self::LeaderCrash) {
             let targets = simulation.nodes[0].get_status().expect("every node is running").collector_indices;
-            indices.sort_by_key(|index| !targets.contains(&(*index as u16)));
+            indices.sort_by_key(|index| {
+                targets.iter().position(|target| usize::from(*target) == *index).unwrap_or(usize::MAX)
+            });
         }
         indices[..crash_count].iter().for_each(|index| simulation.crash_node(*index));
         match self {
@@ -87,14 +118,28 @@ impl Scenario {
             _ => {}
         }
         simulation.take_latencies();
+        await_publication(&mut simulation, warm_up_count + transition_count);
+        let transition_latency = simulation.take_latencies().into_iter().max().unwrap_or_default();
         simulation.statistics.get_mut().clear();
-        await_publication(&mut simulation, WARM_UP_HEIGHT_COUNT + height_count);
+        simulation.network.take_peak_usage();
+        await_publication(&mut simulation, warm_up_count + transition_count + height_count);
 
         let mut latencies = simulation.take_latencies();
         latencies.sort_unstable();
+        let (nodes, committee) = (&simulation.nodes, &simulation.genesis.committee);
+        let correct = nodes.list_indices(|node| node.is_running() && !node.is_faulty());
         Measurement {
+            floor: simulation.parameters.geography.compute_floor(
+                &correct,
+                committee.get_size().into(),
+                committee.get_quorum(),
+            ),
+            transition_latency,
             latencies,
-            messages_per_height: simulation.get_counter("certification_messages") / height_count,
+            sent_size: simulation.get_counter("sent_bytes")
+                / height_count
+                / nodes.iter().filter(|node| node.is_running()).count() as u64,
+            peak_core_time: simulation.network.take_peak_usage().core_time / height_count as u32,
             variant_percent: 100 * simulation.get_counter("heights_with_variants") / height_count,
         }
     }
@@ -119,6 +164,15 @@ impl fmt::Display for Measurement {
     /// Writes the cells of a Markdown table row.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let percentiles = Percentiles::from_latencies(self.latencies.clone());
-        write!(formatter, "{percentiles} | {} | {}%", self.messages_per_height, self.variant_percent)
+        write!(
+            formatter,
+            "{} / {} | {} | {percentiles} | {:.1} | {:.1} | {}%",
+            self.floor.median.as_millis(),
+            self.floor.tail.as_millis(),
+            self.transition_latency.as_millis(),
+            self.sent_size as f64 / 1024.0,
+            self.peak_core_time.as_secs_f64() * 1000.0,
+            self.variant_percent
+        )
     }
 }
