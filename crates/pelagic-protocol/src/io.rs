@@ -20,7 +20,7 @@ use pelagic_types::identity::IdentityKeys;
 use pelagic_types::message::{Challenge, Lane};
 use pelagic_types::misbehavior::Misbehavior;
 use pelagic_types::record::JournalWrite;
-use pelagic_types::report::HeightDelay;
+use pelagic_types::report::{HeightDelay, Step};
 
 use crate::job::{Job, JobOutput};
 
@@ -153,6 +153,8 @@ pub enum Event {
     Recovered,
     /// Another collector leads.
     LeaderChanged { leader: PeerId },
+    /// The outcome of `step` is late, so the signature goes to all ranked collectors.
+    SourceTimedOut { step: Step },
     /// A height or log entry was not decided in time, so its signatures went out again.
     Retried { attempt: u32 },
     /// An agreement instance left a view.

@@ -7,9 +7,7 @@ use super::message::{AgreementMessage, Message};
 /// The size of the largest message that fits a datagram.
 pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 1166;
 /// The time from a datagram to its second copy. `journal/design/datagrams.md` compares other values.
-pub const COPY_DELAY: Duration = Duration::from_millis(15);
-/// After a loss, a signature is sent twice to this many targets, which start with the leader and its deputies.
-const LOSSY_TARGET_COUNT: usize = 4;
+pub const COPY_DELAY: Duration = Duration::from_millis(5);
 /// For how long a fallback puts every message of a pair on the stream. It outlasts the height that caused it.
 pub const FALLBACK_DURATION: Duration = Duration::from_secs(2);
 /// A collector normally follows a signature with an outcome within this time. It is shorter than a first retry.
@@ -37,32 +35,45 @@ pub struct Delivery {
     pub copied_recipient_count: usize,
     /// How many do after a recent loss.
     pub lossy_recipient_count: usize,
+    /// Whether a collector normally answers the message with an outcome.
+    pub is_signature: bool,
     /// Whether the message starts a fallback with a peer that has been silent for [`REPLY_TIMEOUT`].
     pub is_retry: bool,
 }
 
 impl Delivery {
     /// That of a signature that is sent again (C7).
-    pub const RETRY: Self =
-        Self { uses_datagram: false, copied_recipient_count: 0, lossy_recipient_count: 0, is_retry: true };
+    pub const RETRY: Self = Self {
+        uses_datagram: false,
+        copied_recipient_count: 0,
+        lossy_recipient_count: 0,
+        is_signature: true,
+        is_retry: true,
+    };
 
     /// Returns the delivery of the encoded message `payload`.
     pub fn classify_message(payload: &[u8]) -> Self {
-        let (uses_datagram, copied_recipient_count, lossy_recipient_count) = match Message::decode(payload) {
+        let (uses_datagram, copied_recipient_count, is_signature) = match Message::decode(payload) {
             Ok(Message::Agreement(message)) => match *message {
                 AgreementMessage::Signature { is_retry: true, .. } => return Self::RETRY,
-                // The first recipient is the leader. A member without sources has recently needed a retry (C11).
-                AgreementMessage::Signature { sources, .. } => {
-                    (true, 1, if sources.is_empty() { usize::MAX } else { LOSSY_TARGET_COUNT })
-                }
-                // Every collector sends it, while the other messages have a single sender.
-                AgreementMessage::Outcome { .. } => (true, 0, 0),
-                _ => (true, usize::MAX, usize::MAX),
+                // These are almost all of the traffic, and a witness or a timeout repairs the first loss.
+                AgreementMessage::Signature { sources, .. } if !sources.is_empty() => (true, 0, true),
+                AgreementMessage::Outcome { .. } => (true, 0, false),
+                // A wide position has had a failure, or is a log entry. Its first target normally combines.
+                AgreementMessage::Signature { .. } => (true, 1, true),
+                _ => (true, usize::MAX, false),
             },
-            _ => (false, 0, 0),
+            Ok(Message::Announcement(_)) => (true, usize::MAX, false),
+            _ => (false, 0, false),
         };
         let uses_datagram = uses_datagram && payload.len() <= MAX_DATAGRAM_MESSAGE_SIZE;
-        Self { uses_datagram, copied_recipient_count, lossy_recipient_count, is_retry: false }
+        Self {
+            uses_datagram,
+            copied_recipient_count,
+            lossy_recipient_count: usize::MAX,
+            is_signature,
+            is_retry: false,
+        }
     }
 
     /// Returns how many datagrams carry the message to the recipient at `index`. In a fallback, the stream replaces one

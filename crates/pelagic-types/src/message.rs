@@ -14,6 +14,7 @@ use super::committee::Committee;
 use super::entry::{KeyRegistration, OpenHeader};
 use super::identifiers::{CeremonyId, Height, InstanceId, LogPosition, Position, View};
 use super::object::ObjectId;
+use super::report::Step;
 use super::statement::{QuorumCertificate, Statement, Ticket, Value, Vote};
 
 /// The version of this module's encoding.
@@ -64,8 +65,10 @@ pub enum Message {
     /// The answer to a challenge.
     Attestation(Box<Attestation>),
     /// The sender's chain node submitted the final block of `height` in time, but an outcome had replaced the vote. It
-    /// goes to that height's ranked collectors on the Certification lane, and only counts toward participation.
+    /// goes to that height's witnesses of the votes on the Certification lane, and only counts toward participation.
     LateVote { height: Height },
+    /// From a standing collector, on the Certification lane.
+    Announcement(Announcement),
     /// Between members and joiners, on the Background lane.
     Segment(Box<SegmentMessage>),
 }
@@ -98,14 +101,14 @@ pub struct Attestation {
 }
 
 /// The longest list of sources in an [`AgreementMessage::Signature`].
-pub const MAX_SOURCE_COUNT: usize = 32;
+pub const MAX_SOURCE_COUNT: usize = 2;
 
 /// A message about one [`Position`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(clippy::large_enum_variant, reason = "`Message` boxes it")]
 pub enum AgreementMessage {
     /// One member's signature, with the `outcomes` that justify it. A retry is answered with the newest outcomes.
-    /// `sources` lists the collectors in the order in which the sender relies on their outcomes (C11).
+    /// `sources` lists the collectors from which the sender expects this step's outcome. An empty list asks all (C3).
     Signature {
         subject: Subject,
         signature: MemberSignature,
@@ -113,8 +116,8 @@ pub enum AgreementMessage {
         sources: Vec<u16>,
         is_retry: bool,
     },
-    /// The result of a step. With a `claim`, the sender leads or asks to lead.
-    Outcome { outcome: Outcome, hint: Option<Box<Hint>>, claim: Option<LeaderClaim> },
+    /// The result of a step.
+    Outcome { outcome: Outcome, hint: Option<Box<Hint>> },
     /// The sender has won this `draw`, and collects.
     Backup { position: Position, draw: u32, ticket: Ticket },
     /// The sender has entered `view`. The `outcomes` prove that, and include its highest vote quorum.
@@ -127,17 +130,33 @@ pub enum AgreementMessage {
         value: Option<Value>,
         outcomes: Vec<Outcome>,
     },
-    /// The sender was the first collector in its region at `height`, and collects during the next period.
-    Deputy { height: Height },
+}
+
+/// The sender collects the signatures of `step` at every height for the next `lease_ms` (C11).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    pub step: Step,
+    pub lease_ms: u32,
+    /// Present if the sender collects the votes, and takes itself for the leader.
+    pub lead: Option<Lead>,
 }
 
 /// A collector's claim to the lead (C6).
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LeaderClaim {
-    /// The round trip to the nearest `0.9 q` of the members that sign, or the maximum if that is unknown.
-    pub quorum_round_trip_ms: u16,
-    /// Whether the sender takes itself for the leader. Otherwise it challenges the leader.
-    pub is_leader: bool,
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lead {
+    /// One more than that of the leader which the sender has replaced.
+    pub term: u32,
+    /// A round trip that shows how near the sender is to a quorum, or the maximum if that is unknown.
+    pub distance_ms: u16,
+    pub voters: Option<FixedVoters>,
+}
+
+/// The bitmap that the leader prefers in view 0 of some heights (C5).
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FixedVoters {
+    pub first_height: Height,
+    pub last_height: Height,
+    pub bitmap: Vec<u8>,
 }
 
 /// What a member signs for the collectors.
@@ -371,7 +390,9 @@ impl Message {
     /// Returns the lane that carries this message, or `None` if either may.
     pub fn get_lane(&self) -> Option<Lane> {
         match self {
-            Self::Agreement(_) | Self::Inventory(_) | Self::LateVote { .. } => Some(Lane::Certification),
+            Self::Agreement(_) | Self::Inventory(_) | Self::LateVote { .. } | Self::Announcement(_) => {
+                Some(Lane::Certification)
+            }
             Self::Poll { .. } | Self::Status(_) | Self::Challenge(_) | Self::Attestation(_) => None,
             Self::Ceremony(_)
             | Self::Segment(_)
@@ -408,7 +429,7 @@ impl From<Contribution> for Message {
 
 impl From<Outcome> for Message {
     fn from(outcome: Outcome) -> Self {
-        AgreementMessage::Outcome { outcome, hint: None, claim: None }.into()
+        AgreementMessage::Outcome { outcome, hint: None }.into()
     }
 }
 
@@ -437,7 +458,6 @@ impl AgreementMessage {
             Self::Signature { subject, .. } => subject.get_position(),
             Self::Outcome { outcome, .. } => outcome.get_position(),
             Self::Backup { position, .. } => *position,
-            Self::Deputy { height } => Position::Height(*height),
             Self::ViewEntry { instance, .. } | Self::Proposal { instance, .. } => instance.get_position(),
         }
     }
@@ -451,6 +471,15 @@ impl Subject {
                 statement.get_instance().get_position()
             }
             Self::Receipt { certificate, .. } => Position::Height(Height::from_certificate(&certificate.0)),
+        }
+    }
+
+    /// Returns the step that this subject belongs to. A log entry has only the first.
+    pub fn get_step(&self) -> Step {
+        match self {
+            Self::Statement(_) => Step::Vote,
+            Self::Certificate { .. } => Step::Sign,
+            Self::Receipt { .. } => Step::Store,
         }
     }
 
@@ -492,6 +521,23 @@ impl Outcome {
         match self {
             Self::Quorum(quorum) => quorum.statement.get_instance().get_position(),
             Self::Certificate(certificate) => Position::Height(Height::from_certificate(&certificate.0)),
+        }
+    }
+
+    /// Returns the step whose signatures form this outcome.
+    pub fn get_step(&self) -> Step {
+        match self {
+            Self::Quorum(_) => Step::Vote,
+            Self::Certificate(certificate) if certificate.0.receipt.is_none() => Step::Sign,
+            Self::Certificate(_) => Step::Store,
+        }
+    }
+
+    /// Returns whether this is a final certificate or a decision.
+    pub fn is_final(&self) -> bool {
+        match self {
+            Self::Quorum(quorum) => quorum.get_decision().is_some(),
+            Self::Certificate(certificate) => certificate.0.receipt.is_some(),
         }
     }
 }

@@ -1,14 +1,45 @@
 //! The public order of a committee's members at a position.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use pelagic_crypto::random::RandomGenerator;
 
 use crate::bytes::Hash;
 use crate::identifiers::{Height, Position};
+use crate::report::Step;
 
 /// Returns the member indices in the order in which they rank for `position` (C1). No block affects it.
 pub fn rank_members(committee_root: &Hash, position: Position, committee_size: u16) -> Vec<u16> {
+    list_best_ranks(committee_root, position, committee_size, committee_size.into())
+}
+
+/// Returns the first `count` results of [`rank_members`], in a time that is independent of `committee_size`.
+pub fn list_best_ranks(
+    committee_root: &Hash,
+    position: Position,
+    committee_size: u16,
+    count: usize,
+) -> Vec<u16> {
     let seed = Hash::compute_tagged("PELAGIC-RANKING-V1", &(committee_root, position));
-    sample_items(&mut RandomGenerator::from_seed(seed.0), (0..committee_size).collect(), usize::MAX)
+    // A Fisher-Yates shuffle that stores only the elements which it has moved.
+    let (mut rng, mut moved) = (RandomGenerator::from_seed(seed.0), BTreeMap::new());
+    let draw_member = |rank: u16| {
+        let drawn = rank + (rng.generate_u64() % u64::from(committee_size - rank)) as u16;
+        let displaced = moved.get(&rank).copied().unwrap_or(rank);
+        moved.insert(drawn, displaced).unwrap_or(drawn)
+    };
+    (0..committee_size).take(count).map(draw_member).collect()
+}
+
+/// Returns the ranks of the witnesses of `step`, to which members send even while its standing collectors work (C1).
+/// Those of the votes also sample participation, which is why there are two.
+pub fn list_witness_ranks(step: Step) -> Range<usize> {
+    match step {
+        Step::Vote => 0..2,
+        Step::Sign => 2..3,
+        Step::Store => 3..4,
+    }
 }
 
 /// Returns the member indices in the order in which they rank as collectors of `height`.
@@ -24,4 +55,21 @@ pub fn sample_items<T>(rng: &mut RandomGenerator, mut items: Vec<T>, count: usiz
     }
     items.truncate(count);
     items
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn best_ranks_are_a_prefix_of_the_full_shuffle() {
+        for (height, committee_size) in [(1, 4), (2, 7), (3, 400)] {
+            let position = Position::Height(Height(height));
+            let seed = Hash::compute_tagged("PELAGIC-RANKING-V1", &(Hash::ZERO, position));
+            let members = (0..committee_size).collect();
+            let expected = sample_items(&mut RandomGenerator::from_seed(seed.0), members, usize::MAX);
+            assert_eq!(rank_members(&Hash::ZERO, position, committee_size), expected);
+            assert_eq!(list_best_ranks(&Hash::ZERO, position, committee_size, 3), expected[..3]);
+        }
+    }
 }

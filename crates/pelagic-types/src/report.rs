@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::bytes::Hash;
@@ -273,7 +274,7 @@ pub enum UnreadyReason {
 }
 
 /// One of the three steps of a height.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {
     /// Until the vote quorum.
@@ -282,6 +283,13 @@ pub enum Step {
     Sign,
     /// Until the receipt.
     Store,
+}
+
+impl Step {
+    /// The number of steps.
+    pub const COUNT: usize = 3;
+    /// The steps in order.
+    pub const VALUES: [Self; Self::COUNT] = [Self::Vote, Self::Sign, Self::Store];
 }
 
 /// What the lowest open height awaits, once it is slow. All indices are of that height's committee.

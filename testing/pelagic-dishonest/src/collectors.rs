@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pelagic_protocol::PeerId;
-use pelagic_protocol::types::message::{AgreementMessage, LeaderClaim, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Announcement, Lead, Message, Outcome, Subject};
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::types::statement::{Statement, Vote};
 
 use crate::coalition::Signatures;
@@ -13,6 +14,12 @@ use crate::strategy::{Outgoing, Strategy, get_agreement};
 
 /// The number of groups of recipients, each of which gets its own bitmap.
 const VARIANT_COUNT: usize = 4;
+
+/// Returns an announcement that takes the lead from any correct collector, for the longest lease.
+pub fn create_leader_claim() -> Message {
+    let lead = Lead { term: u32::MAX, distance_ms: 0, voters: None };
+    Message::Announcement(Announcement { step: Step::Vote, lease_ms: u32::MAX, lead: Some(lead) })
+}
 
 /// Replaces the vote quorums of the wrapped validator. It makes one for every value that can have one.
 pub(crate) struct EquivocatingCollector {
@@ -44,16 +51,16 @@ impl EquivocatingCollector {
         let members = context.list_other_members(&committee);
         let count = compute_portion(members.len(), self.percent);
         let (selected, _) = context.coalition.split_peers(members, count);
+        context.forward_message(Outgoing {
+            delay: self.delay,
+            ..Outgoing::new(selected.clone(), create_leader_claim())
+        });
         for group in 0..VARIANT_COUNT {
             let mut signatures: Vec<_> = available.0.clone().into_iter().collect();
             signatures.sort_by_cached_key(|_| context.rng.generate_u64());
             signatures.truncate(committee.get_quorum());
             let quorum = Signatures(signatures.into_iter().collect()).build_quorum(&committee, statement);
-            let message = AgreementMessage::Outcome {
-                outcome: Outcome::Quorum(quorum),
-                hint: None,
-                claim: Some(LeaderClaim::default()),
-            };
+            let message = Message::from(Outcome::Quorum(quorum));
             let recipients = selected.iter().skip(group).step_by(VARIANT_COUNT).copied().collect();
             context.forward_message(Outgoing { delay: self.delay, ..Outgoing::new(recipients, message) });
         }

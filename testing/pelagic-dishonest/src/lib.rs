@@ -22,6 +22,7 @@ mod views;
 pub use behavior::{Behavior, list_behaviors};
 pub use candidates::{create_candidate, create_ticket};
 pub use coalition::Coalition;
+pub use collectors::create_leader_claim;
 pub use delivery::MessageClass;
 pub use validator::DishonestValidator;
 pub use views::DeadlockTarget;

@@ -51,6 +51,8 @@ pub(crate) struct DoubleVotes {
     last_votes: BTreeMap<InstanceId, (View, Vec<PeerId>)>,
     /// The sharing under which the validator last signed.
     sharing: Option<Hash>,
+    /// The collectors of its last partial signature of a certificate.
+    partial_recipients: Vec<PeerId>,
 }
 
 fn send_vote(context: &mut Context, recipients: Vec<PeerId>, vote: Vote) {
@@ -63,7 +65,7 @@ impl Strategy for DoubleVotes {
             Some(&AgreementMessage::Proposal { instance, view, value: Some(value), .. }) => {
                 send_vote(context, vec![peer], Vote { instance, view, value })
             }
-            Some(AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), claim: Some(_), .. }) => {
+            Some(AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. }) => {
                 let subject = quorum.get_vote().and_then(|vote| match vote.instance {
                     InstanceId::Entry(_) => Some(Subject::Statement(Statement::Commit(vote))),
                     InstanceId::Block { .. } => {
@@ -71,7 +73,8 @@ impl Strategy for DoubleVotes {
                     }
                 });
                 if let Some(subject) = subject {
-                    context.send_signature(vec![peer], subject);
+                    let others = self.partial_recipients.iter().filter(|other| **other != peer);
+                    context.send_signature(others.copied().chain([peer]).collect(), subject);
                 }
             }
             _ => {}
@@ -86,6 +89,9 @@ impl Strategy for DoubleVotes {
     }
 
     fn alter_message(&mut self, context: &mut Context, mut outgoing: Outgoing) {
+        if let Some((Subject::Certificate { .. }, _)) = outgoing.get_signature_mut() {
+            self.partial_recipients.clone_from(&outgoing.recipients);
+        }
         let subject = outgoing.get_signature_mut().map(|(subject, _)| &*subject);
         self.sharing = subject.and_then(Subject::get_sharing).or(self.sharing);
         let Some(&Subject::Statement(Statement::Vote(vote))) = subject else {

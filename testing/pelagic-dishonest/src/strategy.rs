@@ -82,6 +82,6 @@ pub(crate) fn list_outcomes(message: &Message) -> Vec<Outcome> {
         Some(AgreementMessage::Proposal { outcomes, .. } | AgreementMessage::ViewEntry { outcomes, .. }) => {
             outcomes.clone()
         }
-        Some(AgreementMessage::Backup { .. } | AgreementMessage::Deputy { .. }) | None => Vec::new(),
+        Some(AgreementMessage::Backup { .. }) | None => Vec::new(),
     }
 }

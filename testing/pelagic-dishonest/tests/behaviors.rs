@@ -300,11 +300,9 @@ impl Run {
             Behavior::EquivocatingCollector | Behavior::LateEquivocatingCollector { .. } => {
                 is_unblamed
                     && self.has_conflict(|message| match get_agreement(message)? {
-                        AgreementMessage::Outcome {
-                            outcome: Outcome::Quorum(quorum),
-                            claim: Some(_),
-                            ..
-                        } => Some((quorum.get_vote()?, &quorum.bitmap)),
+                        AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } => {
+                            Some((quorum.get_vote()?, &quorum.bitmap))
+                        }
                         _ => None,
                     })
             }

@@ -83,11 +83,26 @@ pub fn start_chain(parameters: Parameters) -> Simulation {
     simulation
 }
 
-/// Measures the busiest host's use of `resource`, and limits every host so that this is `utilization` of its capacity.
+/// Returns by how much the load with all ranked collectors as targets (C7) exceeds the usual one, at least. That differs
+/// only within one site, and without second copies.
+fn get_wide_load_multiple(parameters: &mut Parameters, resource: Resource) -> f64 {
+    let is_one_site = parameters.regional_loss_probability.is_none()
+        && parameters.max_latency <= parameters.config.max_round_trip / 10;
+    let hardware = parameters.get_hardware();
+    match resource {
+        _ if !is_one_site || hardware.has_datagrams && hardware.loss_probability > 0.0 => 1.0,
+        Resource::Link | Resource::OneLink => 2.0,
+        Resource::Processor => 1.5,
+    }
+}
+
+/// Measures the busiest host's use of `resource`, and limits every host so that wide positions would use at least
+/// `utilization` of its capacity.
 pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilization: f64) {
     let duration = CALIBRATION_ROUND_COUNT * simulation.genesis.schedule.round_interval;
     simulation.network.take_peak_usage();
     simulation.advance_time(duration);
+    let utilization = utilization / get_wide_load_multiple(&mut simulation.parameters, resource);
     let (usage, seconds) = (simulation.network.take_peak_usage(), duration.as_secs_f64() * utilization);
     let hardware = simulation.parameters.get_hardware();
     match find_link(hardware, resource) {

@@ -32,6 +32,7 @@ pub(crate) fn report_event(event: Event, metrics: &Metrics, heights: &HeightLog)
             heights.record_delay(height, delay);
         }
         Event::Recovered => info!("recovery is complete in the current epoch"),
+        Event::SourceTimedOut { step } => debug!(?step, "an outcome is late, so more collectors are asked"),
         Event::LeaderChanged { leader } => debug!(%leader, "another collector leads"),
         Event::Retried { attempt } => {
             metrics.retries.inc();

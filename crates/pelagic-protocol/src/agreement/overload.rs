@@ -20,9 +20,14 @@ fn compute_quorum_delay(context: &Context) -> Duration {
 }
 
 /// A view change may need every correct member, so within P6's limit no single member's queue delays one.
-pub(crate) fn compute_queueing_delay(context: &Context) -> Duration {
+fn compute_queueing_delay(context: &Context) -> Duration {
     let own_delay = if context.is_lagging() { context.compute_shared_delay() } else { Duration::ZERO };
     compute_quorum_delay(context).max(own_delay)
+}
+
+/// Returns whether finality lags behind a queue that no jitter within `max_round_trip` explains.
+pub(crate) fn has_long_queue(context: &Context) -> bool {
+    context.is_lagging() && compute_queueing_delay(context) > context.config.max_round_trip
 }
 
 /// Returns whether additional messages would lengthen a queue, of this validator or of one that the quorum needs.

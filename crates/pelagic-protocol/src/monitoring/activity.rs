@@ -1,7 +1,7 @@
 //! Each member's last vote and recent participation.
 //!
-//! A bitmap lists only the fastest voters, so participation is sampled at the heights where this validator is a ranked
-//! collector, to which every member sends. A member counts there if the bitmap lists it, or if its vote or its
+//! A bitmap lists only the fastest voters, so participation is sampled at the heights where this validator is a witness
+//! of the votes, to which every member sends. A member counts there if the bitmap lists it, or if its vote or its
 //! `LateVote` arrives by a deadline after finality. A partial signature does not count, because it needs no block.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use pelagic_certificate::CertificateBody;
 use pelagic_types::committee::Committee;
-use pelagic_types::identifiers::{Height, PeerId};
-use pelagic_types::ranking::rank_collectors;
+use pelagic_types::identifiers::{Height, PeerId, Position};
+use pelagic_types::ranking::{list_best_ranks, list_witness_ranks};
+use pelagic_types::report::Step;
 use pelagic_types::statement::contains_index;
 
 use crate::context::Context;
 
 /// With fewer samples, one missed height would look like an absence.
 const MIN_SAMPLE_COUNT: u32 = 4;
-const MAX_SAMPLE_COUNT: usize = 50;
+const MAX_SAMPLE_COUNT: usize = 16;
 /// Bounds the memory while a long backlog becomes final before the first deadline.
 const MAX_OPEN_SAMPLE_COUNT: usize = 256;
 
@@ -50,18 +51,12 @@ pub(crate) struct Activity {
     members: Vec<MemberActivity>,
 }
 
-/// Returns the members of `committee` that collect at `height` whoever leads, and that sample it.
-pub(crate) fn list_ranked_collectors(
-    context: &Context,
-    committee: &Committee,
-    height: Height,
-) -> Vec<PeerId> {
-    let collectors = rank_collectors(&committee.get_root(), height.0, committee.get_size());
-    collectors
-        .into_iter()
-        .take(context.config.collector_count)
-        .map(|index| committee.get_peer(index))
-        .collect()
+/// Returns the members of `committee` that get the votes of `height` whoever collects, and that sample it.
+pub(crate) fn list_vote_witnesses(context: &Context, committee: &Committee, height: Height) -> Vec<PeerId> {
+    let count = list_witness_ranks(Step::Vote).end.min(context.config.collector_count);
+    let indices =
+        list_best_ranks(&committee.get_root(), Position::Height(height), committee.get_size(), count);
+    indices.into_iter().map(|index| committee.get_peer(index)).collect()
 }
 
 impl Sample {
@@ -93,10 +88,10 @@ impl Activity {
     pub fn record_vote(&mut self, context: &Context, committee: &Arc<Committee>, index: u16, height: Height) {
         self.record_last_votes(committee, [index], height);
         let is_new = self.seen_heights.insert(height);
-        if self.seen_heights.len() > MAX_SAMPLE_COUNT {
+        if self.seen_heights.len() > MAX_OPEN_SAMPLE_COUNT {
             self.seen_heights.pop_first();
         }
-        if is_new && list_ranked_collectors(context, committee, height).contains(&context.own_peer) {
+        if is_new && list_vote_witnesses(context, committee, height).contains(&context.own_peer) {
             let has_voted = vec![false; committee.get_size().into()];
             self.open_samples
                 .insert(height, Sample { committee: committee.clone(), has_voted, finality: None });

@@ -6,7 +6,7 @@ mod offenses;
 mod proof;
 mod reports;
 
-pub(crate) use activity::{Activity, list_ranked_collectors};
+pub(crate) use activity::{Activity, list_vote_witnesses};
 pub(crate) use chain_feed::ChainFeed;
 pub(crate) use offenses::{EvidenceStored, Offenses};
 pub use proof::{EvidenceDocument, EvidenceError, Finding, list_evidence, read_evidence, verify_evidence};

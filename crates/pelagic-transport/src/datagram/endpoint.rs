@@ -428,7 +428,7 @@ impl Endpoint {
         {
             datagram_count = datagram_count.max(1);
         }
-        if datagram_count > 0 && delivery.copied_recipient_count > 0 {
+        if datagram_count > 0 && delivery.is_signature {
             link.path.record_signature(now);
         }
         if datagram_count > 0 {

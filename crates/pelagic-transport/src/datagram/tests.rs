@@ -15,10 +15,20 @@ use super::packet::{MAX_DATAGRAM_SIZE, MAX_PLAINTEXT_SIZE, PacketCodec, Rejectio
 use super::sweep::Sweep;
 use crate::TransportEvent;
 
-const SIGNATURE: Delivery =
-    Delivery { uses_datagram: true, copied_recipient_count: 1, lossy_recipient_count: 2, is_retry: false };
-const OUTCOME: Delivery =
-    Delivery { uses_datagram: true, copied_recipient_count: 0, lossy_recipient_count: 0, is_retry: false };
+const SIGNATURE: Delivery = Delivery {
+    uses_datagram: true,
+    copied_recipient_count: 1,
+    lossy_recipient_count: 2,
+    is_signature: true,
+    is_retry: false,
+};
+const OUTCOME: Delivery = Delivery {
+    uses_datagram: true,
+    copied_recipient_count: 0,
+    lossy_recipient_count: 0,
+    is_signature: false,
+    is_retry: false,
+};
 const RETRY: Delivery = Delivery::RETRY;
 const INVENTORY: Delivery = Delivery { uses_datagram: false, ..OUTCOME };
 const MESSAGE: [u8; 200] = [0; 200];
@@ -367,7 +377,8 @@ fn further_target_gets_a_second_copy_for_a_minute_after_a_loss_but_not_after_a_r
 
 #[test]
 fn loss_that_a_collector_notices_makes_its_members_send_copies_until_it_ends() {
-    let (mut pair, delivery) = (Pair::connect(), Delivery { copied_recipient_count: 0, ..SIGNATURE });
+    let (mut pair, delivery) =
+        (Pair::connect(), Delivery { copied_recipient_count: 0, is_signature: false, ..SIGNATURE });
     for is_blocked in [true, false] {
         pair.is_blocked[0] = is_blocked;
         assert_eq!(pair.send_message(0, delivery), (1, 0));

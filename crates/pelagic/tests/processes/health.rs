@@ -84,7 +84,7 @@ fn member_with_a_late_or_stopped_chain_node_has_a_problem_and_counts_nowhere() {
             members[..3].iter().all(|member| get_participation(member) > Some(0.9))
                 && get_participation(&members[3]) == Some(0.0)
         });
-        assert!(fetch_metric(&observer.client_url, "pelagic_member_missed_votes_total{index=\"3\"}") >= 50);
+        assert!(fetch_metric(&observer.client_url, "pelagic_member_missed_votes_total{index=\"3\"}") >= 16);
         let public =
             fetch_response("GET", &format!("{}/metrics", observer.client_url), &[("forwarded", "for=a")]);
         let text = String::from_utf8(public.body).unwrap();

@@ -30,6 +30,7 @@ pub(super) fn check_event(cluster: Cluster<'_>, log: &ControlLog, index: usize, 
             cluster.increment_counter("quarantines");
         }
         Event::ViewAdvanced { .. } => cluster.increment_counter("view_changes"),
+        Event::SourceTimedOut { .. } => cluster.increment_counter("source_timeouts"),
         Event::LeaderChanged { .. } => cluster.increment_counter("leader_changes"),
         Event::Retried { .. } => cluster.increment_counter("retries"),
         Event::Variant { .. } => cluster.increment_counter("variants"),

@@ -32,6 +32,8 @@ pub(super) struct Signatures {
     acknowledgements: BTreeSet<(usize, CeremonyId, u16)>,
     /// The acknowledgement that each `(node, ceremony, recipient)` has sent.
     sent_acknowledgements: BTreeMap<(usize, CeremonyId, usize), Bytes<96>>,
+    /// The aggregate signature of each quorum that a correct node has sent as an outcome.
+    sent_quorums: BTreeSet<Bytes<48>>,
     /// The nodes whose current process has finished recovery.
     recovered: BTreeSet<usize>,
     /// The nodes that have had a share while they sent any message.
@@ -137,6 +139,14 @@ impl Signatures {
             if self.get_journal(index).excludes_ceremony(contribution.ceremony) {
                 return;
             }
+        }
+        // A later sender only passes a quorum on, perhaps after losing its disk.
+        if let Message::Agreement(message) = message
+            && let AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } = &**message
+            && (matches!(quorum.statement, Statement::LegacyTimeout { .. })
+                || !self.sent_quorums.insert(quorum.signature))
+        {
+            return;
         }
         let sender = Sender { index, node: &cluster.nodes[index], cluster, log, ledger, signatures: self };
         let is_durable = match message {
@@ -247,7 +257,7 @@ impl Sender<'_> {
                 true
             }
             // A collector's own signature leaves only as part of its quorum.
-            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), claim: Some(_), .. } => {
+            AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } => {
                 let log = self.cluster.genesis.schedule.compute_log(message.get_position());
                 let committee = self.log.get_committees().get(log.0 as usize);
                 let member = committee.and_then(|committee| committee.find_index(&self.node.get_peer()));

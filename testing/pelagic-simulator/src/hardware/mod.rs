@@ -242,7 +242,7 @@ impl PacketNetwork {
                     .filter(|_| endpoint.stream.is_established())
                     .map_or(0, |delivery| delivery.count_datagrams(index, is_in_fallback, conditions));
                 if copy_count > 0 {
-                    if delivery.is_some_and(|delivery| delivery.copied_recipient_count > 0) {
+                    if delivery.is_some_and(|delivery| delivery.is_signature) {
                         endpoint.signature_sent_at.get_or_insert(cluster.now);
                     }
                     pack_message(datagrams.entry((*recipient, copy_count)).or_default(), payload.clone());

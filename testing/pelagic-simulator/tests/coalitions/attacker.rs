@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pelagic_crypto::bls::sign_message;
+use pelagic_dishonest::create_leader_claim;
 use pelagic_protocol::types::identifiers::{Height, InstanceId, View};
-use pelagic_protocol::types::message::{AgreementMessage, LeaderClaim, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
 use pelagic_protocol::types::statement::{Claim, QuorumCertificate, Statement, Ticket, Value, Vote};
 use pelagic_protocol::{Block, Bytes, rank_members};
 
@@ -151,12 +152,8 @@ pub fn send_leader_claim(coalition: &mut Coalition, holder: usize, quorum: Quoru
         committee.get_size(),
     );
     let collector = ranking.into_iter().map(usize::from).find(|index| coalition.dishonest.contains(index));
-    let claim = AgreementMessage::Outcome {
-        outcome: Outcome::Quorum(quorum),
-        hint: None,
-        claim: Some(LeaderClaim::default()),
-    };
-    coalition.send_message(collector.unwrap(), holder, claim);
+    coalition.send_message(collector.unwrap(), holder, create_leader_claim());
+    coalition.send_message(collector.unwrap(), holder, Outcome::Quorum(quorum));
 }
 
 impl Attacker {

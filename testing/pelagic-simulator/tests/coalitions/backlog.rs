@@ -69,7 +69,7 @@ impl Schedule {
     }
 
     /// Returns the time from each block's submission until every correct member serves it, or until the run ends.
-    /// The coalition has the lowest transport keys, and so every deputy.
+    /// The coalition has the lowest transport keys, to which correct collectors yield (C11).
     fn measure_latencies(&self, seed: u64) -> Vec<Duration> {
         let mut simulation = create_simulation(self.committee_size, self.one_way_delay, 0.0, seed);
         let mut dishonest = Vec::from_iter(0..self.committee_size);

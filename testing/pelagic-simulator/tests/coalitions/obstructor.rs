@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use pelagic_protocol::types::identifiers::{Height, InstanceId, Position, View};
-use pelagic_protocol::types::message::{AgreementMessage, Message, Outcome, Subject};
+use pelagic_protocol::types::message::{AgreementMessage, Announcement, Message, Outcome, Subject};
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::types::statement::{QuorumCertificate, Statement, Value, Vote};
 use pelagic_protocol::{Block, Bytes, Input, rank_collectors};
 
@@ -27,7 +28,7 @@ pub enum Proposals {
     Staggered(Duration),
 }
 
-/// What the coalition does with outcomes, after it has signed so that correct collectors rely on it (C11).
+/// What the coalition does with outcomes, as the nearest sources of every member (C3).
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Outcomes {
     Withheld,
@@ -37,7 +38,7 @@ pub enum Outcomes {
     Paced,
 }
 
-/// The coalition always claims the lead, announces deputies, and withholds its partial signatures.
+/// The coalition always claims the lead, announces itself as collectors of each step, and withholds its partial signatures.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Strategy {
     /// Whether it completes and broadcasts each timeout quorum as soon as `f + 1` correct members have signed.
@@ -64,7 +65,7 @@ struct HeightState {
 enum Action {
     Sign(usize),
     ClaimLead(usize),
-    AnnounceDeputies,
+    AnnounceCollectors,
     Prepare(View),
     Propose,
     Forward(usize),
@@ -257,7 +258,7 @@ impl Obstructor {
         }
     }
 
-    /// Sends `holder` its own vote `quorum` with a claim to the lead (C6), and announces the deputies (C12).
+    /// Sends `holder` its own vote `quorum` with a claim to the lead (C6), and makes its members standing collectors (C11).
     fn claim_roles(
         &mut self,
         coalition: &mut Coalition,
@@ -268,9 +269,12 @@ impl Obstructor {
         if self.start_action(height, Action::ClaimLead(holder)) {
             send_leader_claim(coalition, holder, quorum);
         }
-        if height % 8 == 4 && self.start_action(height, Action::AnnounceDeputies) {
+        if self.start_action(height, Action::AnnounceCollectors) {
             for index in coalition.dishonest.clone() {
-                coalition.broadcast_message(index, AgreementMessage::Deputy { height: Height(height) });
+                for step in Step::VALUES {
+                    let announcement = Announcement { step, lease_ms: u32::MAX, lead: None };
+                    coalition.broadcast_message(index, Message::Announcement(announcement));
+                }
             }
         }
     }

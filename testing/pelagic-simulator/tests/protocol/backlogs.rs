@@ -1,6 +1,5 @@
 //! Blocks that arrive faster than one height's three round trips.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
@@ -170,23 +169,25 @@ fn forks_that_one_member_sees_stay_timely_after_a_burst_under_jitter() {
     }
 }
 
+/// The leader completes the quorum, and returns without any vote.
 #[test]
 fn reconnection_repeats_a_whole_backlog_under_jitter() {
     let mut simulation = start_jittery_quorum(0);
     submit_burst(&mut simulation, 16);
     simulation.advance_time(Duration::from_secs(5));
-    simulation.crash_node(4);
+    let leader = usize::from(simulation.nodes[0].get_status().unwrap().collector_index);
+    simulation.crash_node(leader);
     submit_burst(&mut simulation, 32);
     simulation.advance_time(Duration::from_secs(5));
-    let traffic = record_traffic(&mut simulation, |_| true);
-    simulation.start_node(4);
+    let started_at = simulation.now;
+    simulation.start_node(leader);
     submit_burst(&mut simulation, 32);
     wait_for_height(&mut simulation, 17);
-    let senders = traffic.take().into_iter().filter_map(|(envelope, message)| {
-        let position = get_vote(&message)?.instance.get_position();
-        (envelope.recipient == 4 && position > Position::Height(Height(19))).then_some(envelope.sender)
-    });
-    assert_eq!(BTreeSet::from_iter(senders), BTreeSet::from_iter(0..4));
+    let retry_count = simulation.get_counter("retries");
+    wait_for_height(&mut simulation, 32);
+    let duration = simulation.now - started_at;
+    assert!(duration <= LATENCY_LIMIT, "P6: the backlog drains in {duration:?}");
+    assert_eq!(simulation.get_counter("retries"), retry_count);
 }
 
 /// Each crash loses the unsynced history, so the member may start more than a window below the burst (C14).

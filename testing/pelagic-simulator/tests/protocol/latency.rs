@@ -1,5 +1,6 @@
 //! P6 at every height and every correct member, while `f` members attack the collectors.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_dishonest::{Behavior, DeadlockTarget};
@@ -117,7 +118,7 @@ fn block_jitter_causes_no_retry() {
 }
 
 /// The collectors spread several bitmaps and stop, and the backups' first tickets are lost. The only correct reserve
-/// (C13) gets no signature, so the height depends on the backups.
+/// (C8) gets no signature, so the height depends on the backups.
 #[test]
 fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
     let parameters = create_parameters(Behavior::LateEquivocatingCollector { delay_ms: 0 });
@@ -127,10 +128,13 @@ fn members_that_missed_the_tickets_sign_the_variants_of_the_backups() {
     simulation.advance_time(Duration::from_secs(30));
     let reserve = usize::from(rank_collectors(&simulation.genesis.committee.get_root(), 1, 10)[3]);
     let create_filter = |delivers_tickets: bool| {
-        move |envelope: &Envelope| match get_agreement(&Message::decode(&envelope.payload).unwrap()) {
-            Some(AgreementMessage::Backup { .. }) => delivers_tickets,
-            Some(AgreementMessage::Signature { .. }) => envelope.recipient != reserve,
-            _ => true,
+        move |envelope: &Envelope| match Message::decode(&envelope.payload).unwrap() {
+            Message::Announcement(_) => false,
+            message => match get_agreement(&message) {
+                Some(AgreementMessage::Backup { .. }) => delivers_tickets,
+                Some(AgreementMessage::Signature { .. }) => envelope.recipient != reserve,
+                _ => true,
+            },
         }
     };
     simulation.set_message_filter(create_filter(false));
@@ -198,8 +202,8 @@ fn member_gets_an_outcome_from_few_collectors() {
         }
     }
     counts.sort_unstable();
-    // Three steps have three sources each. The nine collectors get all copies.
-    assert!(counts[..13].iter().all(|count| (9..=12).contains(count)), "{counts:?}");
+    // Three steps have one source each. The collectors of a step also get each other's copies.
+    assert!(counts[..8].iter().all(|count| *count == 3) && counts[21] <= 7, "{counts:?}");
 }
 
 #[test]
@@ -215,15 +219,18 @@ fn sources_that_sign_but_send_no_outcome_cause_one_slow_height() {
         !(is_dishonest && is_outcome && envelope.recipient == victim)
     });
     assert!(measure_max_latency(&mut simulation, 20) < LATENCY_LIMIT);
-    let retry_count = simulation.get_counter("retries");
-    assert!(retry_count > 0);
+    let count_timeouts = |simulation: &Simulation| {
+        simulation.get_counter("retries") + simulation.get_counter("source_timeouts")
+    };
+    let timeout_count = count_timeouts(&simulation);
+    assert!(timeout_count > 0);
     assert!(measure_max_latency(&mut simulation, 20) < Duration::from_millis(500));
-    assert_eq!(simulation.get_counter("retries"), retry_count);
+    assert_eq!(count_timeouts(&simulation), timeout_count);
 }
 
 /// With exactly `q` members, a region without a collector adds 80 ms to a height.
 #[test]
-fn deputies_keep_a_collector_in_each_region() {
+fn each_region_keeps_a_collector() {
     let mut simulation = start_regional_network(2);
     (15..22).for_each(|index| simulation.crash_node(index));
     wait_for_height(&mut simulation, 64);
@@ -260,7 +267,7 @@ fn lose_vote_of_exact_quorum(seed: u64, ordering: MessageOrdering) {
 
 /// With exactly `q` members, a leader needs the votes of the joiners.
 #[test]
-fn joiners_know_the_leader_and_the_deputies_at_their_first_height() {
+fn joiners_know_the_leader_and_the_standing_collectors_at_their_first_height() {
     for seed in 0..4 {
         let mut simulation = Simulation::new(Parameters {
             committee_size: 31,
@@ -274,7 +281,10 @@ fn joiners_know_the_leader_and_the_deputies_at_their_first_height() {
         let members = simulation.list_members(simulation.get_committee(1).unwrap());
         wait_for_height(&mut simulation, 64);
         simulation.advance_time(Duration::from_millis(200));
-        let list_targets = |index: &usize| simulation.nodes[*index].get_status().unwrap().collector_indices;
+        let list_targets = |index: &usize| {
+            let status = simulation.nodes[*index].get_status().unwrap();
+            (status.collector_index, BTreeSet::from_iter(status.collector_indices))
+        };
         let targets: Vec<_> = members.iter().map(list_targets).collect();
         assert!(members.iter().any(|index| *index >= 31));
         assert!(targets.iter().all(|other| *other == targets[0]), "seed {seed}: {targets:?}");

@@ -1,4 +1,4 @@
-//! An attacker that pauses each collector as soon as any member lists it (C13).
+//! An attacker that pauses each collector as soon as any member lists it (C8).
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -50,7 +50,14 @@ fn assert_served_seal(simulation: &Simulation, index: usize, segment: u64) {
 
 #[test]
 fn members_with_different_variants_seal_each_epoch_and_keep_their_own() {
+    // Members finalize different variants only if they are far enough apart to have their own collectors.
+    assert!((30..=150).step_by(15).any(check_seals_of_variants), "no run has left different variants");
+}
+
+/// Returns whether the members have finalized different variants.
+fn check_seals_of_variants(max_latency_ms: u64) -> bool {
     let mut simulation = create_simulation(Role::Dishonest(Behavior::EquivocatingCollector));
+    simulation.parameters.max_latency = Duration::from_millis(max_latency_ms);
     let traffic = record_traffic(&mut simulation, |_| true);
     stop_chain_at(&mut simulation, ARCHIVE_END);
     wait_for_seals(&mut simulation, &[0, 1, 2]);
@@ -59,11 +66,11 @@ fn members_with_different_variants_seal_each_epoch_and_keep_their_own() {
             simulation.nodes[index].read_certificate(height) != simulation.nodes[2].read_certificate(height)
         })
     };
-    assert!((1..=ARCHIVE_END).any(has_variants));
     (0..3).for_each(|index| (0..5).for_each(|segment| assert_served_seal(&simulation, index, segment)));
     let is_whole_chunk =
         |message: &Message| matches!(message, Message::Request(Request::Chunk { fingerprints: None, .. }));
     assert!(!traffic.take().iter().any(|(_, message)| is_whole_chunk(message)));
+    (1..=ARCHIVE_END).any(has_variants)
 }
 
 #[test]

@@ -72,6 +72,11 @@ fn corrupt_seals(simulation: &mut Simulation, indices: &[usize]) {
 fn founder_asks_for_the_anchor_if_no_peer_has_the_seal_and_joins_with_it() {
     let (mut simulation, joiners) = replace_founders::<3>();
     corrupt_seals(&mut simulation, &joiners);
+    // A running joiner may still have the seal among its cached responses.
+    for joiner in joiners {
+        simulation.crash_node(joiner);
+        simulation.start_node(joiner);
+    }
     simulation.crash_node(ABSENT);
     simulation.set_message_filter(|_| true);
     simulation.start_node(ABSENT);

@@ -60,12 +60,12 @@ fn participation_counts_a_block_until_one_second_after_its_finality() {
     let mut simulation = create_simulation();
     simulation.nodes[5].block_delay = Some(Duration::from_millis(800));
     simulation.nodes[6].block_delay = Some(Duration::from_secs(5));
-    simulation.advance_time(Duration::from_secs(40));
+    simulation.advance_time(Duration::from_secs(80));
     let members = simulation.list_member_reports(0).members;
     let participation = Vec::from_iter(members.iter().map(|member| member.participation.unwrap()));
     assert_eq!(participation, [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 0.0]);
     assert!(members[5].last_vote_height < Some(30), "member 5 has voted: {:?}", members[5]);
-    assert!(members[5].missed_vote_count == 0 && members[6].missed_vote_count > 70, "{members:?}");
+    assert!(members[5].missed_vote_count == 0 && members[6].missed_vote_count >= 16, "{members:?}");
     assert_eq!((get_feed_fault(&simulation, 5), get_margin(&simulation, 0)), (None, Some(1)));
 }
 

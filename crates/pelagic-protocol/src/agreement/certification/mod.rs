@@ -17,20 +17,22 @@ use std::time::Duration;
 
 use admission::Admission;
 use branches::{find_extended_candidate, find_followed_value, list_children};
-use pelagic_certificate::Certificate;
+use pelagic_certificate::{Certificate, MAX_COMMITTEE_SIZE};
 use pelagic_safety::finality::OutcomeStatus;
 use pelagic_types::bytes::Hash;
 use pelagic_types::committee::Committee;
 use pelagic_types::identifiers::{Height, InstanceId, PeerId, Position, View};
-use pelagic_types::message::{AgreementMessage, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate};
+use pelagic_types::message::{
+    AgreementMessage, Announcement, Hint, MAX_SOURCE_COUNT, Outcome, WireCertificate,
+};
 use pelagic_types::misbehavior::Misbehavior;
-use pelagic_types::report::HeightDelay;
+use pelagic_types::report::{HeightDelay, Step};
 use pelagic_types::statement::Value;
 use position_state::PositionState;
 
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Instance, Proposal, StableProposer, ViewId};
-use crate::agreement::overload::{compute_queueing_delay, is_overloaded};
+use crate::agreement::overload::{has_long_queue, is_overloaded};
 use crate::ceremony::reconfiguration::list_entry_candidates;
 use crate::context::Context;
 use crate::io::Event;
@@ -102,15 +104,17 @@ impl Certifier {
             epoch.committee.find_index(&sender)
         });
         match message {
-            AgreementMessage::Outcome { outcome, hint, claim } => {
-                if let (None, Some(claim)) = (replica.get_certifying_epoch().own_index, claim) {
-                    // A joiner gets only final outcomes, and another collector's copy may have closed the position.
-                    self.collector.follow_leader(sender, claim);
-                } else if let (Some(index), Some(claim)) = (sender_index, claim) {
-                    self.collector.record_claim(position, index, claim);
-                }
-                if sender_index.is_none() || replica.classify_outcome(&outcome) != OutcomeStatus::Variant {
-                    return self.handle_outcome(context, replica, sender, outcome, hint);
+            AgreementMessage::Outcome { outcome, hint } => {
+                let (step, status) = (outcome.get_step(), replica.classify_outcome(&outcome));
+                if sender_index.is_none() || status != OutcomeStatus::Variant {
+                    self.handle_outcome(context, replica, sender, outcome, hint)?;
+                    match status {
+                        OutcomeStatus::New => {
+                            self.collector.record_first_copy(context, position, step, sender)
+                        }
+                        _ => self.collector.record_further_copy(context, position, step, sender),
+                    }
+                    return Ok(());
                 }
                 if let Outcome::Certificate(WireCertificate(certificate)) = &outcome {
                     context.report_event(Event::Variant { height: certificate.body.height });
@@ -129,7 +133,7 @@ impl Certifier {
                     self.send_newest_outcomes(context, replica, position, sender, subject.to_outcome());
                 }
                 if let Some(index) = sender_index {
-                    self.collector.record_sources(position, index, sources);
+                    self.collector.record_sources(context, position, subject.get_step(), index, &sources);
                     self.collector.add_signature(context, index, subject, signature);
                 }
                 return Ok(());
@@ -137,10 +141,6 @@ impl Certifier {
             AgreementMessage::Backup { draw, ticket, .. } => {
                 let Some(index) = sender_index else { return Ok(()) };
                 self.collector.handle_backup(context, position, index, draw, ticket);
-            }
-            AgreementMessage::Deputy { height } => {
-                self.collector.record_regional_collector(sender, height, self.final_height);
-                return Ok(());
             }
             AgreementMessage::ViewEntry { outcomes, .. } => {
                 return self.handle_attachments(context, replica, sender, outcomes);
@@ -153,6 +153,20 @@ impl Certifier {
             }
         }
         context.trigger_timer(Timer::Agreement);
+        Ok(())
+    }
+
+    /// Takes in the `announcement` of a standing collector.
+    pub fn handle_announcement(
+        &mut self,
+        context: &mut Context,
+        sender: PeerId,
+        announcement: Announcement,
+    ) -> Result<(), Misbehavior> {
+        if let Some(voters) = announcement.lead.as_ref().and_then(|lead| lead.voters.as_ref()) {
+            Misbehavior::check_count("bitmap", voters.bitmap.len(), MAX_COMMITTEE_SIZE.div_ceil(8).into())?;
+        }
+        self.collector.handle_announcement(context, sender, announcement);
         Ok(())
     }
 
@@ -187,22 +201,28 @@ impl Certifier {
     }
 
     /// Sends `peer` again what its previous connection may have lost. A queue may have closed that, and a whole backlog
-    /// would then close the next one, so its higher heights rely on their retries (C10).
+    /// would then close the next one, so the higher heights follow as the lower ones become final (C10).
     pub fn handle_reconnection(&mut self, context: &mut Context, replica: &Replica, peer: PeerId) {
-        let mut positions = Vec::from_iter(self.positions.keys().copied());
-        // Jitter within `max_round_trip` can count as an overload, but closes no connection.
-        if self.is_lagging && compute_queueing_delay(context) > context.config.max_round_trip {
-            let max_height = self.final_height + 1 + LAGGING_JOINING_HEIGHT_COUNT;
-            positions
-                .retain(|position| !matches!(position, Position::Height(height) if *height > max_height));
-        }
-        for position in positions {
-            self.positions.entry(position).and_modify(|state| state.forget_recipient(&peer));
-            if self.collector.repeat_announcement(context, position, peer) {
+        self.collector.repeat_announcements(context, peer);
+        let max_height = self.find_max_repeated_height(context);
+        for position in Vec::from_iter(self.positions.keys().copied()) {
+            self.positions.entry(position).and_modify(|state| state.record_reconnection(peer));
+            if self.collector.handle_reconnection(context, position, peer)
+                && !matches!(position, Position::Height(height) if height > max_height)
+            {
                 self.send_newest_outcomes(context, replica, position, peer, None);
             }
         }
         context.trigger_timer(Timer::Agreement);
+    }
+
+    /// Returns the highest height whose signatures are repeated. A repetition above it would only lengthen a queue, which
+    /// the probes do not show if none gets through.
+    fn find_max_repeated_height(&self, context: &Context) -> Height {
+        let lowest = self.positions.get(&Position::Height(self.final_height + 1));
+        let is_queued =
+            self.is_lagging && lowest.is_some_and(PositionState::is_stalled) || has_long_queue(context);
+        self.final_height + if is_queued { 1 + LAGGING_JOINING_HEIGHT_COUNT } else { u64::MAX }
     }
 
     /// Makes the next pass sign the receipts again, as far as S6 and S7 allow.
@@ -222,8 +242,10 @@ impl Certifier {
             self.positions.extract_if(.., |position, _| !replica.is_open(*position))
         {
             if let Position::Height(Height(height)) = position {
-                let (collectors, step_durations) =
-                    (self.collector.list_open_targets(position), position_state.measure_steps(context.now));
+                let (collectors, step_durations) = (
+                    self.collector.list_open_targets(context, position),
+                    position_state.measure_steps(context.now),
+                );
                 context.report_event(Event::HeightFinal { height, collectors, step_durations });
             }
         }
@@ -245,7 +267,7 @@ impl Certifier {
             let delay = HeightDelay {
                 step,
                 waited_ms: duration.as_millis() as u64,
-                collectors: self.collector.list_open_targets(position),
+                collectors: self.collector.list_open_targets(context, position),
                 missing_members: self.collector.list_missing_signers(position, step),
             };
             context.report_event(Event::HeightDelayed { height: height.0, delay });
@@ -278,7 +300,8 @@ impl Certifier {
     /// Combines the next result that is complete.
     pub fn advance_collections(&mut self, context: &mut Context, replica: &mut Replica) {
         if let Some((outcome, hint)) = self.collector.poll_outcome(context, replica) {
-            self.adopt_outcome(context, replica, outcome, hint, None);
+            let (position, step) = self.adopt_outcome(context, replica, outcome, hint, None);
+            self.collector.record_first_copy(context, position, step, context.own_peer);
             context.trigger_timer(Timer::Collection);
         }
     }
@@ -305,7 +328,7 @@ impl Certifier {
         context.set_lagging(has_backlog);
         self.is_lagging = has_backlog || self.is_lagging && is_overloaded(context);
         context.set_lagging(self.is_lagging);
-        let overtaken_heights = self.list_overtaken_heights(replica);
+        let max_repeated_height = self.find_max_repeated_height(context);
         let is_first_height = *self.recovered_height.get_or_insert(final_height) == final_height;
         let joining_count = if self.is_lagging { LAGGING_JOINING_HEIGHT_COUNT } else { limits.steady_depth };
         let pipeline_depth = if is_first_height && self.is_lagging { 1 } else { admitted_depth };
@@ -345,12 +368,11 @@ impl Certifier {
                 };
                 let (state, collector) =
                     (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
-                state.open_position(context, collector, &instance, self.is_lagging);
+                state.open_position(context, collector, &instance);
+                state.allow_repetitions(height <= max_repeated_height);
                 state.run_consensus(context, replica, collector, &instance, &mut self.stable_proposer);
                 let has_expired = depth == 1 && state.poll_retry(context, replica, self.finalized_at);
-                if state.poll_overtaken(context, overtaken_heights.contains(&height)) || is_joint_retry {
-                    state.restore_targets(context, replica, collector, &instance);
-                }
+                state.poll_source_timeout(context, collector, depth == 1);
                 let is_retry = has_expired || is_joint_retry && depth <= 1 + joining_count;
                 state.send_signatures(context, replica, collector, &instance, &siblings, is_retry);
                 is_joint_retry |= has_expired && !is_overloaded(context);
@@ -378,20 +400,6 @@ impl Certifier {
         }
     }
 
-    /// Returns the open heights that have completed fewer steps than a higher one.
-    fn list_overtaken_heights(&self, replica: &Replica) -> Vec<Height> {
-        let (mut overtaken, mut max_step_count) = (Vec::new(), 0);
-        for (position, state) in self.positions.iter().rev() {
-            let Position::Height(height) = *position else { continue };
-            let step_count = replica.count_completed_steps(height, state.get_instance());
-            if step_count < max_step_count || height < replica.get_ledger().get_highest_final_height() {
-                overtaken.push(height);
-            }
-            max_step_count = max_step_count.max(step_count);
-        }
-        overtaken
-    }
-
     /// Log entries run concurrently with heights, so they have no incumbent, and their retries wait for no height.
     fn advance_log_head(&mut self, context: &mut Context, replica: &mut Replica) {
         let (id, next_height) =
@@ -412,7 +420,8 @@ impl Certifier {
             is_vote_late: false,
         };
         let (state, collector) = (self.positions.entry(id.get_position()).or_default(), &mut self.collector);
-        state.open_position(context, collector, &instance, false);
+        state.open_position(context, collector, &instance);
+        state.allow_repetitions(true);
         state.run_consensus(context, replica, collector, &instance, &mut StableProposer::default());
         let has_expired = state.poll_retry(context, replica, Duration::ZERO);
         state.send_signatures(context, replica, collector, &instance, &[], has_expired);
@@ -456,16 +465,16 @@ impl Certifier {
         outcome: VerifiedOutcome,
         hint: Option<Box<Hint>>,
         sender: Option<PeerId>,
-    ) {
+    ) -> (Position, Step) {
         let message = outcome.to_outcome();
-        let position = message.get_position();
+        let (position, step) = (message.get_position(), message.get_step());
         self.collector.broadcast_outcome(context, message, hint);
-        self.collector.record_outcome(position);
         replica.apply_outcome(outcome, sender);
         context.trigger_timer(Timer::Agreement);
         if !replica.is_open(position) {
             context.trigger_timer(Timer::Control);
         }
+        (position, step)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each pass derives the signatures of the newest step, and sends each to the targets that have not been sent it.
 //! That one rule covers a new step, view, branch, sharing, backup or leader, a reconnection, a retry and a restart.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use pelagic_safety::finality::Epoch;
@@ -17,7 +18,7 @@ use super::pacemaker::Pacemaker;
 use super::variants::Variants;
 use crate::agreement::collector::Collector;
 use crate::agreement::consensus::{Consensus, Instance, StableProposer};
-use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::agreement::overload::{has_long_queue, is_overloaded};
 use crate::context::Context;
 use crate::io::Event;
 use crate::replica::{Replica, VerifiedOutcome};
@@ -35,10 +36,12 @@ pub(super) struct PositionState {
     /// The values whose timeout is due in the current view.
     timeout_values: Vec<Value>,
     pacemaker: Pacemaker,
-    /// Since when a higher height has completed more steps.
-    overtaken_at: Option<Duration>,
-    /// Whether fewer targets might not suffice, even in a backlog.
-    needs_all_targets: bool,
+    /// Whether the sources are late, so that the next signatures ask for an answer.
+    has_source_timed_out: bool,
+    /// Whether this height is too far up a queue to repeat a signature (C10).
+    is_held: bool,
+    /// The peers whose new connections have yet to be sent the current signatures.
+    reconnected_peers: BTreeSet<PeerId>,
     /// The current signatures, and who has been sent each.
     sent: Vec<(SigningRequest, Vec<PeerId>)>,
     /// When this validator first signed a vote, the certificate and the receipt.
@@ -77,8 +80,16 @@ impl PositionState {
         self.instance
     }
 
-    pub fn forget_recipient(&mut self, peer: &PeerId) {
-        self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|other| other != peer));
+    pub fn record_reconnection(&mut self, peer: PeerId) {
+        self.reconnected_peers.insert(peer);
+    }
+
+    pub fn allow_repetitions(&mut self, may_repeat: bool) {
+        self.is_held = !may_repeat;
+        if may_repeat {
+            let peers = std::mem::take(&mut self.reconnected_peers);
+            self.sent.iter_mut().for_each(|(_, recipients)| recipients.retain(|peer| !peers.contains(peer)));
+        }
     }
 
     pub fn forget_receipts(&mut self) {
@@ -114,22 +125,18 @@ impl PositionState {
         Some((step, self.reported_delay))
     }
 
-    /// Follows `instance`. A position in a backlog has fewer targets (C9).
+    /// Follows `instance`.
     pub fn open_position(
         &mut self,
         context: &mut Context,
         collector: &mut Collector,
         instance: &Instance<'_>,
-        is_in_backlog: bool,
     ) {
         let position = instance.id.get_position();
         self.instance = Some(instance.id);
         self.opened_at.get_or_insert(context.now);
         collector.open_position(context, position, instance.committee);
         self.pacemaker.start_timer(context.now);
-        if is_in_backlog && !self.needs_all_targets {
-            collector.set_reduced(context, position, true);
-        }
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -146,27 +153,16 @@ impl PositionState {
         self.pacemaker.poll_expiry(context, finalized_at, step_count)
     }
 
-    /// Returns whether the position `is_overtaken`, and has been for a round trip with its queueing delay. Heights
-    /// have different collectors, so unequal queues alone reorder them.
-    pub fn poll_overtaken(&mut self, context: &mut Context, is_overtaken: bool) -> bool {
-        self.overtaken_at = is_overtaken.then(|| self.overtaken_at.unwrap_or(context.now));
-        let delay = context.config.max_round_trip;
-        self.overtaken_at.is_some_and(|start| poll_scaled_delay(context, Timer::Agreement, start, delay))
-    }
-
-    /// Undoes the reduction of the targets and sources. A member that becomes a target broadcasts what it has not (C3).
-    pub fn restore_targets(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        collector: &mut Collector,
-        instance: &Instance<'_>,
-    ) {
-        collector.include_all_members(context, instance.id.get_position());
-        if collector.set_reduced(context, instance.id.get_position(), false) {
-            broadcast_newest_outcomes(context, replica, instance);
+    /// Starts over with more targets if the outcome of the newest step is late (C7). The position `is_lowest` if no
+    /// other is open below it.
+    pub fn poll_source_timeout(&mut self, context: &mut Context, collector: &mut Collector, is_lowest: bool) {
+        if self
+            .instance
+            .is_some_and(|instance| collector.poll_timeout(context, instance.get_position(), is_lowest))
+        {
+            self.sent.clear();
+            self.has_source_timed_out = true;
         }
-        self.needs_all_targets = true;
     }
 
     /// Sends the signatures of the newest step to the targets that lack them (C2), or to all again in a retry (C7).
@@ -182,19 +178,22 @@ impl PositionState {
     ) {
         let position = instance.id.get_position();
         let certificate = replica.find_certified(position).cloned().map(VerifiedOutcome::Certificate);
-        // Without a fork, a view that expires under overload indicates a queue, which more targets would lengthen.
-        let is_queued = || instance.candidates.len() == 1 && is_overloaded(context);
-        if is_retry || !self.timeout_values.is_empty() && !is_queued() {
-            self.restore_targets(context, replica, collector, instance);
+        // Without a fork, a view that expires indicates a queue or a failed source, which has its own timeout.
+        if !self.timeout_values.is_empty() && instance.candidates.len() != 1 {
+            collector.record_fork(context, position);
         }
         let random_peers =
             if is_retry { self.start_retry(context, replica, collector, instance) } else { Vec::new() };
 
-        let targets = collector.list_targets(context, position, instance.committee);
-        let mut targets: Vec<PeerId> =
-            targets.into_iter().map(|index| instance.committee.get_peer(index)).collect();
         let state = replica.get_signer().get_state(&instance.id);
         let first = certificate.or_else(|| state.get_current_quorum().cloned().map(VerifiedOutcome::Quorum));
+        let step = match (&first, position) {
+            (Some(VerifiedOutcome::Certificate(_)), _) => Step::Store,
+            (Some(_), Position::Height(_)) => Step::Sign,
+            _ => Step::Vote,
+        };
+        let targets = collector.list_targets(context, position, step).into_iter();
+        let mut targets = Vec::from_iter(targets.map(|index| instance.committee.get_peer(index)));
         let variants =
             first.as_ref().map(|first| self.variants.verify_variants(context, replica, first, &targets));
         targets.extend(random_peers);
@@ -231,7 +230,8 @@ impl PositionState {
             let signatures = vote.into_iter().chain(timeout).chain(sibling_timeouts);
             requests.extend(signatures.map(|request| (request, targets.clone())));
         }
-        self.send_requests(context, replica, collector, requests, position, is_retry);
+        let is_retry = std::mem::take(&mut self.has_source_timed_out) || is_retry;
+        self.send_requests(context, replica, collector, requests, (position, step), is_retry);
     }
 
     /// Applies the view rules to `instance`, unless its position is certified.
@@ -247,9 +247,18 @@ impl PositionState {
         if replica.find_certified(position).is_some() {
             return;
         }
-        let output =
+        let mut output =
             self.consensus.advance_instance(context, replica.get_signer_mut(), instance, stable_proposer);
         let view = replica.get_signer().get_state(&id).rules.get_view();
+        if self.is_held
+            && instance.candidates.len() == 1
+            && view == View(0)
+            && self.timeout_values.is_empty()
+            && !output.timeout_values.is_empty()
+            && has_long_queue(context)
+        {
+            output.timeout_values.clear();
+        }
         // Without a fork, a vote was probably lost, and timeouts alone would start a needless view.
         if self.timeout_values.is_empty()
             && !output.timeout_values.is_empty()
@@ -266,7 +275,7 @@ impl PositionState {
             let message = AgreementMessage::Proposal { instance: id, view, ticket, value, outcomes };
             context.send_message(committee.iterate_peers(), message);
         }
-        let targets = collector.list_targets(context, position, committee);
+        let targets = collector.list_targets(context, position, Step::Vote);
         let recipients = self.consensus.take_uninformed(&targets, replica.get_signer().get_state(&id));
         if !recipients.is_empty() {
             let outcomes = replica.list_newest_outcomes(position, self.instance);
@@ -329,9 +338,9 @@ impl PositionState {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        collector: &Collector,
+        collector: &mut Collector,
         mut requests: Vec<(SigningRequest, Vec<PeerId>)>,
-        position: Position,
+        (position, step): (Position, Step),
         is_retry: bool,
     ) {
         let mut previous = std::mem::take(&mut self.sent);
@@ -344,23 +353,19 @@ impl PositionState {
             for peer in take_recipients(&mut requests) {
                 recipients.extend((!covered.contains(&peer) && !recipients.contains(&peer)).then_some(peer));
             }
-            let step = match request {
-                SigningRequest::Certificate { .. } => 1,
-                SigningRequest::Receipt { .. } => 2,
-                _ => 0,
-            };
             if !recipients.is_empty() {
                 // The subjects of the later steps contain their outcome.
-                let outcomes = if step == 0 {
+                let outcomes = if step == Step::Vote {
                     replica.list_newest_outcomes(position, self.instance)
                 } else {
                     Vec::new()
                 };
-                let sources = collector.list_sources(context, position);
+                let sources = collector.list_sources(context, position, step);
                 let delivery = Delivery { recipients: recipients.clone(), outcomes, sources, is_retry };
                 if replica.request_signature(context, &request, delivery) {
                     covered.extend(recipients);
-                    self.step_times[step].get_or_insert(context.now);
+                    self.step_times[step as usize].get_or_insert(context.now);
+                    collector.record_own_signature(context, position, step);
                 }
             }
             self.sent.push((request, covered));

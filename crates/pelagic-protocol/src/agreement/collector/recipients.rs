@@ -1,79 +1,172 @@
-//! Which members get an outcome from this collector. Each needs only a few of the collectors' copies (C11).
+//! Which members get an outcome from this collector: those that name it as a source (C3).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use pelagic_types::identifiers::PeerId;
-use pelagic_types::message::AgreementMessage;
+use pelagic_types::bytes::Hash;
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::{Height, PeerId};
+use pelagic_types::message::{AgreementMessage, MAX_SOURCE_COUNT};
+use pelagic_types::report::Step;
+use pelagic_types::statement::{build_bitmap, contains_index};
 
-/// From how many present collectors a member gets each outcome.
-const SOURCE_COUNT: usize = 3;
+use crate::context::Context;
 
-#[derive(Default)]
-pub(super) struct Recipients {
-    /// Whether every member gets every outcome.
-    is_redundant: bool,
-    /// The newest sources of each member that has signed at this position. Without any, it asks for all copies.
-    sources: BTreeMap<u16, Vec<u16>>,
-    /// The newest broadcast, with the peers that it has left to other collectors.
-    omitted: Option<(Vec<PeerId>, AgreementMessage)>,
+/// The sources that a member named with its newest signature of a step.
+#[derive(Clone, Copy)]
+struct Subscription {
+    height: Height,
+    /// `None` asks every collector.
+    sources: Option<[u16; MAX_SOURCE_COUNT]>,
 }
 
-impl Recipients {
-    pub fn new(is_redundant: bool) -> Self {
-        Self { is_redundant, ..Self::default() }
+/// What the members of one committee have named. It outlasts a height, since a quorum forms before all have signed.
+#[derive(Default)]
+pub(super) struct Subscriptions {
+    committee_root: Option<Hash>,
+    /// By member index and step.
+    members: Vec<[Option<Subscription>; Step::COUNT]>,
+}
+
+/// Whom a member expects the outcome of a step from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// It has not signed that step recently.
+    Unknown,
+    Everyone,
+    /// The first one delivered its last outcome.
+    Members([u16; MAX_SOURCE_COUNT]),
+}
+
+/// The first outcome of a step, with the members that this validator has sent it to.
+pub(super) struct Broadcast {
+    pub message: AgreementMessage,
+    /// A bitmap, which is empty until the first recipient.
+    informed: Vec<u8>,
+    /// Whether it was sent to every member.
+    pub is_public: bool,
+}
+
+/// The outcomes of one position, and who has asked every collector for them.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    pub broadcasts: [Option<Broadcast>; Step::COUNT],
+    pub requesters: BTreeSet<u16>,
+    /// Whether this validator has just combined an outcome for a late collector, and so sends it to everyone.
+    pub is_rescue: bool,
+}
+
+impl Subscriptions {
+    pub fn record_sources(
+        &mut self,
+        committee: &Committee,
+        height: Height,
+        step: Step,
+        member: u16,
+        sources: &[u16],
+    ) {
+        if self.committee_root != Some(committee.get_root()) {
+            self.committee_root = Some(committee.get_root());
+            self.members = vec![Default::default(); committee.get_size().into()];
+        }
+        let subscription = &mut self.members[usize::from(member)][step as usize];
+        if subscription.is_none_or(|known| known.height <= height) {
+            let sources = sources.first().zip(sources.last()).map(|(first, last)| [*first, *last]);
+            *subscription = Some(Subscription { height, sources });
+        }
     }
 
-    pub fn is_redundant(&self) -> bool {
-        self.is_redundant
+    /// Returns the source of each member of `committee` for `step` of `height`.
+    pub fn iterate_sources(
+        &self,
+        context: &Context,
+        committee: &Committee,
+        height: Height,
+        step: Step,
+    ) -> impl Iterator<Item = Source> {
+        // The signatures of a distant member trail by up to a round trip, and its chain node may skip a block.
+        let lifetime = 4 * context.config.max_round_trip;
+        let min_height =
+            height - (2 + lifetime.div_duration_f64(context.genesis.schedule.round_interval) as u64);
+        let members = if self.committee_root == Some(committee.get_root()) { &self.members[..] } else { &[] };
+        (0..committee.get_members().len()).map(move |index| {
+            match members
+                .get(index)
+                .and_then(|steps| steps[step as usize])
+                .filter(|known| known.height >= min_height)
+            {
+                Some(Subscription { sources: Some(sources), .. }) => Source::Members(sources),
+                Some(_) => Source::Everyone,
+                None => Source::Unknown,
+            }
+        })
+    }
+}
+
+impl Broadcast {
+    pub fn new(message: AgreementMessage) -> Self {
+        Self { message, informed: Vec::new(), is_public: false }
     }
 
-    pub fn record_sources(&mut self, member: u16, sources: Vec<u16>) {
-        self.sources.insert(member, sources);
+    /// Lets member `index` get the outcome again when it next asks.
+    pub fn forget_member(&mut self, index: u16) {
+        if let Some(byte) = self.informed.get_mut(usize::from(index / 8)) {
+            *byte &= !(1 << (index % 8));
+        }
     }
 
-    /// Returns whether collector `own_index` sends to `member`. The `targets` are the sources of one that has not
-    /// signed, and of a joiner, which is `None`.
-    pub fn is_source(&self, own_index: u16, member: Option<u16>, targets: &[u16]) -> bool {
-        let sources = member.and_then(|member| self.sources.get(&member)).map_or(targets, Vec::as_slice);
-        let Some(offset) = sources.iter().position(|source| *source == own_index) else { return true };
-        let present_sources = sources[..offset].iter().filter(|source| self.sources.contains_key(source));
-        self.is_redundant || present_sources.count() < SOURCE_COUNT
+    /// Sends the outcome to those of the members `indices` that lack it, in that order, and then to `joiners`.
+    pub fn send_outcome(
+        &mut self,
+        context: &mut Context,
+        committee: &Committee,
+        indices: impl IntoIterator<Item = u16>,
+        joiners: impl IntoIterator<Item = PeerId>,
+    ) {
+        if self.informed.is_empty() {
+            self.informed = build_bitmap(committee.get_size(), committee.find_index(&context.own_peer));
+        }
+        let mut peers = Vec::new();
+        for index in indices {
+            if !contains_index(&self.informed, index) {
+                self.informed[usize::from(index / 8)] |= 1 << (index % 8);
+                peers.push(committee.get_peer(index));
+            }
+        }
+        peers.extend(joiners);
+        if !peers.is_empty() {
+            context.send_message(peers, self.message.clone());
+        }
     }
+}
 
-    pub fn record_broadcast(&mut self, omitted_peers: Vec<PeerId>, message: AgreementMessage) {
-        self.omitted = Some((omitted_peers, message));
-    }
-
-    /// Makes every member a recipient. Returns the newest broadcast with the peers that still lack it.
-    pub fn include_all_members(&mut self) -> Option<(Vec<PeerId>, AgreementMessage)> {
-        self.is_redundant = true;
-        self.omitted.take()
+impl Outcomes {
+    /// Returns the outcome of the latest step that has one.
+    pub fn find_newest_mut(&mut self) -> Option<(Step, &mut Broadcast)> {
+        let steps = Step::VALUES.into_iter().zip(&mut self.broadcasts);
+        steps.rev().find_map(|(step, broadcast)| Some((step, broadcast.as_mut()?)))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    const TARGETS: [u16; 6] = [0, 1, 2, 3, 4, 5];
-
-    fn list_sources(recipients: &Recipients, member: Option<u16>) -> Vec<u16> {
-        TARGETS.into_iter().filter(|index| recipients.is_source(*index, member, &TARGETS)).collect()
-    }
+    use crate::test_support::Fixture;
 
     #[test]
-    fn member_gets_an_outcome_from_its_first_three_present_sources() {
-        let mut recipients = Recipients::default();
-        for present in [0, 1, 2, 3, 5] {
-            recipients.record_sources(present, Vec::new());
+    fn keeps_the_sources_of_the_newest_height_for_a_limited_time() {
+        let fixture = Fixture::new(4);
+        let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
+        let mut subscriptions = Subscriptions::default();
+        for (height, member, sources) in [(100, 0, &[2][..]), (99, 0, &[3]), (100, 1, &[]), (50, 2, &[1, 0])]
+        {
+            subscriptions.record_sources(committee, Height(height), Step::Sign, member, sources);
         }
-        recipients.record_sources(7, vec![0, 5, 4, 3, 2, 1]);
-        recipients.record_sources(8, vec![0, 1, 2, 3]);
-        assert_eq!(list_sources(&recipients, Some(7)), [0, 3, 4, 5]);
-        assert_eq!(list_sources(&recipients, Some(8)), [0, 1, 2, 4, 5]);
-        assert_eq!(list_sources(&recipients, Some(0)), TARGETS);
-        assert_eq!(list_sources(&recipients, None), [0, 1, 2]);
-        recipients.include_all_members();
-        assert_eq!(list_sources(&recipients, Some(7)), TARGETS);
+        let list_sources =
+            |step| Vec::from_iter(subscriptions.iterate_sources(&context, committee, Height(101), step));
+        assert_eq!(
+            list_sources(Step::Sign),
+            [Source::Members([2, 2]), Source::Everyone, Source::Unknown, Source::Unknown]
+        );
+        assert_eq!(list_sources(Step::Store), [Source::Unknown; 4]);
     }
 }

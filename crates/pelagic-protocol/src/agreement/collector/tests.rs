@@ -1,10 +1,12 @@
 use pelagic_certificate::TrustAnchor;
 use pelagic_dkg::PublicSharing;
 use pelagic_types::identifiers::Height;
+use pelagic_types::message::{AgreementMessage, FixedVoters, Lead, Message};
 use pelagic_types::ranking::rank_collectors;
+use pelagic_types::statement::{Claim, Statement};
 
 use super::*;
-use crate::test_support::Fixture;
+use crate::test_support::{Fixture, take_messages};
 
 const POSITION: Position = Position::Height(Height(1));
 
@@ -44,10 +46,40 @@ impl Harness {
             let position = Position::Height(Height(height));
             collector.open_position(&context, position, &fixture.genesis.committee);
             if *has_outcome {
-                collector.record_outcome(position);
+                collector.broadcast_outcome(
+                    &mut context,
+                    Outcome::from(&*fixture.create_final(height)),
+                    None,
+                );
             }
         }
         Self { fixture, context, collector, height }
+    }
+
+    /// Returns the member index of `rank`.
+    fn find_member(&self, rank: usize) -> u16 {
+        rank_collectors(&self.fixture.genesis.committee.get_root(), self.height, 7)[rank]
+    }
+
+    /// Makes the member of `rank` a standing collector of `step`, at `round_trip_ms` from this one.
+    fn add_collector(&mut self, rank: usize, step: Step, round_trip_ms: u64, lead: Option<Lead>) {
+        let peer = self.fixture.get_peer(self.find_member(rank));
+        self.context.record_round_trips(&[(peer, Duration::from_millis(round_trip_ms))]);
+        self.collector.handle_announcement(
+            &mut self.context,
+            peer,
+            Announcement { step, lease_ms: 20_000, lead },
+        );
+    }
+
+    /// Returns the announcements that this collector has sent since the last call.
+    fn take_announcements(&mut self) -> Vec<Announcement> {
+        let messages = take_messages(&mut self.context).into_iter();
+        messages
+            .filter_map(
+                |(_, message)| if let Message::Announcement(value) = message { Some(value) } else { None },
+            )
+            .collect()
     }
 
     /// Adds a vote of `sender` for `branch`, signed with the key of `signer`.
@@ -71,10 +103,13 @@ impl Harness {
 fn leader_combines_at_once_and_other_collectors_after_their_hedging_delay() {
     let delays = [0, 1, 2, 3].map(|rank| {
         let mut harness = Harness::new(rank);
+        harness.add_collector(0, Step::Vote, 1, create_lead(None));
+        let leader = harness.fixture.get_peer(harness.find_member(0));
+        harness.collector.record_first_copy(&harness.context, POSITION, Step::Vote, leader);
         (0..5).for_each(|sender| harness.add_vote(sender, sender, 0));
         harness.wait_for_outcome().map(|(delay_ms, _)| delay_ms)
     });
-    assert_eq!(delays, [Some(0), Some(125), Some(130), None]);
+    assert_eq!(delays, [Some(0), Some(125), Some(130), Some(135)]);
 }
 
 #[test]
@@ -98,44 +133,101 @@ fn excludes_an_invalid_signature_and_ignores_its_sender() {
 fn accepts_a_valid_ticket_up_to_one_draw_ahead() {
     let mut harness = Harness::new(0);
     let Harness { fixture, context, collector, .. } = &mut harness;
-    let (committee, committee_root) = (&fixture.genesis.committee, fixture.genesis.committee.get_root());
+    let committee_root = fixture.genesis.committee.get_root();
     let ranking = rank_collectors(&committee_root, 1, 7);
     for (sender, signer, draw) in [(3, 3, 1), (4, 4, 2), (5, 6, 1)] {
         let claim = Claim::Backup { committee_root, position: POSITION, draw };
         let ticket = fixture.create_signer(ranking[signer].into(), &[]).create_ticket(&claim);
         collector.handle_backup(context, POSITION, ranking[sender], draw, ticket);
     }
-    assert_eq!(collector.list_targets(context, POSITION, committee), ranking[..4]);
+    assert_eq!(collector.list_targets(context, POSITION, Step::Vote), ranking[..4]);
     collector.start_attempt(context, POSITION, 1, |_| unreachable!("a ranked collector draws no ticket"));
-    assert_eq!(collector.list_targets(context, POSITION, committee), ranking[..5]);
+    assert_eq!(collector.list_targets(context, POSITION, Step::Vote), ranking[..5]);
 }
 
 #[test]
 fn collector_hedges_later_in_a_backlog() {
-    for (has_outcomes, is_reduced, expected_ms) in
+    for (has_outcomes, is_lagging, expected_ms) in
         [([false, false], true, 365), ([true, false], true, 125), ([false, false], false, 125)]
     {
         let mut harness = Harness::open_heights(1, &has_outcomes);
-        harness.collector.set_reduced(&mut harness.context, Position::Height(Height(3)), is_reduced);
+        harness.context.set_lagging(is_lagging);
         (0..5).for_each(|sender| harness.add_vote(sender, sender, 0));
         assert_eq!(harness.wait_for_outcome().map(|(delay_ms, _)| delay_ms), Some(expected_ms));
     }
 }
 
+fn create_lead(bitmap: Option<u8>) -> Option<Lead> {
+    let voters = bitmap.map(|bitmap| FixedVoters {
+        first_height: Height(1),
+        last_height: Height(1),
+        bitmap: vec![bitmap],
+    });
+    Some(Lead { term: 7, distance_ms: 0, voters })
+}
+
 #[test]
-fn backlog_relieves_the_leader_after_the_first_outcome() {
-    let Harness { fixture, mut context, mut collector, .. } = Harness::new(0);
-    let (committee, position) = (&fixture.genesis.committee, Position::Height(Height(2)));
-    let ranking = rank_collectors(&committee.get_root(), 2, 7);
-    context.config.collector_count = 5;
-    let claim = LeaderClaim { is_leader: true, ..LeaderClaim::default() };
-    collector.follow_leader(fixture.get_peer(ranking[6]), claim);
-    collector.open_position(&context, position, committee);
-    collector.set_reduced(&mut context, position, true);
+fn step_has_its_standing_collectors_and_witnesses_until_its_timeout() {
+    let mut harness = Harness::new(6);
+    harness.context.config.collector_count = 4;
+    harness.collector.close_positions(&harness.context, |_| false);
+    harness.collector.open_position(&harness.context, POSITION, &harness.fixture.genesis.committee);
+    harness.add_collector(5, Step::Sign, 80, None);
+    harness.add_collector(4, Step::Sign, 1, None);
+    let members = Vec::from_iter((0..7).map(|rank| harness.find_member(rank)));
+    let Harness { context, collector, .. } = &mut harness;
+    collector.record_own_signature(context, POSITION, Step::Sign);
+    assert_eq!(collector.list_targets(context, POSITION, Step::Sign), [5, 4, 2].map(|rank| members[rank]));
+    assert_eq!(collector.list_sources(context, POSITION, Step::Sign), [members[4]]);
+    let timeout_ms = (0..1000).find(|now_ms| {
+        context.now = Duration::from_millis(*now_ms);
+        collector.poll_timeout(context, POSITION, true)
+    });
+    assert_eq!(timeout_ms, Some(375));
     assert_eq!(
-        collector.list_targets(&context, position, committee),
-        [&ranking[6..], &ranking[..3]].concat()
+        collector.list_targets(context, POSITION, Step::Sign),
+        [5, 4, 2, 0, 1, 3].map(|rank| members[rank])
     );
-    collector.record_outcome(position);
-    assert_eq!(collector.list_targets(&context, position, committee), ranking[..4]);
+    assert!(collector.list_sources(context, POSITION, Step::Sign).is_empty());
+}
+
+#[test]
+fn witness_far_from_the_leader_collects_for_its_region_and_later_takes_the_lead() {
+    let mut harness = Harness::new(1);
+    harness.add_collector(5, Step::Vote, 160, create_lead(None));
+    (0..5).for_each(|sender| harness.add_vote(sender, sender, 0));
+    assert!(harness.wait_for_outcome().is_some_and(|(delay_ms, _)| delay_ms >= 120));
+    let terms = Vec::from_iter(
+        harness.take_announcements().into_iter().map(|value| value.lead.map(|lead| lead.term)),
+    );
+    assert_eq!(terms, [None, Some(8)]);
+}
+
+#[test]
+fn standing_collector_combines_the_fixed_voters_at_once_and_others_later() {
+    for (bitmap, expected) in [(0b11_1110, (0, 0b11_1110)), (0b111_1100, (185, 0b11_1111))] {
+        let mut harness = Harness::new(6);
+        harness.add_collector(5, Step::Vote, 160, create_lead(Some(bitmap)));
+        harness.add_collector(6, Step::Vote, 0, None);
+        (0..6).for_each(|sender| harness.add_vote(sender, sender, 0));
+        let Some((delay_ms, Outcome::Quorum(quorum))) = harness.wait_for_outcome() else {
+            panic!("six votes are valid")
+        };
+        assert_eq!((delay_ms, quorum.bitmap[0]), expected);
+    }
+}
+
+#[test]
+fn member_that_names_a_collector_after_its_outcome_gets_that_once() {
+    let mut harness = Harness::new(6);
+    let (own_index, other_index) = (harness.find_member(6), harness.find_member(5));
+    let outcome = Outcome::from(&*harness.fixture.create_final(1));
+    let Harness { context, collector, .. } = &mut harness;
+    collector.broadcast_outcome(context, outcome.clone(), None);
+    let recipient_counts = [other_index, own_index, own_index].map(|source| {
+        collector.record_sources(context, POSITION, Step::Store, other_index, &[source]);
+        let expected = Message::from(AgreementMessage::Outcome { outcome: outcome.clone(), hint: None });
+        take_messages(context).iter().filter(|(_, message)| *message == expected).count()
+    });
+    assert_eq!(recipient_counts, [0, 1, 0]);
 }

@@ -1,0 +1,296 @@
+//! The signatures of one open position, and when this validator combines them (C5, C11).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::{Height, InstanceId, Position, View};
+use pelagic_types::message::{AgreementMessage, MemberSignature, Subject};
+use pelagic_types::pool::Pool;
+use pelagic_types::report::Step;
+use pelagic_types::statement::{Statement, Value, Vote, contains_index};
+
+use super::recipients::Outcomes;
+use super::sources::Sources;
+use super::standing::{StandingCollectors, is_distant};
+use super::targets::{Targets, Width};
+use super::voters::get_vote_tolerance;
+use crate::agreement::overload::{is_overloaded, poll_scaled_delay};
+use crate::context::Context;
+use crate::replica::Progress;
+use crate::timer::Timer;
+
+/// Each earlier target adds this fraction of `hedging_delay`, so that nearby collectors rarely act at once.
+const HEDGING_STEP_DIVISOR: u32 = 24;
+/// In a backlog a collector has several heights queued, and a second one would only add work.
+const BACKLOG_HEDGING_MULTIPLE: u32 = 3;
+
+pub(super) struct Collection {
+    pub position: Position,
+    pub committee: Arc<Committee>,
+    pub own_index: Option<u16>,
+    pub targets: Targets,
+    pub pool: Pool<Subject>,
+    pub outcomes: Outcomes,
+    /// Whether this validator sends its signatures to all ranked collectors, and asks each for its outcomes (C7).
+    pub is_wide: bool,
+    /// Whether every collector sends its outcomes to every member.
+    pub is_public: bool,
+    /// Whether several lower heights had no outcome when this position opened.
+    pub is_queued: bool,
+    /// The newest step that this validator has signed, and when, until its outcome or timeout.
+    pub awaited_step: Option<(Step, Duration)>,
+    /// The newest step that this validator has signed.
+    pub signed_step: Option<Step>,
+    /// When a timeout expired, until an outcome follows.
+    pub timed_out_at: Option<Duration>,
+    /// Whether the newest outcome followed a timeout.
+    pub has_followed_timeout: bool,
+    pub has_reviewed_voters: bool,
+    /// The message that announced this validator as a backup.
+    pub ticket: Option<AgreementMessage>,
+}
+
+/// What this validator becomes by acting for a late collector.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Promotion {
+    StandingCollector,
+    Leader,
+}
+
+/// A quorum of signatures whose delay has passed.
+pub(super) struct DueSubject {
+    pub subject: Subject,
+    /// `None` if only the promotion is due.
+    pub signatures: Option<Vec<(u16, MemberSignature)>>,
+    pub promotion: Option<Promotion>,
+}
+
+fn get_timeout_value(subject: &Subject) -> Option<&Value> {
+    match subject {
+        Subject::Statement(Statement::Timeout { value, .. }) => Some(value),
+        _ => None,
+    }
+}
+
+/// Returns the height and the view of `subject`, if it is a vote on a block.
+pub(super) fn get_block_vote(subject: &Subject) -> Option<(Height, View)> {
+    match subject {
+        Subject::Statement(Statement::Vote(Vote {
+            instance: InstanceId::Block { height, .. },
+            view,
+            ..
+        })) => Some((*height, *view)),
+        _ => None,
+    }
+}
+
+impl Collection {
+    pub fn new(context: &Context, position: Position, committee: &Arc<Committee>) -> Self {
+        let is_entry = matches!(position, Position::Entry(_));
+        Self {
+            position,
+            committee: committee.clone(),
+            own_index: committee.find_member(&context.own_keys),
+            targets: Targets::new(position, committee, context.config.collector_count),
+            pool: Pool::default(),
+            outcomes: Outcomes::default(),
+            is_wide: is_entry,
+            is_public: is_entry,
+            is_queued: false,
+            awaited_step: None,
+            signed_step: None,
+            timed_out_at: None,
+            has_followed_timeout: false,
+            has_reviewed_voters: false,
+            ticket: None,
+        }
+    }
+
+    /// Returns who chooses the bitmap of a vote quorum.
+    pub fn find_leader(&self, standing: &StandingCollectors) -> u16 {
+        let leader = self.targets.get_proposer().or_else(|| standing.find_leader_index(&self.committee));
+        leader.unwrap_or(self.targets.get_first_rank())
+    }
+
+    /// Returns the distinct targets of `step` (C1). Those of the votes start with the leader.
+    pub fn list_targets(&self, standing: &StandingCollectors, step: Step, width: Width) -> Vec<u16> {
+        let mut targets = Vec::from_iter((step == Step::Vote).then(|| self.find_leader(standing)));
+        let others = self.targets.iterate_targets(step, width);
+        for index in standing.iterate_indices(step, &self.committee).chain(others) {
+            targets.extend((!targets.contains(&index)).then_some(index));
+        }
+        targets
+    }
+
+    /// Returns whether members send the signatures of `step` to this validator, at least once the position is wide.
+    pub fn is_target(&self, standing: &StandingCollectors, step: Step) -> bool {
+        let mut targets = standing
+            .iterate_indices(step, &self.committee)
+            .chain(self.targets.iterate_targets(step, Width::Wide));
+        targets.any(|index| Some(index) == self.own_index)
+    }
+
+    /// Returns whether this validator sends everyone the outcome of `step` once the position is public. A target of the
+    /// next step does too, since members sign its variant only then (C4).
+    pub fn is_relay(&self, context: &Context, standing: &StandingCollectors, step: Step) -> bool {
+        let step_count = if matches!(self.position, Position::Height(_)) { 2 } else { 1 };
+        let is_used = self.is_wide || self.pool.count_senders() > 0;
+        Step::VALUES[step as usize..].iter().take(step_count).any(|step| {
+            standing.contains_peer(*step, &context.own_peer) || is_used && self.is_target(standing, *step)
+        })
+    }
+
+    /// Returns the needed subjects that have had a quorum of signatures for their delay.
+    pub fn poll_due_subjects(
+        &mut self,
+        context: &mut Context,
+        standing: &StandingCollectors,
+        sources: &Sources,
+        progress: &impl Progress,
+        is_lowest: bool,
+    ) -> Vec<DueSubject> {
+        let mut complete = Vec::new();
+        for group in self.pool.iterate_groups_mut() {
+            if group.signatures.len() >= self.committee.get_quorum() && progress.is_needed(&group.subject) {
+                complete.push((group.subject.clone(), *group.quorum_at.get_or_insert(context.now)));
+            }
+        }
+        // A quorum of timeouts ends the hedging delay, and a vote quorum makes it unnecessary.
+        let has_timeouts = complete.iter().any(|(subject, _)| get_timeout_value(subject).is_some());
+        complete.sort_by_key(|(subject, _)| get_timeout_value(subject).map(Value::get_order));
+        let poll_subject = |(subject, quorum_at): (Subject, Duration)| {
+            let group = self.pool.iterate_groups().find(|group| group.subject == subject)?;
+            let wait =
+                Wait { collection: self, standing, sources, step: subject.get_step(), quorum_at, is_lowest };
+            let (signatures, promotion) = match (get_block_vote(&subject), wait.step) {
+                (Some(vote), _) => wait.poll_votes(context, vote, &group.signatures, has_timeouts),
+                (None, Step::Vote) => {
+                    let delay = context.config.hedging_delay * self.awaits_votes(&subject).into();
+                    let is_due = poll_scaled_delay(context, Timer::Collection, quorum_at, delay);
+                    (is_due.then(|| group.signatures.clone()), None)
+                }
+                (None, _) if wait.is_standing(context) => (Some(group.signatures.clone()), None),
+                (None, _) => {
+                    let is_due = wait.poll_witness_delay(context);
+                    (is_due.then(|| group.signatures.clone()), is_due.then_some(Promotion::StandingCollector))
+                }
+            };
+            (signatures.is_some() || promotion.is_some()).then_some(DueSubject {
+                subject,
+                signatures,
+                promotion,
+            })
+        };
+        complete.into_iter().filter_map(poll_subject).collect()
+    }
+
+    /// Returns, once, the voters of view 0 in order of arrival, when those after the quorum have had their tolerance.
+    pub fn poll_prompt_voters(&mut self, context: &mut Context) -> Option<(Height, Vec<u16>)> {
+        let quorum = self.committee.get_quorum();
+        let mut groups = self.pool.iterate_groups_mut().filter(|group| group.signatures.len() >= quorum);
+        let (height, group) = groups.find_map(|group| match get_block_vote(&group.subject) {
+            Some((height, View(0))) if !self.has_reviewed_voters => Some((height, group)),
+            _ => None,
+        })?;
+        let deadline = *group.quorum_at.get_or_insert(context.now) + get_vote_tolerance(context);
+        self.has_reviewed_voters = context.poll_deadline(Timer::Collection, deadline);
+        self.has_reviewed_voters.then(|| (height, group.signatures.iter().map(|(index, _)| *index).collect()))
+    }
+
+    /// Returns whether `subject` is a timeout of view 0, and fewer than `q` of its signers' votes have arrived. A member
+    /// repeats its vote with its timeout, which may overtake that, and would then start a needless view (C5).
+    fn awaits_votes(&self, subject: &Subject) -> bool {
+        let Subject::Statement(Statement::Timeout { view: View(0), .. }) = subject else { return false };
+        let is_vote = |other: &Subject| matches!(other, Subject::Statement(Statement::Vote(_)));
+        let voters = self.pool.list_senders(is_vote);
+        self.pool.list_senders(|other| other == subject).intersection(&voters).count()
+            < self.committee.get_quorum()
+    }
+}
+
+/// The wait for another collector's outcome of `step`, since this validator has had a quorum at `quorum_at`.
+struct Wait<'a> {
+    collection: &'a Collection,
+    standing: &'a StandingCollectors,
+    sources: &'a Sources,
+    step: Step,
+    quorum_at: Duration,
+    /// Whether no lower height is open.
+    is_lowest: bool,
+}
+
+impl Wait<'_> {
+    fn is_standing(&self, context: &Context) -> bool {
+        self.standing.contains_peer(self.step, &context.own_peer)
+    }
+
+    /// Returns whether this region has a collector of the step that works, or that has only just started.
+    fn has_neighbor(&self, context: &Context) -> bool {
+        let deliverer = self.sources.get_deliverer(self.step);
+        deliverer
+            .is_some_and(|peer| !is_distant(context, &peer) && self.standing.contains_peer(self.step, &peer))
+            || self.standing.has_new_neighbor(context, self.step)
+    }
+
+    /// Returns whether `delay` has passed, and this validator's turn among the targets has come.
+    fn poll_turn(&self, context: &mut Context, delay: Duration) -> bool {
+        let Self { collection, standing, step, .. } = *self;
+        let Some(own_index) = collection.own_index else { return false };
+        // In a queue the other heights wait for the same collector, and one replacement serves them all.
+        if !self.is_lowest && context.is_lagging() && (step != Step::Vote || is_overloaded(context)) {
+            return false;
+        }
+        // Every member verifies every bitmap, so the reserves that are present take turns.
+        let earlier_targets = collection.list_targets(standing, step, Width::Wide).into_iter();
+        let is_present = |index: &u16| {
+            collection.targets.find_rank(*index).is_some() || collection.pool.contains_sender(*index)
+        };
+        let turn = earlier_targets.take_while(|index| *index != own_index).filter(is_present).count();
+        let multiple =
+            if collection.is_queued && context.is_lagging() { BACKLOG_HEDGING_MULTIPLE } else { 1 };
+        let delay = delay * multiple + context.config.hedging_delay * turn as u32 / HEDGING_STEP_DIVISOR;
+        poll_scaled_delay(context, Timer::Collection, self.quorum_at, delay)
+    }
+
+    /// Returns whether the outcome is so late that this validator would serve its region better (C11).
+    fn poll_witness_delay(&self, context: &mut Context) -> bool {
+        let divisor = if self.has_neighbor(context) { 2 } else { 24 };
+        self.poll_turn(context, context.config.hedging_delay / divisor)
+    }
+
+    /// Applies C5 and C6 to the `signatures` of a vote on a block. Returns those to combine now, and a promotion.
+    fn poll_votes(
+        &self,
+        context: &mut Context,
+        (height, view): (Height, View),
+        signatures: &[(u16, MemberSignature)],
+        has_timeouts: bool,
+    ) -> (Option<Vec<(u16, MemberSignature)>>, Option<Promotion>) {
+        let Self { collection, standing, .. } = *self;
+        let has_proposer = collection.targets.get_proposer().is_some();
+        let is_leader = collection.own_index == Some(collection.find_leader(standing));
+        let mut delay = if is_leader { Duration::ZERO } else { context.config.hedging_delay };
+        if let Some(bitmap) = standing.find_fixed_bitmap(height).filter(|_| view == View(0)) {
+            let fixed = Vec::from_iter(
+                signatures.iter().copied().filter(|(index, _)| contains_index(bitmap, *index)),
+            );
+            if fixed.len() >= collection.committee.get_quorum() && self.is_standing(context) {
+                return (Some(fixed), None);
+            }
+            delay += context.config.hedging_delay / 2;
+        }
+        let is_due = match is_leader {
+            true => context.poll_deadline(Timer::Collection, self.quorum_at + delay),
+            false => self.poll_turn(context, delay),
+        };
+        let promotion = if is_due {
+            // Where a proposer leads, a vote quorum says nothing about the leader.
+            (!has_proposer && !standing.is_leader(context)).then_some(Promotion::Leader)
+        } else {
+            let is_witness = view == View(0) && !self.is_standing(context) && !self.has_neighbor(context);
+            (is_witness && self.poll_witness_delay(context)).then_some(Promotion::StandingCollector)
+        };
+        ((is_due || has_timeouts).then(|| signatures.to_vec()), promotion)
+    }
+}

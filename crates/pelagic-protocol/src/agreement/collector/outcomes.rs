@@ -1,0 +1,173 @@
+//! Passes outcomes on to the members that expect them from this validator, and notes who delivers its own (C3).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pelagic_types::identifiers::{PeerId, Position};
+use pelagic_types::message::{AgreementMessage, Hint, Outcome};
+use pelagic_types::report::Step;
+
+use super::Collector;
+use super::recipients::{Broadcast, Source};
+use super::standing::find_round_trip;
+use super::targets::Width;
+use crate::context::Context;
+
+impl Collector {
+    /// Takes in the `sources` that member `sender` has named with a signature of `step`. If the outcome has left without
+    /// it, it gets that now.
+    pub fn record_sources(
+        &mut self,
+        context: &mut Context,
+        position: Position,
+        step: Step,
+        sender: u16,
+        sources: &[u16],
+    ) {
+        let Some(collection) = self.collections.get_mut(&position) else { return };
+        let Position::Height(height) = position else { return };
+        self.subscriptions.record_sources(&collection.committee, height, step, sender, sources);
+        let broadcast = if sources.is_empty() {
+            // A random recipient of a retry only answers it.
+            if !collection.is_target(&self.standing, step) {
+                return;
+            }
+            collection.outcomes.requesters.insert(sender);
+            let newest = collection.outcomes.find_newest_mut();
+            newest.and_then(|(newest_step, broadcast)| (newest_step >= step).then_some(broadcast))
+        } else {
+            let is_named = collection.own_index.is_some_and(|index| sources.contains(&index));
+            collection.outcomes.broadcasts[step as usize].as_mut().filter(|_| is_named)
+        };
+        if let Some(broadcast) = broadcast {
+            broadcast.send_outcome(context, &collection.committee, [sender], []);
+        }
+    }
+
+    /// Records the first `outcome` of a step, and as a collector sends it on: to the other targets first.
+    pub fn broadcast_outcome(&mut self, context: &mut Context, outcome: Outcome, hint: Option<Box<Hint>>) {
+        let (position, step, is_final) = (outcome.get_position(), outcome.get_step(), outcome.is_final());
+        let Some(collection) = self.collections.get_mut(&position) else { return };
+        if let Some((awaited_step, signed_at)) =
+            collection.awaited_step.take_if(|(awaited, _)| *awaited <= step)
+            && awaited_step == step
+        {
+            self.sources.record_duration(context, step, context.now - signed_at);
+        }
+        // A later outcome ends a stall or a queue, and says nothing about the sources.
+        let max_delay = 2 * context.config.max_round_trip;
+        collection.has_followed_timeout =
+            collection.timed_out_at.take().is_some_and(|time| context.now <= time + max_delay);
+        collection.is_wide &= collection.is_public || !context.is_lagging();
+        let is_standing = self.standing.contains_peer(step, &context.own_peer);
+        let is_for_all = std::mem::take(&mut collection.outcomes.is_rescue)
+            || collection.is_public && collection.is_relay(context, &self.standing, step);
+        let mut broadcast = Broadcast::new(AgreementMessage::Outcome { outcome, hint });
+        broadcast.is_public = is_for_all;
+        if let Some(own_index) = collection.own_index
+            && (is_for_all || is_standing || collection.pool.count_senders() > 0)
+        {
+            let committee = &collection.committee;
+            let sources = match position {
+                Position::Height(height) => {
+                    Vec::from_iter(self.subscriptions.iterate_sources(context, committee, height, step))
+                }
+                Position::Entry(_) => vec![Source::Everyone; committee.get_size().into()],
+            };
+            let mut subscriber_counts = BTreeMap::new();
+            for source in &sources {
+                if let Source::Members([first, _]) = source {
+                    *subscriber_counts.entry(*first).or_default() += 1;
+                }
+            }
+            let collectors = self.standing.iterate_indices(step, committee);
+            let main_source = collectors.max_by_key(|index| (subscriber_counts.get(index).copied(), *index));
+            let serves_others = is_for_all || main_source == Some(own_index);
+            let list_members = |is_selected: &dyn Fn(&Source) -> bool| {
+                // Each collector starts at another member, so that the first copy reaches everyone early.
+                let indices = (own_index..committee.get_size()).chain(0..own_index);
+                Vec::from_iter(indices.filter(|index| is_selected(&sources[usize::from(*index)])))
+            };
+            let width = if context.is_lagging() { Width::Narrow } else { Width::Normal };
+            let recipients = [
+                if is_standing || is_for_all {
+                    collection.list_targets(&self.standing, step, width)
+                } else {
+                    Vec::new()
+                },
+                list_members(
+                    &|source| matches!(source, Source::Members(named) if named.contains(&own_index)),
+                ),
+                collection.outcomes.requesters.iter().copied().collect(),
+                list_members(&|source| match source {
+                    Source::Members(_) => is_for_all,
+                    Source::Everyone => is_for_all || is_standing,
+                    Source::Unknown => false,
+                }),
+                // Most of these are absent.
+                list_members(&|source| serves_others && *source == Source::Unknown),
+            ];
+            let peers =
+                if is_final && (is_standing || is_for_all) { &context.admitted_peers[..] } else { &[] };
+            let joiners =
+                Vec::from_iter(peers.iter().copied().filter(|peer| committee.find_index(peer).is_none()));
+            broadcast.send_outcome(context, committee, recipients.into_iter().flatten(), joiners);
+            if matches!(position, Position::Height(_)) {
+                self.standing.renew_lease(context, step, committee, &subscriber_counts);
+            }
+        }
+        collection.outcomes.broadcasts[step as usize] = Some(broadcast);
+        // In a backlog, those who still need this validator ask again with their next signature.
+        if context.is_lagging() {
+            collection.outcomes.requesters.clear();
+        }
+    }
+
+    /// As a collector, sends the newest and all later outcomes of `position` to every member (C4).
+    pub fn include_all_members(&mut self, context: &mut Context, position: Position) {
+        let Some(collection) = self.collections.get_mut(&position) else { return };
+        collection.is_public = true;
+        if let Some((step, Broadcast { is_public: false, .. })) = collection.outcomes.find_newest_mut()
+            && collection.is_relay(context, &self.standing, step)
+            && let Some(broadcast) = &mut collection.outcomes.broadcasts[step as usize]
+        {
+            broadcast.is_public = true;
+            broadcast.send_outcome(context, &collection.committee, 0..collection.committee.get_size(), []);
+        }
+    }
+
+    /// Records that `sender`, perhaps this validator, has supplied the first outcome of `step` at `position`.
+    pub fn record_first_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
+        let Some(collection) =
+            self.collections.get_mut(&position).filter(|_| matches!(position, Position::Height(_)))
+        else {
+            return;
+        };
+        if collection.has_followed_timeout {
+            self.sources.record_answer(context.now);
+            let committee = collection.committee.clone();
+            let sources = self.select_sources(context, &committee, step);
+            if !sources.is_empty() && !sources.iter().any(|index| committee.get_peer(*index) == sender) {
+                self.sources.record_failure(context);
+            }
+        }
+        self.standing.record_delivery(context.now, step, &sender);
+        self.sources.set_deliverer(step, sender);
+        self.sources.set_delivery(step, position, context.now);
+    }
+
+    /// Records that `sender` has sent a further copy. It replaces a deliverer that is no standing collector, and one that
+    /// is farther and hardly earlier.
+    pub fn record_further_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
+        self.standing.record_delivery(context.now, step, &sender);
+        let Some(deliverer) = self.sources.get_deliverer(step) else { return };
+        let Some(delivered_at) = self.sources.find_delivery_time(step, position) else { return };
+        let measure_round_trip = |peer| find_round_trip(context, peer).unwrap_or(Duration::MAX);
+        let is_better = !self.standing.contains_peer(step, &deliverer)
+            || context.now <= delivered_at + context.config.hedging_delay / 8
+                && measure_round_trip(&sender) < measure_round_trip(&deliverer);
+        if is_better && self.standing.contains_peer(step, &sender) {
+            self.sources.set_deliverer(step, sender);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The collectors that stay from height to height, and this validator's announcements as one of them (C5, C6, C11).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use pelagic_types::committee::Committee;
+use pelagic_types::identifiers::{Height, PeerId};
+use pelagic_types::message::{Announcement, FixedVoters, Message};
+use pelagic_types::report::Step;
+
+use super::leadership::Leadership;
+use super::leases::{Leases, MIN_LEASE_DURATION};
+use super::voters::VoterSelection;
+use crate::agreement::overload::is_overloaded;
+use crate::context::Context;
+
+/// How often a standing collector of the votes compares its location with the leader's.
+const DISTANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// A collector is in use if more than one in this many members got their last outcome from it.
+const MEMBERS_PER_SUBSCRIBER: usize = 64;
+
+#[derive(Default)]
+pub(super) struct StandingCollectors {
+    /// By step.
+    leases: [Leases; Step::COUNT],
+    leadership: Leadership,
+    voter_selection: VoterSelection,
+    next_distance_at: Duration,
+}
+
+/// Returns the round trip to `peer`, if it was ever sampled.
+pub(super) fn find_round_trip(context: &Context, peer: &PeerId) -> Option<Duration> {
+    if *peer == context.own_peer { Some(Duration::ZERO) } else { context.find_base_round_trip(peer) }
+}
+
+/// Returns whether `peer` is known to be in another region.
+pub(super) fn is_distant(context: &Context, peer: &PeerId) -> bool {
+    find_round_trip(context, peer).is_some_and(|round_trip| round_trip > context.config.max_round_trip / 10)
+}
+
+/// Returns the mean of the round trips to the nearest `0.9 q` of `voters` and to the nearest 90% of the present members.
+/// The steps wait for a quorum, and the final certificate then travels to everyone.
+fn measure_distance(context: &Context, committee: &Committee, voters: &[u16]) -> u16 {
+    let voters = voters.iter().map(|index| committee.get_peer(*index));
+    let responsive = Vec::from_iter(committee.iterate_peers().filter(|peer| context.is_responsive(peer)));
+    let distance =
+        context.find_covering_round_trip(voters, committee.get_quorum()).map_or(Duration::MAX, |near| {
+            let far = context.find_covering_round_trip(responsive.iter().copied(), responsive.len());
+            (near + far.unwrap_or(near).max(near)) / 2
+        });
+    distance.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+impl StandingCollectors {
+    pub fn record_announcement(&mut self, context: &mut Context, sender: PeerId, announcement: Announcement) {
+        let Announcement { step, lease_ms, lead } = announcement;
+        if step == Step::Vote {
+            let has_lead = lead.is_some();
+            self.leadership.record_lead(context, sender, lead);
+            // The sender has missed this validator's term, and would keep choosing other bitmaps.
+            if has_lead && self.is_leader(context) {
+                self.send_announcement(context, step, vec![sender]);
+            }
+        }
+        let is_leader = step == Step::Vote && self.leadership.get_leader() == Some(sender);
+        let duration = Duration::from_millis(lease_ms.into());
+        self.leases[step as usize].insert_lease(context.now, sender, duration, is_leader);
+    }
+
+    /// Records that `sender` has sent an outcome of `step`.
+    pub fn record_delivery(&mut self, now: Duration, step: Step, sender: &PeerId) {
+        self.leases[step as usize].record_delivery(now, sender);
+    }
+
+    /// Removes the collectors whose leases ended before `time`.
+    pub fn remove_expired(&mut self, time: Duration) {
+        self.leases.iter_mut().for_each(|leases| leases.remove_expired(time));
+        self.leadership.remove_leader(|peer| self.leases[Step::Vote as usize].find_lease(peer).is_none());
+    }
+
+    pub fn get_leader_change_count(&self) -> u64 {
+        self.leadership.get_change_count()
+    }
+
+    pub fn is_leader(&self, context: &Context) -> bool {
+        self.leadership.get_leader() == Some(context.own_peer)
+    }
+
+    pub fn find_leader_index(&self, committee: &Committee) -> Option<u16> {
+        committee.find_index(&self.leadership.get_leader()?)
+    }
+
+    /// Returns the bitmap that the leader has fixed for `height`.
+    pub fn find_fixed_bitmap(&self, height: Height) -> Option<&[u8]> {
+        let FixedVoters { first_height, last_height, bitmap } =
+            self.leadership.get_lead()?.voters.as_ref()?;
+        (*first_height..=*last_height).contains(&height).then_some(bitmap)
+    }
+
+    pub fn contains_peer(&self, step: Step, peer: &PeerId) -> bool {
+        self.leases[step as usize].find_lease(peer).is_some()
+    }
+
+    /// Returns the indices of the standing collectors of `step` that are members of `committee`.
+    pub fn iterate_indices(&self, step: Step, committee: &Committee) -> impl Iterator<Item = u16> {
+        self.leases[step as usize].iterate_leases().filter_map(|lease| committee.find_index(&lease.peer))
+    }
+
+    /// Returns whether a collector of `step` in this region has started too recently to have delivered an outcome.
+    pub fn has_new_neighbor(&self, context: &Context, step: Step) -> bool {
+        self.leases[step as usize].iterate_leases().any(|lease| {
+            lease.duration <= MIN_LEASE_DURATION
+                && lease.find_renewal(context.now).is_none()
+                && !is_distant(context, &lease.peer)
+        })
+    }
+
+    /// Makes this validator a standing collector of `step`, unless it is one or the table is full.
+    pub fn start_lease(&mut self, context: &mut Context, step: Step) {
+        if !self.contains_peer(step, &context.own_peer) && !self.leases[step as usize].is_full() {
+            self.announce_lease(context, step, MIN_LEASE_DURATION);
+        }
+    }
+
+    /// Makes this validator the leader, having combined the votes of `voters`.
+    pub fn take_lead(&mut self, context: &mut Context, committee: &Committee, voters: &[u16]) {
+        self.leadership.take_lead(context, measure_distance(context, committee, voters));
+        self.announce_lease(context, Step::Vote, MIN_LEASE_DURATION);
+    }
+
+    /// Renews this validator's lease of `step` when that is due, if it leads or no other collector makes it redundant.
+    /// `subscriber_counts` has, by member index, how many members got their last outcome from that collector.
+    pub fn renew_lease(
+        &mut self,
+        context: &mut Context,
+        step: Step,
+        committee: &Committee,
+        subscriber_counts: &BTreeMap<u16, usize>,
+    ) {
+        let leases = &self.leases[step as usize];
+        let Some(own_lease) = leases.find_lease(&context.own_peer) else { return };
+        let Some(duration) = own_lease.find_renewal(context.now) else { return };
+        let is_leader = |peer: &PeerId| step == Step::Vote && self.leadership.get_leader() == Some(*peer);
+        let is_used = |peer: &PeerId| {
+            let count = committee.find_index(peer).and_then(|index| subscriber_counts.get(&index));
+            count.is_some_and(|count| *count > committee.get_members().len() / MEMBERS_PER_SUBSCRIBER)
+        };
+        // Every further collector lengthens a queue.
+        let is_queued = context.is_lagging() && is_overloaded(context);
+        let active = leases
+            .iterate_leases()
+            .filter(|lease| *lease == own_lease || lease.delivered_at > own_lease.announced_at);
+        let neighbors = active.map(|lease| lease.peer).filter(|peer| is_queued || !is_distant(context, peer));
+        let preferred = neighbors.filter(is_used).min_by_key(|peer| (!is_leader(peer), *peer));
+        if is_leader(&context.own_peer) || preferred == Some(context.own_peer) {
+            self.announce_lease(context, step, duration);
+        }
+    }
+
+    /// Sends `peer` this validator's announcements again.
+    pub fn repeat_announcements(&self, context: &mut Context, peer: PeerId) {
+        Step::VALUES.into_iter().for_each(|step| self.send_announcement(context, step, vec![peer]));
+    }
+
+    /// Records that this validator has combined the votes of `height`.
+    pub fn record_vote_quorum(&mut self, height: Height) {
+        self.voter_selection.record_combination(height);
+    }
+
+    /// Takes in the prompt `voters` of `height`, in order of arrival. The leader may fix the next bitmaps (C5), and
+    /// another standing collector may take the lead for its location (C6).
+    pub fn review_voters(
+        &mut self,
+        context: &mut Context,
+        committee: &Committee,
+        height: Height,
+        voters: &[u16],
+    ) {
+        let distance_ms = (context.now >= self.next_distance_at).then(|| {
+            self.next_distance_at = context.now + DISTANCE_INTERVAL;
+            measure_distance(context, committee, voters)
+        });
+        let Some(lead) = self.leadership.get_own_lead_mut(context) else {
+            if distance_ms.is_some_and(|distance_ms| self.leadership.is_clearly_nearer(context, distance_ms))
+            {
+                self.take_lead(context, committee, voters);
+            }
+            return;
+        };
+        let collectors =
+            Vec::from_iter(self.leases[Step::Vote as usize].iterate_leases().map(|lease| lease.peer));
+        let previous = lead.clone();
+        lead.distance_ms = distance_ms.unwrap_or(lead.distance_ms);
+        if collectors.iter().any(|peer| is_distant(context, peer)) {
+            let fixed =
+                self.voter_selection.select_voters(context, committee, height, voters, lead.voters.as_ref());
+            lead.voters = fixed.or(lead.voters.take());
+        }
+        if *lead != previous {
+            self.send_announcement(context, Step::Vote, collectors);
+        }
+    }
+
+    fn announce_lease(&mut self, context: &mut Context, step: Step, duration: Duration) {
+        let is_leader = step == Step::Vote && self.is_leader(context);
+        self.leases[step as usize].insert_lease(context.now, context.own_peer, duration, is_leader);
+        self.send_announcement(context, step, context.admitted_peers.to_vec());
+    }
+
+    /// Sends `recipients` the rest of this validator's lease of `step`, if it has one.
+    fn send_announcement(&self, context: &mut Context, step: Step, mut recipients: Vec<PeerId>) {
+        let Some(lease) = self.leases[step as usize].find_lease(&context.own_peer) else { return };
+        let lease_ms = lease.get_end().saturating_sub(context.now).as_millis() as u32;
+        let lead =
+            self.leadership.get_lead().filter(|_| step == Step::Vote && self.is_leader(context)).cloned();
+        recipients.retain(|peer| *peer != context.own_peer);
+        context.send_message(recipients, Message::Announcement(Announcement { step, lease_ms, lead }));
+    }
+}
