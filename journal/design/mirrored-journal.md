@@ -98,6 +98,16 @@ and deferring the block's record their two syncs. They were not timed separately
 A profile of 16 members at 100 ms without IFMA, after the journal's change, gave per height and validator: 4.1 ms of cryptography, 1.7 in the kernel, 0.5 of allocation, 0.4 in tokio, 0.3 each
 in the transport and the protocol, and under 0.1 in the node. Most of those members collect. The control pass, the chain API and the status threads were each below 1%.
 
+| per height and validator, from `strace -c` and `perf stat` | 3b399a55 | with the journal | and the runtime changes |
+| --- | --- | --- | --- |
+| System calls | 96 | 72 | 68 |
+| `statx`; `futex`; `pread` | 15; 13; 8 | 4; 9; 8 | 4; 5; 4 |
+| Context switches | 57 | 36 | 36 |
+
+These are single runs on a loaded machine, with other changes between the builds. The runtime changes are a `journal` thread instead of the blocking pool, one read per block of an insertion,
+and a UDP socket without an interest in writing. The last was expected to remove a third of the 17 `epoll_wait`, and removed none measurably. Those, and 21 calls for datagrams, follow the number of messages.
+Allocation was not reduced.
+
 ## What reservations cost
 
 A member that crashes abstains from its reserved heights. If `q` others run, nothing changes. If its vote is needed, the height takes view 2: 1.25 s in the simulator, instead of under 0.3 s.
@@ -110,6 +120,7 @@ A reservation that also names the parent and the round would allow view 1, since
 
 - The first rule for P5 looked above the highest final certificate instead of the final height. A node that was still backfilling published too early; seed 22 found it.
 - That rule first relied on the locks of the certificate's signers. But an answer holds only 18 quorums, and a pipeline up to 256 heights. So the receipt's signer relies on its own lock, and confirms otherwise.
+- The first height of a chain took eight syncs: an unreserved vote, a confirmation of the history's sync, and the directory's sync after the snapshot's. The last two are gone, so it takes six.
 - An abandoned height must leave the journal only with a checkpoint. Dropping it at finality would let a power loss reopen it.
 - `restart_within_a_burst_drains_within_the_latency_limit_under_jitter` failed once at 2.035 s, without a change of view. Over 200 seeds, 1 of 1,600 bursts exceeded 2 s before this change and 3 after it,
   with medians of 812 and 802 ms. The cause of that tail is unknown.

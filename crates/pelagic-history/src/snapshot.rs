@@ -170,9 +170,12 @@ impl SnapshotWriter {
             }
         };
         file.overwrite_contents(snapshot.encode(&directory.anchor))?;
-        file.file.sync_data()?;
-        if !self.is_directory_synced {
-            directory.sync_entries()?;
+        if self.is_directory_synced {
+            file.file.sync_data()?;
+        } else {
+            let (worker, file) =
+                (directory.disk.start_worker("history-sync", &directory.path)?, file.file.clone());
+            worker.run_concurrently(move || file.sync_data(), || directory.sync_entries())?;
         }
         (self.next_index, self.is_directory_synced) = (self.next_index ^ 1, true);
         Ok(())

@@ -26,7 +26,7 @@ pub(super) struct WriteAheadLog {
     required_sequence: u64,
     /// The write that confirms all records but the certificates. It exceeds `required_sequence` while some are deferred.
     confirming_sequence: u64,
-    /// The write that confirms the last checkpoint or sync of the history. Every signature awaits it.
+    /// The write that confirms the last checkpoint, or that follows the last sync of the history. Every signature awaits it.
     checkpoint_sequence: u64,
     /// The write that the next receipt awaits.
     certificate_sequence: u64,
@@ -83,12 +83,15 @@ impl WriteAheadLog {
         self.checkpoint_sequence = self.confirming_sequence;
     }
 
-    /// Makes the next write fsync the history first.
+    /// Makes the next write fsync the history first. The loss of that write does not undo it, so it needs no confirmation.
     pub fn require_history_sync(&mut self) {
         self.sync_history = true;
-        self.confirming_sequence = self.compute_confirming_sequence();
-        self.checkpoint_sequence = self.confirming_sequence;
-        self.flush_records();
+        let sequence = self.issued_sequence + 1;
+        for awaited in
+            [&mut self.required_sequence, &mut self.confirming_sequence, &mut self.checkpoint_sequence]
+        {
+            *awaited = sequence.max(*awaited);
+        }
     }
 
     /// Withholds `message` until all records are confirmed.

@@ -125,7 +125,11 @@ impl FileSystem for SimulatedDisk {
     }
 
     fn start_worker(&self, _name: &str) -> io::Result<Box<dyn Worker>> {
-        Ok(Box::new(InlineWorker { disk: self.clone(), result: Cell::new(None) }))
+        Ok(Box::new(InlineWorker {
+            is_nested: Cell::new(false),
+            disk: self.clone(),
+            result: Cell::new(None),
+        }))
     }
 
     fn read_clock(&self) -> Duration {
@@ -271,18 +275,25 @@ impl FileHandle for Handle {
 }
 
 struct InlineWorker {
+    /// Whether its task runs beside that of another worker, whose end then completes the syncs of both.
+    is_nested: Cell<bool>,
     disk: SimulatedDisk,
     result: Cell<Option<Result<(), FileError>>>,
 }
 
 impl Worker for InlineWorker {
     fn submit_task(&self, task: Task) {
-        let previous = self.disk.0.lock().deferred_syncs.insert(thread::current().id(), Vec::new());
-        assert!(previous.is_none(), "a thread has at most one submitted task");
+        let mut state = self.disk.0.lock();
+        self.is_nested.set(state.deferred_syncs.contains_key(&thread::current().id()));
+        state.deferred_syncs.entry(thread::current().id()).or_default();
+        drop(state);
         self.result.set(Some(task()));
     }
 
     fn await_result(&self) -> Result<(), FileError> {
+        if self.is_nested.get() {
+            return self.result.take().expect("a task was submitted");
+        }
         let state = &mut *self.disk.0.lock();
         for inode_id in state.deferred_syncs.remove(&thread::current().id()).expect("a task was submitted") {
             state.tree.sync_inode(inode_id);

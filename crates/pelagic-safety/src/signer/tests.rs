@@ -114,17 +114,17 @@ fn withholds_every_kind_of_signature_until_its_record_is_durable() {
         assert!(harness.sign_quorum(Vote { instance, ..vote }));
         assert_eq!(harness.count_awaited_writes(), 2);
     }
-    // The first receipt awaits a sync of the history, and the second has no lock.
-    for height in [1, 2] {
+    // The second height has no lock.
+    for (height, expected_count) in [(1, 1), (2, 2)] {
         assert!(harness.sign_receipt(height));
-        assert_eq!(harness.count_awaited_writes(), 2);
+        assert_eq!(harness.count_awaited_writes(), expected_count);
     }
 }
 
 #[test]
 fn height_takes_three_writes_of_which_its_vote_awaits_none() {
     let mut harness = Harness::new();
-    for (height, expected_counts) in [(1, [2, 2, 2]), (2, [0, 2, 1]), (3, [0, 2, 1])] {
+    for (height, expected_counts) in [(1, [2, 2, 1]), (2, [0, 2, 1]), (3, [0, 2, 1])] {
         let (vote, mut counts) = (harness.create_vote(height, 0, 0), Vec::new());
         harness.signer.append_record(&Record::Block(harness.fixture.create_block(height, 0, 0)));
         for step in 0..3 {
@@ -147,7 +147,7 @@ fn receipt_of_a_handoff_height_awaits_a_confirmation() {
     let handoff_height = harness.fixture.genesis.schedule.compute_first_height(1) - 1;
     (1..handoff_height - 2)
         .for_each(|height| harness.ledger.insert_certificate(harness.fixture.create_final(height)));
-    for (height, expected_count) in [(handoff_height - 2, 2), (handoff_height - 1, 1), (handoff_height, 2)] {
+    for (height, expected_count) in [(handoff_height - 2, 1), (handoff_height - 1, 1), (handoff_height, 2)] {
         assert!(harness.sign_quorum(harness.create_vote(height, 0, 0)));
         harness.count_awaited_writes();
         assert!(harness.sign_receipt(height));
