@@ -55,6 +55,12 @@ Each figure is one run of a genesis. Bytes are per member, with all headers and 
 
 In the last run, the Open came after 18 s, and the shares 7 s later instead of 46.
 
+A genesis of 1,000 in three regions took 55 s, in one run on 72 hosts of 3 cores.
+
+400 members on one machine of 32 cores without IFMA still miss their 30 s. In three runs on a host that withheld 12 to 26% of the processors, the Open came after 24, 30 and 41 s. In the
+first two, the aggregate followed within 5 s and its acknowledgements 4 s later, but not every member had its share after 45 s. With 1,000 there, no Open came in 140 s. In a profile with 200 members, the backlog of heights
+starved the last derivations, and the time before the Open went to handshakes and registrations. Neither was optimized.
+
 At 1,000, a member receives 1,000 excerpts of about 300 bytes and an aggregate of 101 kB, by calculation. The aggregator and 24 archives also download 34 MB each, so the mean is
 about 1.3 MB, against a target of 12. That is worth the 700 lines, and it is the default.
 
@@ -67,4 +73,5 @@ about 1.3 MB, against a target of 12. That is worth the 700 lines, and it is the
 | The aggregated check for the present receivers, beside encryptions for the absent | 277 MB, computed; 17 MB with five absent | **The most useful next step,** since 1,000 members are rarely all present. Each encryption would carry `f_i(j)·g`, against which it is proved, and an endorser would check that their combination is `F(j)`. It needs a third format of the encryption. |
 | Dealers fixed in advance encrypt weighted sub-shares, whose sums form the bundles | about 150 MB, estimated | Each proof still needs `f + 1` verifiers per quorum, who must attest partial sums. It needs new proofs and their review. |
 
-So the target of 170 MB with a third absent is missed: it is still 300 MB.
+So the target of 170 MB with a third absent is missed: it is still 300 MB. A member keeps those in memory, which by calculation exceeds the peak of 256 MiB. It would have to
+write each verified encryption to its disk, and assemble the bundles in several passes.
