@@ -16,7 +16,9 @@ variants (another bitmap or view). A server must never change a certificate that
 | A cumulative root without consensus, longest wins | A dishonest proposer can keep two forks alive by getting both extended each epoch. |
 | **One seal per epoch, not unique** | A seal states a fact that stays true, so several do no harm: no lock, no journal record, no order. Contiguity comes from the anchor, which fixes each epoch's heights. |
 
-The price is one pairing per epoch instead of one in all. FIGURE_SEALS Readiness needs no root at all.
+The price is one pairing per epoch instead of one in all. An audit of 10 million heights took 16.2 core-s in 15,000 epochs and 10.9 in 232, so
+15,000 seals cost about 5 core-s, with IFMA. Ten years of real epochs have 630 million heights, whose hashing takes 900.
+Readiness needs no root at all.
 
 None of the losing options was built. They lost by these arguments, and only the chosen one has a model (18,160 states, four rules with counterexamples).
 
@@ -48,6 +50,16 @@ most of the epoch to everyone.
 seconds, while the archive takes hours. So a member without the archive is ready only after `q` others have claimed it, which is S12's condition. It is latched
 per process, because a later loss elsewhere is that member's to wait for. With a third of the members down, a joiner therefore waits for the archive.
 
+## Results
+
+`docs/performance.md` has the table. On the idle EPYC, a relay's copy went from 3,300–3,600 to 581,000–628,000 heights/s per core. Hashing once bounds it at about
+3 million. A copy hashes twice, for the chunk and for `digests-v1.bin`, which is 26% of its time; the rest is decoding, encoding again, and the kernel. A chunk hash over the
+records' digests would save one of the two, and was not built. A validator reaches 232,000, since it also decrypts and runs a control pass per chunk. At its
+5 MB/s that is 8% of a core, so it was left. That limit was left too: a validator may have only 100 Mbit/s. Ten years of 100 ms rounds therefore take 54 hours from peers, and need an import.
+
+`long/archive-turnover` replaced all 7 members, with 2 lying ones, 408 variants and three power losses, and lost no height. An earlier run failed in the checker:
+a power loss hit a joiner before its first write, and its empty directory counted as unreadable.
+
 ## Not bounded
 
 The list of erased secrets still grows by 64 bytes per epoch, 0.9 MB in ten years. Dropping old digests would let an old backup revive its shares. A
@@ -59,4 +71,6 @@ Only their directory is bounded: moving old files would have needed a lock and l
 - The first joiner on a real old chain was not ready after three minutes. A retry ranked behind every first attempt, except in one request of four, and
   only sponsored requests were counted. A backfill has no sponsor and always has new items, so the first chunks that failed were never requested again.
   1,200 seeds had passed, because their histories fit into one window.
+- After a transient read error, the store had the records while the ledger lacked them. The copy found every chunk present, stored the seal and started again.
+- A proposer could replace its manifest 256 times a second, and each time start a storage job. Both were found by reading.
 - Each control pass built the set of unsealed segments. On a devnet with 25 epochs per second, 2,800 of them took a quarter of the processor time.
