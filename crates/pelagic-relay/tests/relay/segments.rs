@@ -85,3 +85,23 @@ fn pruned_relay_serves_its_own_variant_again_and_reaches_an_unsealed_upstream() 
         assert_eq!(relay.fetch_path("/v1/certificates/51.bin").body, CHAIN.sign_height(51).encode());
     }
 }
+
+#[test]
+#[should_panic(expected = "the relay has changed a certificate")]
+fn pruned_relay_serves_the_same_bytes_although_every_source_has_another_variant() {
+    let directory = TempDir::new().unwrap();
+    let [sealing, other] = [(); 2].map(|()| Origin::start_validator(&CHAIN).0);
+    let mut certificates = CHAIN.sign_range(1..=310);
+    sealing.publish_sealed_certificates(&CHAIN, &certificates);
+    let expected = std::mem::replace(&mut certificates[49], CHAIN.sign_variant(50)).encode();
+    other.publish_certificates(&certificates);
+    for origin in [&sealing, &other] {
+        let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
+        wait_until(|| {
+            relay.fetch_path("/readyz").status == 200 && fetch_stored_ranges(&relay) == json!([[201, 310]])
+        });
+        let response = relay.fetch_path("/v1/certificates/50.bin");
+        assert_eq!(response.status, 200);
+        assert!(response.body == expected, "the relay has changed a certificate of {}", origin.url);
+    }
+}
