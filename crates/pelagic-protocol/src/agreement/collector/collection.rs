@@ -173,7 +173,12 @@ impl Collection {
                 (None, _) if wait.is_standing(context) => (Some(group.signatures.clone()), None),
                 (None, _) => {
                     let is_due = wait.poll_witness_delay(context);
-                    (is_due.then(|| group.signatures.clone()), is_due.then_some(Promotion::StandingCollector))
+                    // On busy hosts every collector is late, and each further one adds a signature per member.
+                    let is_promoted = is_due && !wait.has_new_neighbor(context);
+                    (
+                        is_due.then(|| group.signatures.clone()),
+                        is_promoted.then_some(Promotion::StandingCollector),
+                    )
                 }
             };
             (signatures.is_some() || promotion.is_some()).then_some(DueSubject {
@@ -225,12 +230,19 @@ impl Wait<'_> {
         self.standing.contains_peer(self.step, &context.own_peer)
     }
 
+    /// Returns whether a collector of the step in this region has only just started, and has signed at this position.
+    fn has_new_neighbor(&self, context: &Context) -> bool {
+        let Collection { committee, pool, .. } = self.collection;
+        let mut neighbors = self.standing.iterate_new_neighbors(context, self.step);
+        neighbors.any(|peer| committee.find_index(&peer).is_some_and(|index| pool.contains_sender(index)))
+    }
+
     /// Returns whether this region has a collector of the step that works, or that has only just started.
     fn has_neighbor(&self, context: &Context) -> bool {
         let deliverer = self.sources.get_deliverer(self.step);
         deliverer
             .is_some_and(|peer| !is_distant(context, &peer) && self.standing.contains_peer(self.step, &peer))
-            || self.standing.has_new_neighbor(context, self.step)
+            || self.has_new_neighbor(context)
     }
 
     /// Returns whether `delay` has passed, and this validator's turn among the targets has come.

@@ -14,6 +14,8 @@ const MAX_LEASE_DURATION: Duration = Duration::from_secs(24);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Lease {
     pub peer: PeerId,
+    /// When `peer` became a standing collector.
+    pub started_at: Duration,
     pub announced_at: Duration,
     pub duration: Duration,
     /// When this validator last got an outcome from `peer`.
@@ -41,6 +43,7 @@ impl Leases {
     pub fn insert_lease(&mut self, now: Duration, peer: PeerId, duration: Duration, is_leader: bool) {
         let lease = Lease {
             peer,
+            started_at: now,
             announced_at: now,
             duration: duration.min(MAX_LEASE_DURATION),
             delivered_at: Duration::ZERO,
@@ -48,6 +51,7 @@ impl Leases {
         if let Some(known) = self.0.iter_mut().find(|known| known.peer == peer) {
             // Announcements can arrive out of order.
             *known = Lease {
+                started_at: known.started_at,
                 delivered_at: known.delivered_at,
                 ..std::cmp::max_by_key(*known, lease, Lease::get_end)
             };

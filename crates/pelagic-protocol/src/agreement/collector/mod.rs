@@ -80,6 +80,10 @@ impl Collector {
     pub fn close_positions(&mut self, context: &Context, is_open: impl Fn(&Position) -> bool) {
         let closed = self.collections.extract_if(.., |position, _| !is_open(position));
         if closed.filter(|(position, _)| matches!(position, Position::Height(_))).count() > 0 {
+            let Self { sources, standing, .. } = self;
+            sources.confirm_suspicion(context, |deliverer, step| {
+                deliverer.is_none_or(|peer| !standing.contains_peer(step, &peer))
+            });
             self.standing.remove_expired(std::mem::replace(&mut self.finalized_at, context.now));
         }
     }

@@ -9,6 +9,7 @@ use pelagic_types::report::Step;
 
 use super::Collector;
 use super::recipients::{Broadcast, Source};
+use super::sources::Suspicion;
 use super::standing::find_round_trip;
 use super::targets::Width;
 use crate::context::Context;
@@ -143,15 +144,19 @@ impl Collector {
         else {
             return;
         };
-        if collection.has_followed_timeout {
+        if !collection.has_followed_timeout {
+            self.sources.record_progress(context.now, step);
+        } else {
             self.sources.record_answer(context.now);
             let committee = collection.committee.clone();
             let sources = self.select_sources(context, &committee, step);
             if !sources.is_empty() && !sources.iter().any(|index| committee.get_peer(*index) == sender) {
-                self.sources.record_failure(context);
+                let sources = sources.into_iter().map(|index| committee.get_peer(index)).collect();
+                self.sources.suspect_sources(context, Suspicion { step, sources, since: context.now });
             }
         }
         self.standing.record_delivery(context.now, step, &sender);
+        self.sources.record_copy(step, &sender);
         self.sources.set_deliverer(step, sender);
         self.sources.set_delivery(step, position, context.now);
     }
@@ -160,6 +165,7 @@ impl Collector {
     /// is farther and hardly earlier.
     pub fn record_further_copy(&mut self, context: &Context, position: Position, step: Step, sender: PeerId) {
         self.standing.record_delivery(context.now, step, &sender);
+        self.sources.record_copy(step, &sender);
         let Some(deliverer) = self.sources.get_deliverer(step) else { return };
         let Some(delivered_at) = self.sources.find_delivery_time(step, position) else { return };
         let measure_round_trip = |peer| find_round_trip(context, peer).unwrap_or(Duration::MAX);

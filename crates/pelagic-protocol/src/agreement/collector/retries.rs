@@ -43,15 +43,18 @@ impl Collector {
         let Some((step, signed_at)) = collection.awaited_step else {
             return false;
         };
-        let timeout = match context.is_lagging() {
-            false => self.sources.compute_timeout(context, step),
-            true if is_lowest || self.sources.has_answer_since(signed_at) => {
-                context.config.max_round_trip * 2
+        let backlog_timeout = context.config.max_round_trip * 2;
+        let (start, timeout) = match context.is_lagging() {
+            false => (signed_at, self.sources.compute_timeout(context, step)),
+            true if is_lowest => (signed_at, backlog_timeout),
+            // A source that still delivers other heights is only busy.
+            true if self.sources.has_answer_since(signed_at) => {
+                (signed_at.max(self.sources.get_progress_time(step)), backlog_timeout)
             }
             true => return false,
         };
         // Outside a backlog, the retry timer suffices for a queue.
-        if !poll_scaled_delay(context, Timer::Agreement, signed_at, timeout)
+        if !poll_scaled_delay(context, Timer::Agreement, start, timeout)
             || has_long_queue(context)
             || !context.is_lagging() && is_overloaded(context)
         {

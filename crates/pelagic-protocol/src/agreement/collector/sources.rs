@@ -16,6 +16,12 @@ const RECURRENCE_MULTIPLE: u32 = 8;
 /// The weight of the earlier durations of a step, against 1 for the newest.
 const HISTORY_WEIGHT: u32 = 3;
 
+pub(super) struct Suspicion {
+    pub step: Step,
+    pub sources: Vec<PeerId>,
+    pub since: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct Sources {
     /// By step, who delivered the last outcome.
@@ -24,8 +30,12 @@ pub(super) struct Sources {
     deliveries: [Option<(Position, Duration)>; Step::COUNT],
     /// By step, the moving average of the time from this validator's signature to the outcome.
     durations: [Option<Duration>; Step::COUNT],
+    /// By step, when an outcome last arrived without a timeout.
+    progress_times: [Duration; Step::COUNT],
     /// When an outcome last followed a timeout.
     answered_at: Option<Duration>,
+    /// The sources whose outcome has timed out and come from another member, until one of them sends it too.
+    suspicion: Option<Suspicion>,
     wide_until: Duration,
     wide_duration: Duration,
 }
@@ -68,14 +78,52 @@ impl Sources {
         !context.is_lagging() && self.durations[step as usize].is_some_and(|average| average >= limit)
     }
 
-    /// Records that a timeout has brought an outcome from another member than a source.
-    pub fn record_failure(&mut self, context: &Context) {
+    /// Records that a timeout has brought an outcome from another member than a source. A source that is only busy sends
+    /// its copy soon, and more targets would make it busier. In a backlog without a queue, it is not busy.
+    pub fn suspect_sources(&mut self, context: &Context, suspicion: Suspicion) {
+        if context.is_lagging() {
+            self.record_failure(context);
+        } else {
+            self.suspicion.get_or_insert(suspicion);
+        }
+    }
+
+    /// Records that `sender` has sent an outcome of `step`.
+    pub fn record_copy(&mut self, step: Step, sender: &PeerId) {
+        self.suspicion.take_if(|suspicion| suspicion.step == step && suspicion.sources.contains(sender));
+    }
+
+    /// Counts sources as failed once they have been silent for too long, if `is_unreplaced` holds for their step.
+    pub fn confirm_suspicion(
+        &mut self,
+        context: &Context,
+        is_unreplaced: impl FnOnce(Option<PeerId>, Step) -> bool,
+    ) {
+        let is_due =
+            |suspicion: &mut Suspicion| context.now > suspicion.since + context.config.max_round_trip;
+        if let Some(Suspicion { step, .. }) = self.suspicion.take_if(is_due)
+            && is_unreplaced(self.get_deliverer(step), step)
+        {
+            self.record_failure(context);
+        }
+    }
+
+    fn record_failure(&mut self, context: &Context) {
         if context.now >= self.wide_until && !is_overloaded(context) {
             let is_recurrent = context.now < self.wide_until + self.wide_duration * RECURRENCE_MULTIPLE;
             let duration = if is_recurrent { self.wide_duration * 2 } else { self.wide_duration / 2 };
             self.wide_duration = duration.clamp(MIN_WIDE_DURATION, MAX_WIDE_DURATION);
             self.wide_until = context.now + self.wide_duration;
         }
+    }
+
+    /// Records that an outcome of `step` has arrived without a timeout.
+    pub fn record_progress(&mut self, now: Duration, step: Step) {
+        self.progress_times[step as usize] = now;
+    }
+
+    pub fn get_progress_time(&self, step: Step) -> Duration {
+        self.progress_times[step as usize]
     }
 
     /// Records that an outcome has followed a timeout.

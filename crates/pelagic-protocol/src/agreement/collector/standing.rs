@@ -106,13 +106,11 @@ impl StandingCollectors {
         self.leases[step as usize].iterate_leases().filter_map(|lease| committee.find_index(&lease.peer))
     }
 
-    /// Returns whether a collector of `step` in this region has started too recently to have delivered an outcome.
-    pub fn has_new_neighbor(&self, context: &Context, step: Step) -> bool {
-        self.leases[step as usize].iterate_leases().any(|lease| {
-            lease.duration <= MIN_LEASE_DURATION
-                && lease.find_renewal(context.now).is_none()
-                && !is_distant(context, &lease.peer)
-        })
+    /// Returns the collectors of `step` in this region that are within their first lease.
+    pub fn iterate_new_neighbors(&self, context: &Context, step: Step) -> impl Iterator<Item = PeerId> {
+        let leases = self.leases[step as usize].iterate_leases();
+        let new_leases = leases.filter(|lease| context.now < lease.started_at + MIN_LEASE_DURATION);
+        new_leases.map(|lease| lease.peer).filter(|peer| !is_distant(context, peer))
     }
 
     /// Makes this validator a standing collector of `step`, unless it is one or the table is full.
