@@ -17,6 +17,7 @@ The history of the project's decisions, with the options that failed. The [docum
 - [The first height after a carry-over](design/carry-over-latency.md)
 - [The certification path](design/certification-path.md)
 - [Concurrent collectors](design/concurrent-collectors.md)
+- [Standing collectors](design/standing-collectors.md)
 - [Views that cannot finish](design/deadlocked-views.md)
 - [When a failed primary is demoted](design/failover-timers.md)
 - [A primary that announces false deadlocks](design/false-deadlocks.md)
