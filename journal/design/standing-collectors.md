@@ -21,7 +21,19 @@ The floors for three steps in regions A, B and C, with a third down, are compute
 every path, and a collector as often as 0.2% does at 400. Each cell is p50 / p99 in ms, and KiB per height and member
 before compression.
 
-TABLE
+| scenario | floor | the former rules | KiB | standing collectors | KiB |
+| --- | --- | --- | --- | --- | --- |
+| `no-faults` | 120 / 160 | 177 / 229 | 25.1 | 141 / 217 | 9.3 |
+| `crashes` | 330 / 330 | 355 / 446 | 20.5 | 345 / 475 | 8.0 |
+| `fewer-crashes` | 330 / 330 | 353 / 405 | 20.7 | 343 / 395 | 8.0 |
+| `leader-crash` | 330 / 330 | 346 / 388 | 24.5 | 337 / 387 | 9.0 |
+| `collector-crashes` | 330 / 330 | 355 / 466 | 27.5 | 345 / 509 | 8.1 |
+| `slow-collectors` | 330 / 330 | 414 / 559 | 25.1 | 411 / 476 | 10.7 |
+| `equivocation` | 330 / 330 | 465 / 664 | 30.4 | 564 / 643 | 29.1 |
+| `forks` | 120 / 160 | 210 / 275 | 41.2 | 198 / 271 | 37.0 |
+| `crashes-and-forks` | 330 / 330 | 441 / 536 | 32.7 | 394 / 527 | 22.6 |
+
+The new column also includes later changes to the journal and the pipeline. A run without fixed bitmaps was not made.
 
 ## Options
 

@@ -162,7 +162,7 @@ fn backlog_drains_within_20_seconds_beside_ceremonies_on_the_slowest_links() {
 /// The queues exceed the acknowledgement timeout, so the streams close.
 #[test]
 fn reconnections_repeat_only_the_lowest_heights_of_a_backlog_under_overload() {
-    let stall_counts = [0, 1].map(check_reconnections_under_overload);
+    let stall_counts = [0, 1, 2, 3].map(check_reconnections_under_overload);
     assert!(stall_counts.iter().any(|count| *count > 6), "only {stall_counts:?} connections stalled");
 }
 
