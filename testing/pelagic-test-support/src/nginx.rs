@@ -1,7 +1,8 @@
 //! Real nginx with `deploy/nginx/pelagic.conf`. It needs `nginx` and `openssl` on `PATH`.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
@@ -12,6 +13,8 @@ use crate::wait_until;
 
 const SHIPPED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/nginx");
 const SERVER_LINE: &str = "server 127.0.0.1:8080 max_fails=0;";
+/// The kernel assigns none of these to another socket before nginx has bound it.
+const PORTS: Range<u16> = 2000..3000;
 
 /// A child process that is killed when dropped.
 pub struct ChildGuard(pub Child);
@@ -31,6 +34,7 @@ pub struct Nginx {
     pub certificate_path: PathBuf,
     process: ChildGuard,
     _directory: TempDir,
+    _reservation: UdpSocket,
 }
 
 impl Nginx {
@@ -44,7 +48,7 @@ impl Nginx {
         let output =
             Command::new("openssl").args(openssl_arguments.split_whitespace()).current_dir(path).output();
         assert!(output.expect("openssl is installed").status.success());
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let (port, reservation) = PORTS.into_iter().find_map(reserve_port).expect("a port is free");
         let format_server =
             |url: &&str| SERVER_LINE.replace("127.0.0.1:8080", url.trim_start_matches("http://"));
         let site = fs::read_to_string(format!("{SHIPPED_DIRECTORY}/pelagic.conf"))
@@ -69,7 +73,13 @@ impl Nginx {
         let process = ChildGuard(process.expect("nginx is installed"));
         wait_until(|| TcpStream::connect(("127.0.0.1", port)).is_ok());
         let certificate_path = directory.path().join("certificate.pem");
-        Self { url: format!("https://127.0.0.1:{port}"), certificate_path, process, _directory: directory }
+        Self {
+            url: format!("https://127.0.0.1:{port}"),
+            certificate_path,
+            process,
+            _directory: directory,
+            _reservation: reservation,
+        }
     }
 
     /// Replaces the worker process, as `nginx -s reload` does.
@@ -86,6 +96,12 @@ impl Nginx {
         let workers = listing.lines().filter(|line| line.contains("worker process"));
         workers.filter_map(|line| Some(line.split_whitespace().next()?.to_owned())).collect()
     }
+}
+
+/// Returns the TCP `port`, if it is free, with a UDP socket that keeps other tests from choosing it.
+fn reserve_port(port: u16) -> Option<(u16, UdpSocket)> {
+    let reservation = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+    TcpListener::bind(("127.0.0.1", port)).ok().map(|_| (port, reservation))
 }
 
 impl Drop for Nginx {
