@@ -35,6 +35,15 @@ before compression.
 
 The new column also includes later changes to the journal and the pipeline. A run without fixed bitmaps was not made.
 
+At 1.6%, both copies of a packet are lost eight times as often per height as at 0.2% and 400 members, which dominates the
+p99 of `crashes`. At 0.57% that rate is the same. With 200 heights:
+
+| p50 / p99, ms | the former rules | standing collectors |
+| --- | --- | --- |
+| `crashes` | 354 / 410 | 345 / 369 |
+| `crashes`, 100 ms rounds | 354 / 493 | 343 / 376 |
+| `leader-crash`, 100 ms rounds; and its maximum | 346 / 389; 524 | 337 / 343; 600 |
+
 ## Options
 
 | option | result |
