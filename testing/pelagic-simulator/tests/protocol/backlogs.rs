@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::identifiers::{Height, Position};
-use pelagic_protocol::types::message::Subject;
+use pelagic_protocol::types::message::{Announcement, Lane, Message, Subject};
+use pelagic_protocol::types::report::Step;
 use pelagic_protocol::{Bytes, Config};
 use pelagic_simulator::overload::start_chain;
-use pelagic_simulator::{LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
+use pelagic_simulator::{Envelope, LATENCY_LIMIT, MessageOrdering, Parameters, Placement, Plan, Simulation};
 
 use crate::support::{
-    create_block, get_subject, get_vote, record_traffic, stop_chain_at, submit_to_all, wait_for_height,
-    wait_until,
+    create_block, get_subject, get_vote, mark_dishonest, record_traffic, stop_chain_at, submit_to_all,
+    wait_for_height, wait_until,
 };
 
 /// Submits `count` blocks at once. Returns the time until all running members serve them, and the messages per height.
@@ -47,6 +48,44 @@ fn burst_of_40_blocks_in_three_regions_drains_within_the_latency_limit_with_fewe
     );
     // Each of the 13 members sends to three collectors per step, and gets one outcome.
     assert!(duration < LATENCY_LIMIT && burst_count <= 13 * 3 * 4 && 5 * burst_count < 3 * single_count);
+}
+
+/// C11: before the first height, the coalition takes every lease of the partial signatures and receipts.
+#[test]
+fn burst_drains_while_silent_collectors_hold_every_lease() {
+    let committee_size = 37;
+    let mut simulation = Simulation::new(Parameters {
+        committee_size,
+        epoch_length: 1000,
+        regional_loss_probability: Some(0.0),
+        max_backlog: 0,
+        ..Parameters::new_fault_free(1)
+    });
+    wait_until(&mut simulation, |simulation| {
+        simulation.nodes.iter().all(|node| node.get_status().is_some_and(|status| status.has_share))
+    });
+    let dishonest_count = simulation.get_fault_bound();
+    (0..dishonest_count).for_each(|index| mark_dishonest(&mut simulation, index));
+    simulation.set_message_filter(move |envelope| {
+        envelope.sender >= dishonest_count || envelope.lane != Lane::Certification
+    });
+    let pairs =
+        (0..dishonest_count).flat_map(|sender| (0..committee_size).map(move |recipient| (sender, recipient)));
+    let announce_leases = |simulation: &mut Simulation| {
+        for (sender, recipient) in pairs.clone() {
+            for step in [Step::Sign, Step::Store].into_iter().filter(|_| sender != recipient) {
+                let announcement = Announcement { step, lease_ms: u32::MAX, lead: None };
+                let payload = Message::Announcement(announcement).encode().into();
+                simulation.inject_message(Envelope { sender, recipient, lane: Lane::Certification, payload });
+            }
+        }
+        simulation.advance_time(Duration::from_millis(500));
+    };
+    announce_leases(&mut simulation);
+    stop_chain_at(&mut simulation, 2);
+    announce_leases(&mut simulation);
+    let (duration, _) = measure_burst(&mut simulation, 24);
+    assert!(duration < 2 * LATENCY_LIMIT, "{duration:?}");
 }
 
 /// C9: only two members run, so no height becomes final.

@@ -250,7 +250,10 @@ impl Wait<'_> {
         let Self { collection, standing, step, .. } = *self;
         let Some(own_index) = collection.own_index else { return false };
         // In a queue the other heights wait for the same collector, and one replacement serves them all.
-        if !self.is_lowest && context.is_lagging() && (step != Step::Vote || is_overloaded(context)) {
+        // Dishonest members can hold every lease, and there is then no replacement.
+        let has_replacement = !(standing.is_full(step) && self.sources.is_wide(context));
+        let awaits_replacement = step != Step::Vote && has_replacement || is_overloaded(context);
+        if !self.is_lowest && context.is_lagging() && awaits_replacement {
             return false;
         }
         // Every member verifies every bitmap, so the reserves that are present take turns.

@@ -150,7 +150,9 @@ impl Collector {
             self.sources.record_answer(context.now);
             let committee = collection.committee.clone();
             let sources = self.select_sources(context, &committee, step);
-            if !sources.is_empty() && !sources.iter().any(|index| committee.get_peer(*index) == sender) {
+            let is_other = !sources.iter().any(|index| committee.get_peer(*index) == sender);
+            let lacks_lease = self.standing.is_full(step) && !self.standing.contains_peer(step, &sender);
+            if is_other && !sources.is_empty() || lacks_lease {
                 let sources = sources.into_iter().map(|index| committee.get_peer(index)).collect();
                 self.sources.suspect_sources(context, Suspicion { step, sources, since: context.now });
             }

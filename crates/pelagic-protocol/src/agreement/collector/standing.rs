@@ -101,6 +101,11 @@ impl StandingCollectors {
         self.leases[step as usize].find_lease(peer).is_some()
     }
 
+    /// Returns whether no further member can become a standing collector of `step`.
+    pub fn is_full(&self, step: Step) -> bool {
+        self.leases[step as usize].is_full()
+    }
+
     /// Returns the indices of the standing collectors of `step` that are members of `committee`.
     pub fn iterate_indices(&self, step: Step, committee: &Committee) -> impl Iterator<Item = u16> {
         self.leases[step as usize].iterate_leases().filter_map(|lease| committee.find_index(&lease.peer))
@@ -115,7 +120,7 @@ impl StandingCollectors {
 
     /// Makes this validator a standing collector of `step`, unless it is one or the table is full.
     pub fn start_lease(&mut self, context: &mut Context, step: Step) {
-        if !self.contains_peer(step, &context.own_peer) && !self.leases[step as usize].is_full() {
+        if !self.contains_peer(step, &context.own_peer) && !self.is_full(step) {
             self.announce_lease(context, step, MIN_LEASE_DURATION);
         }
     }
