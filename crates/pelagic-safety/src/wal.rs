@@ -10,8 +10,6 @@ use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Message;
 use pelagic_types::record::{Checkpoint, JournalWrite, Record};
 
-use super::recovery::MAX_REPORTED_QUORUMS;
-
 #[derive(Default)]
 pub(super) struct WriteAheadLog {
     records: Vec<Vec<u8>>,
@@ -63,15 +61,12 @@ impl WriteAheadLog {
     }
 
     /// Appends the `record` of a certificate. It needs no confirmation once the write `lock_sequence` has confirmed the lock
-    /// on its block, if an answer to a poll can report the locks of all such certificates in one write (S6).
+    /// on its block, if it is the first certificate of its write. So a receipt implies that all lower ones are confirmed (S6).
     pub fn append_certificate(&mut self, record: &Record, lock_sequence: Option<u64>) {
         self.records.push(encode_value(record));
         self.certificate_count += 1;
         let sequence = match lock_sequence {
-            // The head of the control log has a quorum too.
-            Some(sequence) if self.certificate_count < MAX_REPORTED_QUORUMS => {
-                sequence.max(self.issued_sequence + 1)
-            }
+            Some(sequence) if self.certificate_count == 1 => sequence.max(self.issued_sequence + 1),
             _ => self.compute_confirming_sequence(),
         };
         self.certificate_sequence = self.certificate_sequence.max(sequence);

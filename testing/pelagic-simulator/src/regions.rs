@@ -47,7 +47,7 @@ pub enum Scenario {
 pub struct Measurement {
     /// The latency of three steps in which every correct member sends to all, without computation.
     pub floor: Percentiles,
-    /// The highest latency during [`TRANSITION_DURATION`].
+    /// The highest latency during `TRANSITION_DURATION`.
     pub transition_latency: Duration,
     /// The latency of each later height at each correct member, ascending.
     pub latencies: Vec<Duration>,

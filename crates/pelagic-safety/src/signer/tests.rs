@@ -3,7 +3,6 @@ use pelagic_types::record::InstanceRecord;
 
 use super::*;
 use crate::migration::convert_records;
-use crate::recovery::MAX_REPORTED_QUORUMS;
 use crate::test_support::{Fixture, SHARING, create_position};
 
 /// A signer with its ledger and its durable journal.
@@ -156,8 +155,8 @@ fn receipt_of_a_handoff_height_awaits_a_confirmation() {
 }
 
 #[test]
-fn receipt_awaits_a_confirmation_unless_a_poll_can_report_the_locks_of_its_write() {
-    for (height_count, expected_count) in [(MAX_REPORTED_QUORUMS - 1, 1), (MAX_REPORTED_QUORUMS, 2)] {
+fn receipt_awaits_a_confirmation_unless_its_certificate_is_the_first_of_its_write() {
+    for (height_count, expected_count) in [(1, 1), (2, 2)] {
         let (mut harness, heights) = (Harness::new(), 2..=1 + height_count as u64);
         assert!(harness.sign_receipt(1));
         heights.clone().for_each(|height| assert!(harness.sign_quorum(harness.create_vote(height, 0, 0))));

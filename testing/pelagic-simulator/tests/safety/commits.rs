@@ -101,6 +101,25 @@ fn final_height_returns_after_every_disk_has_lost_its_certificate() {
 }
 
 #[test]
+fn certificate_below_a_final_height_survives_the_loss_of_every_last_write() {
+    let mut simulation = create_idle_simulation();
+    // Slow writes make the certificates of a burst share one.
+    simulation.parameters.max_disk_latency = Duration::from_millis(50);
+    let (mut block, last_height) = (create_block(&simulation, FINAL_HEIGHT + 1, 1), FINAL_HEIGHT + 6);
+    while block.height <= last_height {
+        (0..4).for_each(|index| drop(simulation.submit_block(index, block).unwrap()));
+        let (height, round) = (block.height + 1, block.round + 1);
+        block = Block { height, round, block_hash: Bytes([height as u8; 32]), parent_hash: block.block_hash };
+    }
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_final_height() == Some(last_height)));
+    simulation.parameters.commit_loss_probability = 1.0;
+    (0..4).for_each(|index| simulation.crash_node(index));
+    let copy_count =
+        simulation.nodes.iter().filter(|node| node.has_durable_certificate(last_height - 1)).count();
+    assert!(copy_count >= 3, "{copy_count} members have kept the certificate");
+}
+
+#[test]
 fn reserved_height_needs_two_changes_of_view_only_after_a_crash() {
     for (is_stopped, expected_count) in [(false, 2), (true, 0)] {
         let mut simulation = create_idle_simulation();
