@@ -345,17 +345,27 @@ fn start_regional_chain(seed: u64, epoch_length: u64, bits_per_second: u64) -> S
     simulation
 }
 
-/// One completion that left at once would fill such a link for over a second. P6's 1% applies to all runs together,
-/// since two late heights exceed it in one.
+/// One completion that left at once would fill such a link for over a second.
+fn start_ceremonies_on_the_slowest_links(seed: u64) -> Simulation {
+    start_chain_on_busy_links(Parameters {
+        epoch_length: 96,
+        phase_window_ms: 1500,
+        max_latency: Duration::from_millis(200),
+        ..Parameters::new_with_hardware(seed, 4)
+    })
+}
+
+/// Expected to fail, since two late heights exceed P6's 1% in one run.
 #[test]
+#[should_panic(expected = "P6: ")]
 fn ceremonies_on_the_slowest_links_keep_finality_within_its_limit() {
+    (0..10).for_each(|seed| assert_timely_rounds(&mut start_ceremonies_on_the_slowest_links(seed), 200));
+}
+
+#[test]
+fn ceremonies_on_the_slowest_links_keep_finality_within_its_limit_over_ten_runs() {
     let measure_latencies = |seed| {
-        let mut simulation = start_chain_on_busy_links(Parameters {
-            epoch_length: 96,
-            phase_window_ms: 1500,
-            max_latency: Duration::from_millis(200),
-            ..Parameters::new_with_hardware(seed, 4)
-        });
+        let mut simulation = start_ceremonies_on_the_slowest_links(seed);
         simulation.take_latencies();
         simulation.advance_time(simulation.genesis.schedule.round_interval * 200);
         let latencies = simulation.take_latencies();

@@ -107,7 +107,7 @@ fn certificate_below_a_final_height_survives_the_loss_of_every_last_write() {
     simulation.parameters.max_disk_latency = Duration::from_millis(50);
     let (mut block, last_height) = (create_block(&simulation, FINAL_HEIGHT + 1, 1), FINAL_HEIGHT + 6);
     while block.height <= last_height {
-        (0..4).for_each(|index| drop(simulation.submit_block(index, block).unwrap()));
+        (0..4).for_each(|index| assert!(simulation.submit_block(index, block).is_ok()));
         let (height, round) = (block.height + 1, block.round + 1);
         block = Block { height, round, block_hash: Bytes([height as u8; 32]), parent_hash: block.block_hash };
     }
