@@ -25,6 +25,8 @@ use pelagic_simulator::{Parameters, Role, Simulation};
 const SUBJECT: usize = 1;
 const COMMITTEE_SIZE: usize = 4;
 const LAST_HEIGHT: u64 = 14;
+/// Some symptoms need a seal, or the subject as a collector.
+const LONG_LAST_HEIGHT: u64 = 62;
 const TIMEOUT: Duration = Duration::from_secs(600);
 
 struct Transmission {
@@ -45,6 +47,10 @@ impl Run {
     /// A subject that hides its quorums still receives those votes. The first endorsements are lost too, so that
     /// endorsers consider the drafts of every rank.
     fn execute(role: Role) -> Self {
+        Self::execute_until(role, LAST_HEIGHT)
+    }
+
+    fn execute_until(role: Role, last_height: u64) -> Self {
         let mut simulation =
             Simulation::new(Parameters { phase_window_ms: 100, ..Parameters::new_fault_free(2) });
         let hides_quorums = matches!(role, Role::Dishonest(Behavior::LateLocks));
@@ -73,7 +79,7 @@ impl Run {
                 message,
             }));
             (0..COMMITTEE_SIZE).all(|index| {
-                index == SUBJECT || simulation.nodes[index].get_published_height() >= Some(LAST_HEIGHT)
+                index == SUBJECT || simulation.nodes[index].get_published_height() >= Some(last_height)
             })
         });
         assert!(has_finished, "{:?} stalls the honest validators", simulation.nodes[SUBJECT].role);
@@ -395,10 +401,13 @@ fn get_contribution(message: &Message) -> Option<&Contribution> {
 
 #[test]
 fn each_behavior_has_a_symptom_that_an_honest_validator_lacks() {
-    let honest = Run::execute(Role::Correct);
+    let [short_run, long_run] =
+        [LAST_HEIGHT, LONG_LAST_HEIGHT].map(|height| (Run::execute_until(Role::Correct, height), height));
     let behaviors = list_behaviors().into_iter().filter(|behavior| *behavior != Behavior::Mixed);
     let verdicts = behaviors.map(|behavior| {
-        let dishonest = Run::execute(Role::Dishonest(behavior.clone()));
+        let is_rare = matches!(behavior, Behavior::Replays | Behavior::ForgedSegments);
+        let (honest, last_height) = if is_rare { &long_run } else { &short_run };
+        let dishonest = Run::execute_until(Role::Dishonest(behavior.clone()), *last_height);
         ([honest.has_symptom(&behavior), dishonest.has_symptom(&behavior)], behavior)
     });
     assert_eq!(verdicts.filter(|(verdict, _)| *verdict != [false, true]).collect::<Vec<_>>(), []);
