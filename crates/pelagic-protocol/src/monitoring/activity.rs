@@ -207,18 +207,22 @@ mod tests {
         let (context, committee) = (fixture.create_context(0), &fixture.genesis.committee);
         let (mut activity, body) =
             (Activity::new(committee.clone(), VOTE_TIMEOUT), fixture.create_final(1).into_inner().body);
-        for (height, vote_count, bitmap) in
-            [(1, 3, 0b0111), (2, 3, 0b0111), (3, 2, 0b0111), (4, 3, 0b1011), (5, 3, 0b0111)]
+        let is_sampled = |height: &u64| {
+            list_vote_witnesses(&context, committee, Height(*height)).contains(&context.own_peer)
+        };
+        let heights = Vec::from_iter((1..).filter(is_sampled).take(5));
+        for (&height, (vote_count, bitmap)) in
+            heights.iter().zip([(3, 0b0111), (3, 0b0111), (2, 0b0111), (3, 0b1011), (3, 0b0111)])
         {
             (0..vote_count)
                 .for_each(|index| activity.record_vote(&context, committee, index, Height(height)));
             let body = CertificateBody { height, signer_bitmap: vec![bitmap], ..body.clone() };
             activity.record_final(Duration::ZERO, committee, &body);
         }
-        activity.record_late_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(1));
+        activity.record_late_vote(VOTE_TIMEOUT, &fixture.get_peer(3), Height(heights[0]));
         activity.close_samples(VOTE_TIMEOUT);
         assert_eq!(activity.compute_participation(committee), [None; 4]);
-        activity.record_late_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(2));
+        activity.record_late_vote(VOTE_TIMEOUT + MILLISECOND, &fixture.get_peer(3), Height(heights[1]));
         activity.close_samples(VOTE_TIMEOUT + MILLISECOND);
         assert_eq!(activity.compute_participation(committee), [1.0, 1.0, 1.0, 0.5].map(Some));
         assert_eq!([0, 3].map(|index| activity.count_missed_votes(&fixture.get_peer(index))), [0, 2]);
