@@ -1,4 +1,4 @@
-//! Locks the history directory, and binds it to one trust anchor.
+//! Locks the history directory, and opens its files.
 
 use std::path::{Path, PathBuf};
 
@@ -6,9 +6,6 @@ use pelagic_certificate::TrustAnchor;
 use pelagic_files::{Creation, DirectoryLock, Disk, DiskFile, FileError, OpenOptions, allow_missing};
 
 use crate::HistoryError;
-use crate::records::Records;
-
-const ANCHOR_FILE_NAME: &str = "anchor.json";
 
 /// Whether a history may change its files.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,32 +30,6 @@ impl Directory {
     pub(crate) fn acquire_lock(&self) -> Result<DirectoryLock, HistoryError> {
         DirectoryLock::try_acquire(&self.disk, &self.path)?
             .ok_or_else(|| HistoryError::Locked { directory: self.path.clone() })
-    }
-
-    /// Checks the anchor against the one recorded, and records it if that is missing or corrupt.
-    pub(crate) fn bind_anchor(&self, records: &Records, access: Access) -> Result<(), HistoryError> {
-        let (path, expected) = (self.path.join(ANCHOR_FILE_NAME), self.anchor.to_json());
-        let stored = match self.read_file(ANCHOR_FILE_NAME).transpose() {
-            Some(Err(error)) if !error.is_unreadable() => return Err(error.into()),
-            Some(Ok(contents)) if contents == expected.as_bytes() => return Ok(()),
-            result => result,
-        };
-        if let Some(stored) = stored {
-            // The checksum of a record covers its anchor.
-            let is_corrupt = match records.list_files().is_empty() {
-                false => records.has_valid_tail()?,
-                true => !stored.as_ref().is_ok_and(|contents| TrustAnchor::parse(contents).is_ok()),
-            };
-            if !is_corrupt {
-                stored?;
-                return Err(HistoryError::AnchorMismatch { path });
-            }
-            tracing::warn!(path = %path.display(), "the history's copy of the trust anchor is corrupt");
-        }
-        if access == Access::ReadWrite {
-            self.disk.replace_file(&path, expected.as_bytes())?;
-        }
-        Ok(())
     }
 
     /// Returns the contents of the file `name`, unless it is missing.

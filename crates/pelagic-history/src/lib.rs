@@ -29,6 +29,7 @@
 //! Power loss can leave any subset of the unsynced records; the others are missing.
 //! A lost checkpoint only lengthens the scan.
 
+mod anchor;
 mod checkpoint;
 mod contents;
 mod digests;

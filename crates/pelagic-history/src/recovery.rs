@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use rangemap::RangeInclusiveSet;
 
 use crate::HistoryError;
+use crate::anchor::bind_anchor;
 use crate::checkpoint::{has_lost_records, read_checkpoint, write_checkpoint};
 use crate::digests::DigestFile;
 use crate::directory::{Access, Directory};
@@ -33,7 +34,7 @@ impl<'a> Recovery<'a> {
         let is_writable = access == Access::ReadWrite;
         let records = Records::open(directory, access)?;
         let snapshot = Snapshot::read_from(directory)?;
-        directory.bind_anchor(&records, access)?;
+        bind_anchor(directory, &records, access)?;
         let mut recovery = Self {
             directory,
             records,

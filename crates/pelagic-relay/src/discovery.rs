@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::disk::access_disk;
 use crate::epochs::{find_committee_root, validate_document};
 use crate::freshness::UpstreamId;
-use crate::store::{Store, access_disk};
+use crate::store::Store;
 use crate::upstream::Upstream;
 
 pub(crate) const UPDATE_INTERVAL: Duration = Duration::from_millis(500);

@@ -15,6 +15,7 @@
 
 mod backfill;
 mod discovery;
+mod disk;
 mod document_proxy;
 mod epochs;
 mod error;

@@ -25,7 +25,7 @@ use crate::freshness::Freshness;
 use crate::host::RelayHost;
 use crate::monitor::{poll_progress, poll_status};
 use crate::pages::{PageClaims, PageSource};
-use crate::retention::{DemandQueue, Retention};
+use crate::retention::{Archive, DemandQueue, Retention};
 use crate::segments::SegmentCopy;
 use crate::store::Store;
 use crate::upstream::{Upstream, Upstreams};
@@ -130,12 +130,14 @@ impl Relay {
 /// Scrubs, copies and prunes the history until storage fails.
 async fn maintain_history(store: &Store, demands: Option<DemandQueue>) -> Result<Infallible, HistoryError> {
     let retention = store.retention.as_deref();
+    let archive =
+        &Archive { history: &store.history, segments: &store.segments, upstreams: &store.upstreams };
     let serve_demands =
-        retention.zip(demands).map(|(retention, demands)| retention.serve_demands(store, demands));
+        retention.zip(demands).map(|(retention, demands)| retention.serve_demands(archive, demands));
     tokio::select! {
         result = store.scrub_history() => result,
         result = store.segments.copy_history() => result,
         Some(result) = OptionFuture::from(serve_demands) => result,
-        Some(result) = OptionFuture::from(retention.map(|retention| retention.prune_history(store))) => result,
+        Some(result) = OptionFuture::from(retention.map(|retention| retention.prune_history(archive))) => result,
     }
 }

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -18,8 +19,9 @@ use pelagic_segment::{Chunk, ChunkTrust, MAX_SEGMENT_HEIGHT_COUNT};
 use rangemap::RangeInclusiveSet;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::store::{Store, access_disk};
-use crate::upstream::Upstream;
+use crate::disk::access_disk;
+use crate::segments::SegmentCopy;
+use crate::upstream::{Upstream, Upstreams};
 
 const PRUNING_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently requested chunks are not pruned.
@@ -29,6 +31,13 @@ const REQUEST_COUNTS: (usize, usize) = (8, 256);
 /// After this long, a request gets a 503. Its download continues for as long again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Where old heights are stored, and where they come from.
+pub(crate) struct Archive<'a> {
+    pub(crate) history: &'a Arc<History>,
+    pub(crate) segments: &'a SegmentCopy,
+    pub(crate) upstreams: &'a Upstreams,
+}
 
 /// What a client needs.
 pub(crate) enum Demand {
@@ -79,7 +88,7 @@ impl Retention {
     /// Runs until storage fails.
     pub(crate) async fn serve_demands(
         &self,
-        store: &Store,
+        archive: &Archive<'_>,
         DemandQueue(mut queue): DemandQueue,
     ) -> Result<Infallible, HistoryError> {
         let mut running = FuturesUnordered::new();
@@ -89,7 +98,7 @@ impl Retention {
                     if reply.is_closed() {
                         return Ok(());
                     }
-                    tokio::time::timeout(REQUEST_TIMEOUT * 2, self.fetch_demand(store, demand)).await.unwrap_or(Ok(()))
+                    tokio::time::timeout(REQUEST_TIMEOUT * 2, self.fetch_demand(archive, demand)).await.unwrap_or(Ok(()))
                 }),
                 Some(result) = running.next() => result?,
             }
@@ -97,10 +106,10 @@ impl Retention {
     }
 
     /// Runs until storage fails.
-    pub(crate) async fn prune_history(&self, store: &Store) -> Result<Infallible, HistoryError> {
+    pub(crate) async fn prune_history(&self, archive: &Archive<'_>) -> Result<Infallible, HistoryError> {
         loop {
             tokio::time::sleep(PRUNING_INTERVAL).await;
-            let (history, ranges) = (store.history.clone(), self.list_prunable(&store.history));
+            let (history, ranges) = (archive.history.clone(), self.list_prunable(archive.history));
             if !ranges.is_empty() {
                 access_disk(move || history.prune_heights(&ranges)).await.expect("pruning does not panic")?;
             }
@@ -150,14 +159,14 @@ impl Retention {
         chunks
     }
 
-    async fn fetch_demand(&self, store: &Store, demand: Demand) -> Result<(), HistoryError> {
-        store.segments.update_sources();
+    async fn fetch_demand(&self, archive: &Archive<'_>, demand: Demand) -> Result<(), HistoryError> {
+        archive.segments.update_sources();
         let round = match demand {
-            Demand::Heights(heights) => return self.fetch_heights(store, heights).await,
+            Demand::Heights(heights) => return self.fetch_heights(archive, heights).await,
             Demand::Round(round) => round,
         };
         // An upstream's answer only says where to look.
-        for upstream in list_connected(store) {
+        for upstream in list_connected(archive) {
             let height =
                 match upstream.endpoint.fetch_json(&format!("/v1/rounds/{round}"), ROUND_TIMEOUT).await {
                     Ok(document) => document["height"].as_u64(),
@@ -165,9 +174,9 @@ impl Retention {
                     Err(_) => None,
                 };
             let (history, first_height) =
-                (store.history.clone(), store.history.get_anchor().get_first_height());
+                (archive.history.clone(), archive.history.get_anchor().get_first_height());
             let Some(height) = height.filter(|height| *height >= first_height) else { continue };
-            self.fetch_heights(store, first_height.max(height - 1)..=height).await?;
+            self.fetch_heights(archive, first_height.max(height - 1)..=height).await?;
             let find_round = move || history.find_round(round, history.get_highest_height().unwrap_or(0));
             if access_disk(find_round).await.expect("the search does not panic")? != RoundLocation::Unknown {
                 break;
@@ -176,24 +185,28 @@ impl Retention {
         Ok(())
     }
 
-    async fn fetch_heights(&self, store: &Store, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
-        for chunk in self.list_absent_chunks(&store.history, &heights) {
-            match fetch_sealed_chunk(store, &chunk).await {
+    async fn fetch_heights(
+        &self,
+        archive: &Archive<'_>,
+        heights: RangeInclusive<u64>,
+    ) -> Result<(), HistoryError> {
+        for chunk in self.list_absent_chunks(archive.history, &heights) {
+            match fetch_sealed_chunk(archive, &chunk).await {
                 Ok(()) => {}
                 Err(CopyError::Storage(error)) => return Err(error),
-                Err(_) => fetch_unsealed_chunk(store, chunk).await?,
+                Err(_) => fetch_unsealed_chunk(archive, chunk).await?,
             }
         }
         Ok(())
     }
 }
 
-fn list_connected(store: &Store) -> impl Iterator<Item = std::sync::Arc<Upstream>> {
-    store.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected())
+fn list_connected(archive: &Archive<'_>) -> impl Iterator<Item = Arc<Upstream>> {
+    archive.upstreams.list_upstreams().into_iter().filter(|upstream| upstream.is_connected())
 }
 
-async fn fetch_sealed_chunk(store: &Store, heights: &RangeInclusive<u64>) -> Result<(), CopyError> {
-    let (history, copier) = (store.history.clone(), &store.segments.copier);
+async fn fetch_sealed_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>) -> Result<(), CopyError> {
+    let (history, copier) = (archive.history.clone(), &archive.segments.copier);
     let segment = history.get_segment_layout().compute_segment(*heights.start());
     if !history.get_sealed_segments().contains(&segment) {
         copier.copy_segment(segment, Scope::StoredChunks).await?;
@@ -206,9 +219,12 @@ async fn fetch_sealed_chunk(store: &Store, heights: &RangeInclusive<u64>) -> Res
 }
 
 /// Fetches `heights` by their signatures, from an upstream that has no seal, or another one.
-async fn fetch_unsealed_chunk(store: &Store, heights: RangeInclusive<u64>) -> Result<(), HistoryError> {
+async fn fetch_unsealed_chunk(
+    archive: &Archive<'_>,
+    heights: RangeInclusive<u64>,
+) -> Result<(), HistoryError> {
     let (first_height, height_count) = (*heights.start(), heights.clone().count());
-    for upstream in list_connected(store) {
+    for upstream in list_connected(archive) {
         let mut bytes = Vec::new();
         for from in heights.clone().step_by(PAGE_SIZE) {
             let page = upstream.client.get_range(from, (from..=*heights.end()).take(PAGE_SIZE).count()).await;
@@ -216,13 +232,13 @@ async fn fetch_unsealed_chunk(store: &Store, heights: RangeInclusive<u64>) -> Re
             bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
         }
         let chunk = Chunk::from_bytes(first_height, height_count, &bytes);
-        match store.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await {
+        match archive.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await {
             Err(CopyError::Storage(error)) => return Err(error),
             Err(_) | Ok(Err(_)) => continue,
             Ok(Ok(())) => {}
         }
         // These records are not pruned before a seal has recorded their variants.
-        let history = store.history.clone();
+        let history = archive.history.clone();
         let check_seal = move || {
             let segment = history.get_segment_layout().compute_segment(first_height);
             match history.read_seal(segment)?.and_then(|seal| seal.find_chunk(first_height)) {

@@ -12,7 +12,7 @@ use pelagic_archive::{Copier, CopyError, Scope, Source};
 use pelagic_history::{History, HistoryError};
 use rangemap::RangeInclusiveSet;
 
-use crate::store::access_disk;
+use crate::disk::access_disk;
 use crate::upstream::Upstreams;
 
 /// How many chunks are in flight or being verified.

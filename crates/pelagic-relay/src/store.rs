@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pelagic_certificate::FinalCertificate;
-use pelagic_files::monitor_access;
 use pelagic_history::{History, HistoryError, REREAD_INTERVAL, Scrubber};
 use pelagic_http::Server;
 use pelagic_progress::Progress;
-use tokio::task::{JoinError, spawn_blocking};
 
+use crate::disk::access_disk;
 use crate::freshness::{Freshness, Poll};
 use crate::retention::Retention;
 use crate::segments::SegmentCopy;
@@ -82,10 +81,4 @@ impl Store {
         }
         result
     }
-}
-
-pub(crate) async fn access_disk<T: Send + 'static>(
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, JoinError> {
-    spawn_blocking(|| monitor_access(operation)).await
 }
