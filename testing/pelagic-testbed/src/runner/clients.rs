@@ -93,7 +93,12 @@ impl Client {
     /// Sends `request`, records the response, and returns the heights in it.
     pub async fn send_request(&self, server: &Server, request: Request) -> Result<Vec<u64>> {
         let sent_ms = get_time_ms();
-        let response = self.http.get(format_url(server, request)).timeout(REQUEST_TIMEOUT).send().await?;
+        let response = self
+            .http
+            .get(format_url(server, request))
+            .timeout(self.extend_timeout(REQUEST_TIMEOUT))
+            .send()
+            .await?;
         let status = response.status().as_u16();
         let body = response.bytes().await?;
         Ok(self.record_response(server, sent_ms, request, status, &body))
@@ -188,7 +193,7 @@ impl Client {
             let stream = self.follow_stream(server, &mut next_height, |next_height| Request::ResumedStream {
                 next_height,
             });
-            drop(timeout(RESUME_INTERVAL, stream).await);
+            drop(timeout(self.extend_timeout(RESUME_INTERVAL), stream).await);
             self.wait_interval().await;
         }
     }
@@ -206,7 +211,8 @@ impl Client {
         {
             request = request.header("Last-Event-ID", *next_height - 1);
         }
-        let mut response = timeout(STREAM_TIMEOUT, request.send()).await??.error_for_status()?;
+        let mut response =
+            timeout(self.extend_timeout(STREAM_TIMEOUT), request.send()).await??.error_for_status()?;
         let mut buffer = Vec::new();
         while *next_height <= self.context.schedule.get_last_height()
             && self.context.is_server_staying(server)
@@ -214,7 +220,11 @@ impl Client {
             // Silence means nothing before the next block exists.
             let wait_ms =
                 self.context.get_release_ms(*next_height).unwrap_or(0).saturating_sub(get_time_ms());
-            let chunk = timeout(Duration::from_millis(wait_ms) + STREAM_TIMEOUT, response.chunk()).await??;
+            let chunk = timeout(
+                Duration::from_millis(wait_ms) + self.extend_timeout(STREAM_TIMEOUT),
+                response.chunk(),
+            )
+            .await??;
             buffer.extend(chunk.context("the stream ended")?);
             while let Some(end) = buffer.iter().position(|byte| *byte == b'\n') {
                 let line: Vec<u8> = buffer.drain(..=end).collect();
@@ -290,6 +300,12 @@ impl Client {
         let is_running =
             |server: &Server| server.validator.is_none_or(|validator| validators.contains(&validator));
         self.context.select_server(random, &[&is_running])
+    }
+
+    /// Adds three of the longest round trips to `timeout`: a connection takes two, and a height up to three.
+    fn extend_timeout(&self, timeout: Duration) -> Duration {
+        let rows = self.context.scenario.get_topology().map(|topology| topology.round_trips_ms);
+        timeout + 3 * Duration::from_millis(rows.into_iter().flatten().flatten().max().unwrap_or(0))
     }
 
     async fn wait_interval(&self) {
