@@ -58,3 +58,55 @@ With 42 validators per host that is the tunnel's limit, at only 27 Mbit/s. The r
 **A genesis of 400 depends on its slowest host.** When 11 to 14 members acknowledged late, dealers waited 54 s before encrypting to them.
 
 Wrong guess: TCP's segment counters suggested idle chatter between validators. They include the tunnel's own connections.
+
+## 3. 1,000 members on 72 hosts
+
+085adbd8 with the collectors of 1a9e582e, traced, without a handoff. The genesis took 55 s, and the packet storm did not start, so the tunnels' limit
+decides whether it does. With all present, the median was 294 ms, on hosts that were 40% busy.
+
+Pausing 333 members at height 150 hit 5 of the 10 standing collectors. Heights 156 to 162 took 380 to 470 ms again, but each step kept 8 to 16 collectors. The hosts
+became 80 to 95% busy, more sources timed out, and height 180 had about 40 collectors and height 210 all 667. The latency reached 36 s, and 155 of 450 heights were
+missing at the end. This led to the commit "Do not let busy hosts widen every position".
+
+## 4. Alternating with 0.3.0
+
+Four deployments of 24 hosts at once, untraced but for the first of 1,000. The new build is e27af871 with the collectors of 39695aa7, and d4583cac for 1,000. Both precede that fix.
+The testbed's feeder keeps 32 blocks in flight for both releases. The slowest host of a run lost 39 to 62% of its time to other guests.
+
+| Deployment | Scenario | Build | Genesis | Latency | core-ms; KiB per round |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `third-paused` | new | 17 s | 442 / 1,261 / 1,530 | 15.4; 14.1 |
+| 1 | | 0.3.0 | 386 shares after 300 s | not started | |
+| 1 | | new | 384 shares after 300 s | not started | |
+| 1 | | 0.3.0 | unfinished when the machines were returned | | |
+| 2 | `short-rounds-handoff` | new | 15 s | 588 / 14,243 / 15,051; 53 heights missing | 11.5; 48.6 |
+| 2 | | 0.3.0 | 56 s | 1,061 / 14,587 / 15,560; 65 missing | 9.5; 48.2 |
+| 2 | | new | 14 s | 1,245 / 5,390 / 6,369 | 12.0; 54.9 |
+| 2 | `all-present` | new | 15 s | 255 / 385 / 467 | 13.6; 11.2 |
+| 3 | `short-rounds-handoff` | 0.3.0 | 383 shares after 300 s | not started | |
+| 3 | | new | 208 s | 9,574 / 17,430 / 17,907; 33 missing | 15.2; 54.3 |
+| 3 | | 0.3.0 | unfinished when the machines were returned | | |
+| 4 | 1,000 members, twice | new | no share in 240 and 300 s | | |
+
+No run at 100 ms completed its handoff. Before it, the first had windows of 465 / 692 and 448 / 647, against 785 / 1,390 and 924 / 1,573 for 0.3.0.
+
+**A mistake in the method.** The chain starts only when every member without a fault has its share. Three geneses ended with 14 to 17 members still lacking theirs, about
+one host's worth, and so wasted 300 s each. That left fewer than the three runs per build that were planned. A starved host should have been replaced before the runs.
+
+## 5. One machine with emulated regions
+
+An idle EPYC of 32 cores without IFMA, three alternating runs of f03ac8ca and 0.3.0. Five scenarios of 49 members ran at once on one disk: the first three on 8 cores each, the others on 4.
+
+| Scenario | Floor | f03ac8ca | 0.3.0 |
+| --- | --- | --- | --- |
+| `small-committee` | 330 / 330 | 364 / 382 / 398; 364 / 383 / 402; 361 / 371 / 377 | 482 / 1,015 / 1,224; 520 / 1,164 / 1,394; 479 / 1,022 / 1,196 |
+| `leader-power-loss` | 160–300 / 330 | 354 / 2,455 / 2,774; 415 / 4,416 / 4,791; 331 / 659 / 841 | 385 / 987 / 1,521; 426 / 794 / 1,399; 363 / 663 / 961 |
+| `long-outage`, from round 25 to 625 of 640: heights missing 18 s after it | | 256; 254; 214 | 398; 403; 375 |
+| `eight-sites` | 76 / 142 | 173 / 236 / 247; 231 / 295 / 305; 170 / 239 / 407 | 209 / 289 / 335; 267 / 360 / 401; 256 / 311 / 336 |
+| `eight-sites-third-paused` | 330 / 386 | 372 / 542 / 567; 384 / 487 / 640; 372 / 509 / 562 | 439 / 575 / 633; 440 / 614 / 668; 423 / 530 / 634 |
+
+In `small-committee` a round took 7.1 to 7.7 core-ms and 6.3 to 7.1 KiB, against 9.9 to 10.6 and 13.
+
+**The emulator.** Its error was 0.17 to 0.22 ms at p50 and 6 to 10 ms at p99 in the new build's steady scenarios, where a round's burst fills the cores. It passed up to
+98,000 packets per second on 8 shared cores without an overflow; its own limit was not measured. In the two bad runs of `leader-power-loss`, and during the backlog, its p99 error was
+80 to 876 ms. So those runs saturated their cores: they show the same feedback as run 3, with twice the packet rate of 0.3.0, and are no measure of the protocol's delay.
