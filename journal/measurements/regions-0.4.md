@@ -110,3 +110,18 @@ In `small-committee` a round took 7.1 to 7.7 core-ms and 6.3 to 7.1 KiB, against
 **The emulator.** Its error was 0.17 to 0.22 ms at p50 and 6 to 10 ms at p99 in the new build's steady scenarios, where a round's burst fills the cores. It passed up to
 98,000 packets per second on 8 shared cores without an overflow; its own limit was not measured. In the two bad runs of `leader-power-loss`, and during the backlog, its p99 error was
 80 to 876 ms. So those runs saturated their cores: they show the same feedback as run 3, with twice the packet rate of 0.3.0, and are no measure of the protocol's delay.
+
+## 6. After "Do not let busy hosts widen every position"
+
+`short-rounds-handoff`, once on each of two new deployments, to see whether that commit ends the collapse. It does not. Both carried over, and both geneses took 18 s.
+
+| Latency | The first two windows | core-ms; KiB per round |
+| --- | --- | --- |
+| 635 / 9,463 / 10,021 | 532 / 820; 585 / 1,113 | 11.9; 49.5 |
+| 13,240 / 31,002 / 31,763 | 539 / 9,057; 13,422 / 31,531 | 14.1; 53.3 |
+
+The second collapsed about 40 s before its handoff was due. The runs were not traced, so the remaining cause is unknown. The slowest host lost 50 to 60% of its time to other
+guests in most sampled intervals. The handoff's lead of 70 s is short too: 0.3.0-pre needed about 70 s with 133 absent at this MTU.
+
+`overload/long-round-trip` with 7 members had a window of 5,041 ms against its limit of 5,000, in one run on a loaded machine. Its clients are now 500 ms from the validators, which
+the former `links` did not delay. The limit is unchanged.
