@@ -1,5 +1,6 @@
 //! Schedules of the safety audit. Each `control_` test omits the decisive step of its neighbor.
 
+mod acknowledgements;
 mod answers;
 mod bundles;
 mod commits;
@@ -13,6 +14,7 @@ mod genesis_seal;
 mod health;
 mod identities;
 mod isolation;
+mod locks;
 mod lost_registrations;
 mod lost_votes;
 mod open_ceremony;
