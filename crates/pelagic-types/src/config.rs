@@ -59,6 +59,8 @@ pub struct Config {
     pub min_aggregated_committee_size: u16,
     /// The least time that the aggregated check must have. It grows by as much for each 256 members.
     pub aggregation_delay: Duration,
+    /// About this many dealers keep the dealings for `verify-transcript` without being configured to.
+    pub archive_count: u16,
     /// For how long a ceremony's dealings are kept and served after its end.
     pub ceremony_linger: Duration,
 
@@ -126,6 +128,7 @@ impl Config {
             endorsement_delay: scale_round_trip(2000),
             min_aggregated_committee_size: 64,
             aggregation_delay: scale_round_trip(3200),
+            archive_count: 24,
             ceremony_linger: Duration::from_secs(15),
 
             batching_delay_per_member: Duration::from_micros(200),

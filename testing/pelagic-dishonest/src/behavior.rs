@@ -5,6 +5,7 @@ use std::time::Duration;
 use pelagic_protocol::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::aggregates::ForgedAggregates;
 use crate::candidates::RivalProposer;
 use crate::collectors::EquivocatingCollector;
 use crate::complaints::FalseComplaints;
@@ -35,6 +36,9 @@ pub enum Behavior {
     InvalidCompletions,
     /// The same, and proposes a draft that names that completion.
     InvalidDrafts,
+    /// Names a false dealing in its excerpts and its aggregate, and sends the sum of the acknowledgements to `percent` of
+    /// its peers.
+    ForgedAggregates { percent: u8 },
     /// Sends each peer another registration.
     ConflictingRegistrations,
     /// Asks for a refresh at every position of the log.
@@ -197,6 +201,7 @@ impl Behavior {
                 box_all![deal(DealingFault::InvalidCompletion { is_proposed: false })]
             }
             Self::InvalidDrafts => box_all![deal(DealingFault::InvalidCompletion { is_proposed: true })],
+            Self::ForgedAggregates { percent } => box_all![ForgedAggregates::new(percent)],
             Self::ConflictingRegistrations => box_all![ConflictingRegistrations],
             Self::RefreshRequests => box_all![RefreshRequests::default()],
             Self::WithheldAcknowledgements => box_all![withhold(Acknowledgements)],

@@ -76,15 +76,20 @@ fn serve_dealing(
     (hash, dealing)
 }
 
+/// Returns the share or seed that the wrapped validator deals in the ceremony of `parameters`.
+pub(crate) fn read_dealer_secret(context: &Context, parameters: &CeremonyParameters) -> Option<SecretScalar> {
+    let (_, secret) = context.read_secret(|name| match name {
+        SecretName::Share { root, .. } => root == parameters.open.header.source,
+        _ => name == SecretName::DealerSeed(parameters.get_id()),
+    })?;
+    SecretScalar::from_bytes(&secret)
+}
+
 impl Forgery {
     /// The dealings depend only on that of the wrapped validator, so a restart does not change them.
     fn new(context: &mut Context, ceremony: CeremonyId, fault: DealingFault) -> Option<Self> {
         let parameters = context.read_ceremony(ceremony)?;
-        let (_, secret) = context.read_secret(|name| match name {
-            SecretName::Share { root, .. } => root == parameters.open.header.source,
-            _ => name == SecretName::DealerSeed(ceremony),
-        })?;
-        let (secret, keys) = (SecretScalar::from_bytes(&secret)?, context.keys.clone());
+        let (secret, keys) = (read_dealer_secret(context, &parameters)?, context.keys.clone());
         let (dealer, key) = (parameters.dealers.find_index(&context.own_peer)?, &keys.authentication_key);
         let original = parameters.ceremony.derive_dealing(dealer, key, &secret);
         let (mut content, rng) =

@@ -66,7 +66,10 @@ impl MessageClass {
             Message::Ceremony(CeremonyMessage::Contribution(contribution)) => match self {
                 Self::Dealings => contribution.dealing.or(contribution.completion).is_some(),
                 Self::Completions => contribution.completion.is_some(),
-                Self::Acknowledgements => contribution.acknowledgement.is_some(),
+                Self::Acknowledgements => {
+                    let step = contribution.aggregation.as_ref();
+                    contribution.acknowledgement.or(step.and_then(|step| step.acknowledgement)).is_some()
+                }
                 _ => false,
             },
             Message::Ceremony(CeremonyMessage::Registration { .. }) => self == Self::Registrations,

@@ -2,6 +2,7 @@
 //!
 //! Only the simulator and the testbed link this crate. `docs/dishonest-validators.md` lists the behaviors.
 
+mod aggregates;
 mod behavior;
 mod candidates;
 mod coalition;

@@ -60,7 +60,8 @@ impl Outgoing {
     pub fn get_signature_point_mut(&mut self) -> Option<&mut Bytes<96>> {
         match self.message {
             Message::Ceremony(CeremonyMessage::Contribution(ref mut contribution)) => {
-                contribution.acknowledgement.as_mut()
+                let step = contribution.aggregation.as_mut();
+                contribution.acknowledgement.as_mut().or(step.and_then(|step| step.acknowledgement.as_mut()))
             }
             Message::Ceremony(CeremonyMessage::Endorsement { ref mut signature, .. }) => Some(signature),
             _ => self.get_signature_mut().map(|(_, signature)| &mut signature.point),

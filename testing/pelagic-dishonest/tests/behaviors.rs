@@ -209,6 +209,9 @@ impl Run {
                     })
             }
             Behavior::WrongSecretDealings => self.has_sent(Dealings) && !self.has_sent(Completions),
+            Behavior::ForgedAggregates { .. } => {
+                unreachable!("`list_behaviors` omits it; the simulator's `aggregation` tests run it")
+            }
             Behavior::OversizedChunks { .. } => is_unblamed && self.has_served_encryption(),
             Behavior::InvalidCompletions | Behavior::InvalidDrafts => {
                 let mut drafts =

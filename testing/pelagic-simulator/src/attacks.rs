@@ -139,6 +139,7 @@ fn draw_synchronous_parameters(rng: &mut Rng, parameters: Parameters) -> Paramet
         config: Config {
             collector_count: parameters.config.collector_count,
             min_aggregated_committee_size: parameters.config.min_aggregated_committee_size,
+            archive_count: parameters.config.archive_count,
             aggregation_delay: parameters.config.aggregation_delay,
             ..Config::default()
         },
@@ -265,6 +266,7 @@ fn draw_ceremony_behavior(rng: &mut Rng, parameters: &Parameters) -> Behavior {
         Behavior::OversizedChunks { magnitude_bits: 18 },
         Behavior::InvalidCompletions,
         Behavior::InvalidDrafts,
+        Behavior::ForgedAggregates { percent: choose_item(rng, &[0, 50, 100]) },
         Behavior::ConflictingRegistrations,
         Behavior::RefreshRequests,
         Behavior::BadCeremonySignatures,

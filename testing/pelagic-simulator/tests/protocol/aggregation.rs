@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use pelagic_crypto::bls::UncheckedSignature;
 use pelagic_crypto::threshold::aggregate_signatures;
+use pelagic_dishonest::Behavior;
 use pelagic_protocol::types::entry::Draft;
+use pelagic_protocol::types::identifiers::ControlLogId;
+use pelagic_protocol::types::log_file::LogFile;
 use pelagic_protocol::types::message::{AggregationStep, CeremonyMessage, Message, Request};
 use pelagic_protocol::types::object::{ObjectKind, Origin};
 use pelagic_protocol::types::sharing::Sharing;
-use pelagic_protocol::{Bytes, Config, load_ceremony, verify_transcript};
+use pelagic_protocol::{Bytes, Config, Hash, load_ceremony, verify_transcript};
 use pelagic_safety::CheckedEntry;
-use pelagic_simulator::{Envelope, Parameters, Simulation};
+use pelagic_simulator::{Envelope, Parameters, Placement, Plan, Role, Simulation};
 
 use crate::support::{Traffic, mark_dishonest, record_traffic, wait_for_height, wait_until};
 
@@ -23,6 +26,8 @@ fn create_parameters(committee_size: usize) -> Parameters {
     let config = Config {
         min_aggregated_committee_size: 4,
         aggregation_delay: Duration::from_secs(1),
+        // Most members of a large committee have no archive.
+        archive_count: committee_size.div_ceil(2) as u16,
         ..Config::default()
     };
     let parameters = Parameters::new_fault_free(0);
@@ -213,4 +218,68 @@ fn endorser_requires_the_acknowledgement_of_every_receiver() {
         CheckedEntry::check_aggregate(disk, &parameters, aggregate.as_ref().unwrap(), sum).unwrap().is_some()
     });
     assert_eq!(verdicts, [true, false]);
+}
+
+/// Returns seven members, of which two forge aggregates, once the genesis has ended. One of those is its aggregator.
+fn run_forged_genesis(archive_count: u16, percent: u8) -> (Simulation, Hash) {
+    let run_genesis = |seed| {
+        let parameters = create_parameters(7);
+        let mut simulation = Simulation::new(Parameters {
+            seed,
+            plan: Some(Plan::new(Placement::Random, Behavior::ForgedAggregates { percent }, 2)),
+            config: Config { archive_count, ..parameters.config },
+            ..parameters
+        });
+        let traffic = record_traffic(&mut simulation, |_| true);
+        wait_for_height(&mut simulation, 2);
+        let (aggregator, root) = find_step(&traffic, |step| step.root)?;
+        // With an `archive_count` of 1, only member 0 has an archive.
+        let is_dishonest = |index: usize| matches!(simulation.nodes[index].role, Role::Dishonest(_));
+        let first_member = simulation.list_members(&simulation.genesis.committee)[0];
+        (is_dishonest(aggregator) && is_dishonest(first_member)).then_some((simulation, root))
+    };
+    (0..).find_map(run_genesis).unwrap()
+}
+
+/// Returns the root under which the correct members certify, and their indices.
+fn find_genesis_root(simulation: &Simulation) -> (Hash, Vec<usize>) {
+    let indices =
+        Vec::from_iter((0..7).filter(|index| matches!(simulation.nodes[*index].role, Role::Correct)));
+    let log = LogFile::read_from(simulation.nodes[indices[0]].get_store(), ControlLogId::from_epoch(0));
+    (log.unwrap().unwrap().sharing, indices)
+}
+
+#[test]
+fn archives_verify_the_transcript_despite_an_aggregator_that_names_false_dealings() {
+    let (mut simulation, _) = run_forged_genesis(7, 100);
+    simulation.advance_time(Duration::from_secs(2));
+    let (root, indices) = find_genesis_root(&simulation);
+    for index in indices {
+        verify_transcript(simulation.nodes[index].get_store(), simulation.genesis.hash, root).unwrap();
+    }
+}
+
+#[test]
+fn receivers_derive_their_shares_after_acknowledging_false_dealings_without_a_correct_archive() {
+    for percent in [0, 100] {
+        let (simulation, forged_root) = run_forged_genesis(1, percent);
+        let (root, indices) = find_genesis_root(&simulation);
+        assert_eq!(root == forged_root, percent == 100);
+        assert!(indices.iter().all(|index| simulation.nodes[*index].get_status().unwrap().has_share));
+    }
+}
+
+#[test]
+fn dealer_without_a_share_causes_a_fallback_without_a_timeout() {
+    let mut simulation = start_chain();
+    let first_member = simulation.list_members(&simulation.genesis.committee)[0];
+    // The disk is lost after the Open, so that no refresh can replace the share first.
+    let traffic = record_traffic(&mut simulation, |message| get_step(message).is_none());
+    wait_until(&mut simulation, |_| find_step(&traffic, |step| step.excerpt).is_some());
+    simulation.crash_node(first_member);
+    simulation.wipe_disk(first_member);
+    simulation.start_node(first_member);
+    simulation.set_message_filter(|_| true);
+    assert!(simulation.run_until(Duration::from_secs(1), |simulation| count_outcomes(simulation)[1] > 0));
+    assert_handoff(&mut simulation);
 }

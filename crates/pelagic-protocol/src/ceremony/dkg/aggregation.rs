@@ -5,8 +5,8 @@
 //!    `--------------------- dealings ----------------^
 //! ```
 //!
-//! Only the aggregator downloads dealings. After any failure the session drops this, and continues with K3 to K5 on the
-//! same dealings.
+//! Only the aggregator and the archives download dealings. After any failure the session drops this, and continues with
+//! K3 to K5 on the same dealings.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,6 +59,9 @@ pub(super) struct Aggregation {
     /// Those whose dealings are combined, ascending.
     dealers: Vec<u16>,
     aggregator: PeerId,
+    /// Whether this validator combines the dealings itself. An archive does, so it acknowledges only a transcript that
+    /// `verify-transcript` accepts.
+    derives_aggregate: bool,
     /// The first pass, and the time from it to the fallback.
     deadline: Option<(Timestamp, Duration)>,
     has_failed: bool,
@@ -67,7 +70,8 @@ pub(super) struct Aggregation {
     excerpts: BTreeMap<u16, DealingExcerpt>,
     /// The first `transcript_root` that the aggregator has announced.
     root: Option<Hash>,
-    aggregate: Option<Aggregate>,
+    /// With its own `transcript_root`.
+    aggregate: Option<(Hash, Aggregate)>,
     own_acknowledgement: Option<AggregateAcknowledgement>,
     /// By receiver, at the aggregator.
     acknowledgements: BTreeMap<u16, Bytes<96>>,
@@ -97,13 +101,15 @@ fn compute_timeout(
 
 impl Aggregation {
     /// Returns `None` if the ceremony does not aggregate. A refresh does not, since a member awaits its share.
-    pub fn new(context: &Context, parameters: Arc<CeremonyParameters>) -> Option<Self> {
+    pub fn new(context: &Context, parameters: Arc<CeremonyParameters>, has_archive: bool) -> Option<Self> {
         let is_worthwhile = parameters.open.header.kind != CeremonyKind::Refresh
             && parameters.receivers.get_size() >= context.config.min_aggregated_committee_size;
         let dealers = parameters.list_aggregated_dealers().filter(|_| is_worthwhile)?;
         let offset = usize::from(u16::from_be_bytes([parameters.open_hash.0[0], parameters.open_hash.0[1]]));
+        let aggregator = parameters.dealers.get_peer(dealers[offset % dealers.len()]);
         Some(Self {
-            aggregator: parameters.dealers.get_peer(dealers[offset % dealers.len()]),
+            aggregator,
+            derives_aggregate: has_archive || aggregator == context.own_peer,
             parameters,
             dealers,
             deadline: None,
@@ -135,14 +141,9 @@ impl Aggregation {
         }
     }
 
-    /// Returns the dealers whose dealings this validator downloads now. An archive must not delay the aggregate.
-    pub fn list_required_dealers(&self, context: &Context, has_archive: bool) -> &[u16] {
-        let awaits_aggregate = self.root.is_some() && self.aggregate.is_none();
-        if self.aggregator == context.own_peer || (has_archive && !awaits_aggregate) {
-            &self.dealers
-        } else {
-            &[]
-        }
+    /// Returns the dealers whose dealings this validator downloads.
+    pub fn list_required_dealers(&self) -> &[u16] {
+        if self.derives_aggregate { &self.dealers } else { &[] }
     }
 
     /// Takes in the `step` of a participant's contribution, which is `None` if that has fallen back.
@@ -177,13 +178,16 @@ impl Aggregation {
             if aggregate.compute_root(&self.parameters) != Some(root) {
                 return Err(Misbehavior::MismatchedResponse(Request::Aggregate(root)));
             }
-            self.aggregate = Some(aggregate);
+            self.aggregate = Some((root, aggregate));
         }
         Ok(())
     }
 
     pub fn encode_aggregate(&self, root: &Hash) -> Option<Vec<u8>> {
-        self.aggregate.as_ref().filter(|_| self.root == Some(*root)).map(encode_value)
+        self.aggregate
+            .as_ref()
+            .filter(|(other, _)| other == root)
+            .map(|(_, aggregate)| encode_value(aggregate))
     }
 
     /// Returns what this validator has to tell `peer`, apart from its excerpt, and sends its acknowledgement again (K9).
@@ -201,7 +205,7 @@ impl Aggregation {
     /// Returns the draft of the Activate, once every receiver has acknowledged the aggregate.
     pub fn build_draft(&self) -> Option<Draft> {
         let (acknowledgements, _) = self.sum.filter(|_| self.has_verified_sum())?;
-        Some(Draft::Aggregate { aggregate: self.aggregate.clone()?, acknowledgements })
+        Some(Draft::Aggregate { aggregate: self.aggregate.clone()?.1, acknowledgements })
     }
 
     pub fn handle_result(
@@ -214,8 +218,12 @@ impl Aggregation {
         match result {
             None => self.has_failed = true,
             Some(AggregationResult::Derived(aggregate)) => {
-                (self.root, self.aggregate) = (aggregate.compute_root(&self.parameters), Some(aggregate));
-                self.announce_progress(context);
+                let root = aggregate.compute_root(&self.parameters);
+                self.aggregate = root.map(|root| (root, aggregate));
+                if self.aggregator == context.own_peer {
+                    self.root = root;
+                    self.announce_progress(context);
+                }
             }
             Some(AggregationResult::Checked(acknowledgement)) => {
                 signer.request_aggregate_acknowledgement(&acknowledgement, self.aggregator);
@@ -250,6 +258,7 @@ impl Aggregation {
             * EXTENSION_DELAY_COUNT
             * self.has_verified_sum().into();
         if self.has_failed
+            || self.lacks_own_share(context, signer)
             || self
                 .deadline
                 .is_none_or(|(start, timeout)| start.poll_elapsed(context, next_height, timeout + extension))
@@ -258,7 +267,9 @@ impl Aggregation {
         }
         match (self.root, &self.aggregate) {
             _ if self.is_busy => true,
-            (None, _) => self.aggregator != context.own_peer || self.derive_aggregate(context, items),
+            (_, None) if self.derives_aggregate => self.derive_aggregate(context, items),
+            (None, _) => true,
+            (Some(root), Some((own_root, _))) if root != *own_root => false,
             (Some(root), None) => {
                 downloader.require_item(Download::from_announcement(
                     context,
@@ -298,6 +309,15 @@ impl Aggregation {
         senders
     }
 
+    /// Returns whether the aggregate needs a dealing of this validator, which has no share to deal.
+    fn lacks_own_share(&self, context: &Context, signer: &Signer) -> bool {
+        let (header, own_index) =
+            (&self.parameters.open.header, self.parameters.dealers.find_member(&context.own_keys));
+        header.kind != CeremonyKind::Genesis
+            && own_index.is_some_and(|index| self.dealers.binary_search(&index).is_ok())
+            && signer.get_keys().find_dealer_key(header).is_none()
+    }
+
     /// Combines the dealings once all are verified. Returns `false` if one is invalid.
     fn derive_aggregate(&mut self, context: &mut Context, items: &ItemStore) -> bool {
         let dealings: Option<Vec<Arc<Dealing>>> =
@@ -319,7 +339,8 @@ impl Aggregation {
     /// Checks the share of `receiver` once all excerpts have arrived. Returns `false` if it lacks the key.
     fn check_aggregate(&mut self, context: &mut Context, signer: &Signer, receiver: u16) -> bool {
         let Some(key) = find_receiver_key(signer, &self.parameters, receiver) else { return false };
-        if let Some(aggregate) = self.aggregate.clone().filter(|_| self.excerpts.len() == self.dealers.len())
+        if let Some((_, aggregate)) =
+            self.aggregate.clone().filter(|_| self.excerpts.len() == self.dealers.len())
         {
             let excerpts = Vec::from_iter(self.excerpts.values().copied());
             self.spawn_job(context, move |parameters, rng| {

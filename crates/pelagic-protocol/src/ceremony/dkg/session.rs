@@ -33,9 +33,6 @@ use crate::io::{CeremonyStep, Event};
 use crate::job::JobQueue;
 use crate::sync::Downloader;
 
-/// About this many members keep the dealings for `verify-transcript` without being configured to. No promise needs them.
-const DEFAULT_ARCHIVE_COUNT: u16 = 24;
-
 /// What a session has seen of its dealers.
 pub(crate) struct DealerObservations {
     pub ceremony: CeremonyId,
@@ -83,6 +80,10 @@ impl Session {
             .iterate_peers()
             .zip(&parameters.open.keys)
             .filter(|(_, key)| matches!(key, ReceiverKey::Unregistered(_)));
+        let has_archive = retain_transcripts
+            || dealers
+                .find_member(own_keys)
+                .is_some_and(|index| index % dealers.get_size().div_ceil(context.config.archive_count) == 0);
         Self {
             absent: unregistered.map(|(peer, _)| peer).collect(),
             board: Board::new(parameters.clone(), exemption),
@@ -91,12 +92,9 @@ impl Session {
             complaints: Complaints::new(parameters.clone()),
             dealer: dealers.find_member(own_keys).map(|index| Dealer::new(parameters.clone(), index)),
             receiver: receivers.find_member(own_keys).map(|index| Receiver::new(parameters.clone(), index)),
-            aggregation: Aggregation::new(context, parameters.clone()),
+            aggregation: Aggregation::new(context, parameters.clone(), has_archive),
             aggregate_draft: None,
-            has_archive: retain_transcripts
-                || dealers
-                    .find_member(own_keys)
-                    .is_some_and(|index| index % dealers.get_size().div_ceil(DEFAULT_ARCHIVE_COUNT) == 0),
+            has_archive,
             returned: Vec::new(),
             overdue: OverdueMessages::default(),
             own_complaints: Vec::new(),
@@ -335,10 +333,7 @@ impl Session {
 
     /// Starts the downloads and verifications that are due. Complaints count even after the ceremony's end.
     pub fn finish_pass(&mut self, context: &mut Context, downloader: &mut Downloader) {
-        let dealers = self
-            .aggregation
-            .as_ref()
-            .map(|aggregation| aggregation.list_required_dealers(context, self.has_archive));
+        let dealers = self.aggregation.as_ref().map(Aggregation::list_required_dealers);
         self.board.require_dealings(context, downloader, |dealer| {
             dealers.is_none_or(|dealers| dealers.binary_search(&dealer).is_ok())
         });
