@@ -165,6 +165,7 @@ The history of the project's decisions, with the options that failed. The [docum
 
 ## Reviews
 
+- [Review of the aggregated check](reviews/aggregated-check.md)
 - [Coordinated schedules that grow a backlog](reviews/backlog-review.md)
 - [Review of the checks that changed since 0.2](reviews/changed-checks.md)
 - [An independent attempt to block a handoff](reviews/handoff-review.md)

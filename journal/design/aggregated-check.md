@@ -42,7 +42,7 @@ So each excerpt has its dealer's constant and proof of knowledge, and every rece
 **P8.** Every member falls back after a bounded time, whatever it has seen, and then K3 to K10 run unchanged. A draft of an aggregate is self-contained and stays valid. The
 waits grow by 1.25 of the default window.
 
-**What is lost.** A dealer outside `D` that cheats is not noticed, and neither are cheats that cancel. They harm nobody.
+**What is lost.** A dealer outside `D` that cheats is not noticed, and neither are cheats that cancel. They harm nobody. [Archives now derive the aggregate too](../bugs/aggregate-names-false-dealing.md).
 
 ## Results
 
