@@ -18,7 +18,7 @@ A tar stream that ends between two entries looks complete, so the last entry is 
 
 The old host does not add the moved secrets to its list of erased ones. A validator that moved back within the epoch would otherwise erase its live share at the start.
 
-A lost confirmation leaves the old host fenced with its data, and the new one usable. The sender cannot tell that from a failed copy, so it never unfences itself.
+A lost confirmation leaves the old host fenced with its data, and the new one usable. The sender cannot tell that from a failed copy, so it never unfences itself. [A repeated command](../bugs/migration-erased-what-was-needed.md) can tell.
 
 ## Not built
 

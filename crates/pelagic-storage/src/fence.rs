@@ -13,7 +13,10 @@ pub(crate) const FENCE_FILE: &str = "fence.json";
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum Fence {
     /// Its content is whole, and another host may have a copy.
-    Sending,
+    Sending {
+        /// Random. The host with a complete copy has it too.
+        transfer_id: u64,
+    },
     /// Its content is an incomplete copy.
     Receiving,
     /// Another host has its content.
@@ -47,7 +50,7 @@ impl Fence {
     /// Returns what has happened, and what an operator can do.
     pub fn describe_state(self) -> &'static str {
         match self {
-            Self::Sending => {
+            Self::Sending { .. } => {
                 "`pelagic migrate` has not finished; run it again. To stay on this host, make sure that the other has no \
                  copy, and delete fence.json"
             }

@@ -9,6 +9,7 @@
 //! | `anchor.json`, `history/` | the trust anchor and the final certificates, once the group key exists |
 //! | `upgrade-v1.json` | the last scheduled upgrade; see [`UpgradeRecord`] |
 //! | `fence.json` | only while no validator may use the directory; see [`Fence`] |
+//! | `transfer-v1.json` | the identifier of the move that filled the directory; see [`transfer`] |
 //!
 //! A process holds an exclusive lock on the directory for as long as it uses it.
 

@@ -3,8 +3,9 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
+use pelagic_node::files::{DirectoryLock, Disk};
 use pelagic_node::{Fence, NodeConfig, erase_secrets, transfer};
 
 use crate::exit::print_notice;
@@ -27,23 +28,35 @@ pub struct DecommissionArguments {
 pub fn run_decommission(arguments: &DecommissionArguments) -> Result<()> {
     let config = arguments.config.load_config()?;
     let directory = &config.data_directory;
-    check_directory_owner(&config)?;
+    check_directory_owner(directory)?;
     let fence = Fence::read_from(directory)?;
     ensure!(
         fence.is_some() || directory.join("format.json").exists(),
         "{} is not a validator's data directory: it has no format.json",
         directory.display()
     );
+    transfer::list_data_files(directory)?;
     match fence {
         _ if arguments.force => {}
         None => wait_for_retirement(&config, arguments.wait)?,
-        Some(fence) => {
-            ensure!(fence != Fence::Sending, "{}: {}", directory.display(), fence.describe_state())
-        }
+        Some(fence @ Fence::Sending { .. }) => bail!("{}: {}", directory.display(), fence.describe_state()),
+        Some(_) => {}
     }
-    let lock = stop_validator(&config, Fence::Decommissioned)?;
-    let _lock = erase_secrets(&config, lock)?;
-    transfer::erase_data_files(directory)?;
+    let _config_lock = arguments.config.lock_config()?;
+    ensure!(
+        Fence::read_from(directory)? == fence,
+        "another command has changed {}; run this one again",
+        directory.display()
+    );
+    if matches!(fence, None | Some(Fence::Decommissioned)) {
+        let _lock = erase_secrets(&config, stop_validator(&config, Fence::Decommissioned)?)?;
+        transfer::erase_data_files(directory)?;
+    } else {
+        // Another host uses these secrets. If the list of erased ones had them, a move to this host would lose them.
+        let _lock = stop_validator(&config, Fence::Moved)?;
+        transfer::erase_data_files(directory)?;
+        Fence::Decommissioned.write_to(directory)?;
+    }
     print_notice(&format!(
         "Erased {}. Disable the validator's service. Keep {} confidential, or destroy it.",
         directory.display(),
@@ -57,7 +70,12 @@ fn wait_for_retirement(config: &NodeConfig, is_waiting: bool) -> Result<()> {
     let mut last_cause = String::new();
     loop {
         let cause = match fetch_status(config) {
-            Ok(status) if status["can_delete_data"] == true => return Ok(()),
+            Ok(status) if status["can_delete_data"] == true => {
+                if DirectoryLock::try_acquire(&Disk::REAL, &config.data_directory)?.is_none() {
+                    return Ok(());
+                }
+                format!("the validator is not running, and another one answers at {}", config.client_listen)
+            }
             Ok(status) if status["member_index"].is_number() => {
                 format!("the validator is a member in epoch {}", status["epoch"])
             }

@@ -1,9 +1,9 @@
 //! What the commands that act on this host's validator share: its configuration, its APIs and its data directory.
 
-use std::fs;
+use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -33,6 +33,16 @@ impl ConfigArguments {
     pub fn load_config(&self) -> Result<NodeConfig> {
         NodeConfig::load(&self.config).mark_usage_error()
     }
+
+    /// Excludes the other commands that change this validator's fence, until the result is dropped.
+    pub fn lock_config(&self) -> Result<File> {
+        let path = self.config.display();
+        let file = File::open(&self.config).with_context(|| format!("cannot open {path}"))?;
+        file.try_lock().with_context(|| {
+            format!("another `pelagic migrate` or `pelagic decommission` is using {path}; wait for that process, or end it")
+        })?;
+        Ok(file)
+    }
 }
 
 /// Returns a client that reports every status as a response, and uses no proxy.
@@ -61,15 +71,13 @@ pub fn fetch_status(config: &NodeConfig) -> Result<Value> {
     status.with_context(|| format!("the validator does not answer at {url}"))
 }
 
-/// Checks that the files which this process creates in the data directory will belong to the validator's user.
-pub fn check_directory_owner(config: &NodeConfig) -> Result<()> {
-    let path = &config.data_directory;
-    let owner =
-        fs::metadata(path).with_context(|| format!("cannot open data_directory {}", path.display()))?.uid();
+/// Checks that the files which this process creates in the directory `path` will belong to the validator's user.
+pub fn check_directory_owner(path: &Path) -> Result<()> {
+    let owner = fs::metadata(path).with_context(|| format!("cannot open {}", path.display()))?.uid();
     let user = rustix::process::geteuid().as_raw();
     ensure!(
         owner == user,
-        "data_directory {} belongs to user {owner}; run this command as that user, not as {user}",
+        "{} belongs to user {owner}; run this command as that user, not as {user}",
         path.display()
     );
     Ok(())

@@ -2,27 +2,42 @@
 //!
 //! | step | old host | new host |
 //! | --- | --- | --- |
-//! | 1 | | Checks the host, fences its empty directory, and prints [`READY_LINE`] |
-//! | 2 | Fences its directory, waits for the validator to stop, and sends the files | |
-//! | 3 | | Syncs them, removes its fence, and prints [`STORED_LINE`] |
+//! | 1 | | Checks the host, fences its empty directory, and prints [`Reply::Ready`] |
+//! | 2 | Checks that reply, fences its directory, waits for the validator to stop, and sends the files | |
+//! | 3 | | Syncs them, removes its fence, and prints [`Reply::Stored`] |
 //! | 4 | Erases its files | |
 
 use std::ffi::OsString;
-use std::io::{self, BufRead, BufReader, Lines, Write, stdin, stdout};
-use std::process::{ChildStdout, Command, Stdio};
+use std::io::{self, BufRead, BufReader, Write, stdin, stdout};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use pelagic_node::files::{DirectoryLock, Disk, create_private_directory};
-use pelagic_node::{Fence, NodeConfig, StorageError, transfer};
+use pelagic_node::files::{
+    DirectoryLock, Disk, create_private_directory, get_parent_directory, read_genesis_file,
+};
+use pelagic_node::identity_file::read_identity_file;
+use pelagic_node::{Fence, NodeConfig, StorageError, create_random_generator, transfer};
+use pelagic_protocol::PeerId;
+use pelagic_protocol::types::bytes::Hash;
+use serde::{Deserialize, Serialize};
 
 use crate::exit::print_notice;
 use crate::local_node::{ConfigArguments, check_directory_owner, stop_validator};
 
-const READY_LINE: &str = "pelagic-migrate-1 ready";
-const STORED_LINE: &str = "pelagic-migrate-1 stored";
+const REPLY_PREFIX: &str = "pelagic-migrate-1 ";
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// A line that the new host prints.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Reply {
+    /// It awaits the files.
+    Ready { genesis_hash: Hash, transport_key: Option<PeerId>, free_size: u64 },
+    /// It has usable data. As the first reply, this repeats a confirmation that may have been lost.
+    Stored { transfer_id: Option<u64> },
+}
 
 #[derive(Args)]
 pub struct MigrateArguments {
@@ -38,6 +53,7 @@ pub struct MigrateArguments {
 
 pub fn run_migrate(arguments: &MigrateArguments) -> Result<()> {
     let config = arguments.config.load_config()?;
+    let _lock = arguments.config.lock_config()?;
     pelagic_node::prevent_swapping(&config)?;
     match arguments.command.split_first() {
         Some((program, program_arguments)) => {
@@ -50,7 +66,8 @@ pub fn run_migrate(arguments: &MigrateArguments) -> Result<()> {
 fn send_directory(config: &NodeConfig, command: &mut Command) -> Result<()> {
     let directory = &config.data_directory;
     let _lock = match Fence::read_from(directory)? {
-        None | Some(Fence::Sending) => copy_directory(config, command)?,
+        None => copy_directory(config, None, command)?,
+        Some(Fence::Sending { transfer_id }) => copy_directory(config, Some(transfer_id), command)?,
         Some(Fence::Moved) => stop_validator(config, Fence::Moved)?,
         Some(fence) => bail!("{}: {}", directory.display(), fence.describe_state()),
     };
@@ -64,13 +81,15 @@ fn send_directory(config: &NodeConfig, command: &mut Command) -> Result<()> {
     Ok(())
 }
 
-/// Runs steps 1 to 3.
-fn copy_directory(config: &NodeConfig, command: &mut Command) -> Result<DirectoryLock> {
+/// Runs steps 1 to 3. `transfer_id` is that of the earlier attempts, if there were any.
+fn copy_directory(
+    config: &NodeConfig,
+    transfer_id: Option<u64>,
+    command: &mut Command,
+) -> Result<DirectoryLock> {
     let directory = &config.data_directory;
-    ensure!(
-        directory.join("format.json").exists(),
-        StorageError::NotDataDirectory { path: directory.clone() }
-    );
+    let owner =
+        transfer::find_owner(directory)?.ok_or(StorageError::NotDataDirectory { path: directory.clone() })?;
     ensure!(
         !transfer::has_wrapped_secrets(directory)?,
         "the secrets are wrapped by keys of this host; set unwrap_secrets = true, and restart the validator first"
@@ -78,56 +97,98 @@ fn copy_directory(config: &NodeConfig, command: &mut Command) -> Result<Director
     let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
         .with_context(|| format!("cannot run {}", command.get_program().display()))?;
     let output = ProgressWriter::new(child.stdin.take().expect("it is piped"));
-    let mut replies = BufReader::new(child.stdout.take().expect("it is piped")).lines();
-    ensure!(
-        wait_for_line(&mut replies, READY_LINE),
-        "the new host is not ready, and nothing was changed; the command must run `pelagic migrate --receive` there"
-    );
-    let lock = stop_validator(config, Fence::Sending)?;
-    let result = transfer::write_archive(directory, output);
-    if !wait_for_line(&mut replies, STORED_LINE) {
-        let cause = result.err().map_or_else(String::new, |error| format!(" ({error})"));
-        bail!(
-            "the new host has not confirmed the copy{cause}. This host keeps its data, but is fenced; run this command again"
-        );
-    }
-    Fence::Moved.write_to(directory)?;
+    let mut replies = BufReader::new(child.stdout.take().expect("it is piped"));
+    let lock = match read_reply(&mut replies) {
+        Some(Reply::Ready { genesis_hash, transport_key, free_size }) => {
+            let size = transfer::measure_allocated_size(directory)?;
+            ensure!(
+                genesis_hash == owner.genesis_hash,
+                "the new host has another genesis_file; nothing was changed"
+            );
+            ensure!(
+                transport_key.is_none_or(|key| key == owner.transport_key),
+                "the new host has another identity_file; nothing was changed"
+            );
+            ensure!(
+                size <= free_size,
+                "the data has {size} bytes, and the new host {free_size} free; nothing was changed"
+            );
+            let transfer_id =
+                transfer_id.unwrap_or_else(|| u64::from_le_bytes(create_random_generator().generate_array()));
+            let lock = stop_validator(config, Fence::Sending { transfer_id })?;
+            let result = transfer::write_archive(directory, transfer_id, output);
+            let cause = result.err().map_or_else(String::new, |error| format!(" ({error})"));
+            ensure!(
+                read_reply(&mut replies) == Some(Reply::Stored { transfer_id: Some(transfer_id) }),
+                "the new host has not confirmed the copy{cause}. This host keeps its data, but is fenced; run this command again"
+            );
+            Fence::Moved.write_to(directory)?;
+            lock
+        }
+        Some(Reply::Stored { transfer_id: stored_id }) => {
+            ensure!(
+                stored_id.is_some() && stored_id == transfer_id,
+                "the new host already has data, which is no copy of this directory; nothing was changed"
+            );
+            drop(output);
+            stop_validator(config, Fence::Moved)?
+        }
+        None => bail!(
+            "the new host is not ready, and nothing was changed; the command must run `pelagic migrate --receive` there"
+        ),
+    };
     child.wait()?;
     Ok(lock)
 }
 
-/// Returns whether `expected` arrives before the end. A login script may print other lines.
-fn wait_for_line(replies: &mut Lines<BufReader<ChildStdout>>, expected: &str) -> bool {
-    replies.map_while(Result::ok).any(|line| line == expected)
+/// Returns the next reply, if one arrives before the end. A login script may print anything before it.
+fn read_reply(replies: &mut impl BufRead) -> Option<Reply> {
+    replies.split(b'\n').map_while(Result::ok).find_map(|line| {
+        serde_json::from_str(String::from_utf8_lossy(&line).split_once(REPLY_PREFIX)?.1).ok()
+    })
+}
+
+fn print_reply(reply: &Reply) -> Result<()> {
+    Ok(writeln!(stdout(), "{REPLY_PREFIX}{}", serde_json::to_string(reply)?)?)
 }
 
 fn receive_directory(config: &NodeConfig) -> Result<()> {
     let directory = &config.data_directory;
+    if !directory.exists() && rustix::process::geteuid().is_root() {
+        check_directory_owner(get_parent_directory(directory))?;
+    }
     create_private_directory(directory)?;
-    check_directory_owner(config)?;
+    check_directory_owner(directory)?;
     let lock = DirectoryLock::try_acquire(&Disk::REAL, directory)?;
-    let is_unused = match Fence::read_from(directory)? {
-        Some(fence) => fence != Fence::Sending,
-        None => transfer::list_data_files(directory)?.is_empty(),
-    };
-    ensure!(
-        lock.is_some() && is_unused,
-        "data_directory {} already has data. If an earlier `pelagic migrate` stored it, run `pelagic decommission --force` on \
-         the old host",
-        directory.display()
-    );
+    match Fence::read_from(directory)? {
+        None if !transfer::list_data_files(directory)?.is_empty() => {
+            // A killed process may not have synced the removal of the fence.
+            Disk::REAL.sync_directory(directory)?;
+            return print_reply(&Reply::Stored { transfer_id: transfer::find_transfer_id(directory)? });
+        }
+        Some(fence @ Fence::Sending { .. }) => bail!("{}: {}", directory.display(), fence.describe_state()),
+        _ => ensure!(lock.is_some(), StorageError::Locked { path: directory.clone() }),
+    }
     create_private_directory(&directory.join("secrets"))?;
     // The secrets arrive unwrapped.
     pelagic_node::check_host(&NodeConfig { unwrap_secrets: true, ..config.clone() })?;
+    let genesis_hash = read_genesis_file(&config.genesis_file)?.hash;
+    // Only the service can read an identity that is its credential.
+    let transport_key = read_identity_file(&config.identity_file).ok().map(|keys| keys.derive_peer_id());
     Fence::Receiving.write_to(directory)?;
     transfer::erase_data_files(directory)?;
-    writeln!(stdout(), "{READY_LINE}")?;
+    print_reply(&Reply::Ready {
+        genesis_hash,
+        transport_key,
+        free_size: transfer::measure_free_space(directory)?,
+    })?;
     if let Err(error) = transfer::read_archive(stdin().lock(), directory) {
         transfer::erase_data_files(directory)?;
         return Err(error.into());
     }
+    let transfer_id = transfer::find_transfer_id(directory)?;
     Fence::remove_from(directory)?;
-    Ok(writeln!(stdout(), "{STORED_LINE}")?)
+    print_reply(&Reply::Stored { transfer_id })
 }
 
 /// Reports how much it has written.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::process::Output;
+use std::io::Read;
+use std::process::{Output, Stdio};
 
 use crate::handoff::{collect_secrets, find_secrets};
 use crate::support::network::{
@@ -13,6 +14,8 @@ use crate::support::{TIMEOUT, wait_until};
 
 const OLD_CONFIG: &str = "validator-0/node.toml";
 const NEW_CONFIG: &str = "new-host/node.toml";
+/// Loses only the confirmation.
+const LOSSY_CHANNEL: &str = "exec 3>&1; receive | { head --lines 1 >&3; cat >/dev/null; }";
 
 /// Copies the files that an operator installs on a new host for validator 0, and returns that validator.
 fn prepare_new_host(network: &Network) -> Node {
@@ -60,7 +63,12 @@ fn migration_moves_the_share_and_the_journal_there_and_back_and_fences_the_other
     let pending_block = derive_child(&derive_main_block(5), 0);
     network.nodes[0].submit_block(&pending_block);
 
-    let output = run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "echo a login banner; receive");
+    let output = run_migrate(
+        &network,
+        OLD_CONFIG,
+        NEW_CONFIG,
+        r"printf 'a login banner\n\377 without a newline'; receive",
+    );
     assert!(output.status.success(), "{output:?}");
     assert!(network.processes[0].take().unwrap().wait_for_exit().success());
     assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
@@ -88,7 +96,8 @@ fn failed_migration_loses_nothing_and_never_leaves_two_usable_copies() {
     network.kill_nodes([3]);
     for (target_config, channel, expected) in [
         (NEW_CONFIG, "true", "nothing was changed"),
-        (OLD_CONFIG, "receive", "already has data"),
+        (OLD_CONFIG, "receive", "another `pelagic migrate`"),
+        (NEW_CONFIG, "receive | sed --unbuffered 's/_size\":[0-9]*/_size\":9/'", "and the new host 9 free"),
         ("validator-3/node.toml", "receive", "already has data"),
     ] {
         assert_failure(&run_migrate(&network, OLD_CONFIG, target_config, channel), expected);
@@ -108,14 +117,71 @@ fn failed_migration_loses_nothing_and_never_leaves_two_usable_copies() {
     }
     network.workspace.expect_failure(&format!("decommission --config {OLD_CONFIG}"), 1, "has not finished");
 
-    // Only the confirmation is lost.
-    let channel = "exec 3>&1; receive | { head --lines 1 >&3; cat >/dev/null; }";
-    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, channel), "has not confirmed the copy");
-    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), "decommission --force");
-    network.workspace.expect_success(&format!("decommission --force --config {OLD_CONFIG}"));
-    assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
+    assert_failure(
+        &run_migrate(&network, OLD_CONFIG, NEW_CONFIG, LOSSY_CHANNEL),
+        "has not confirmed the copy",
+    );
+    assert_failure(&run_migrate(&network, OLD_CONFIG, "validator-3/node.toml", "receive"), "is no copy");
     network.processes[0] = Some(new_node.restart());
     network.finalize_height(4);
+    assert!(run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive").status.success());
+    assert_eq!(find_secrets(&network.locate_file(0, ""), &secrets), [].into());
+    network.finalize_height(5);
+}
+
+#[test]
+fn share_survives_a_move_to_a_host_that_has_decommissioned_an_earlier_copy() {
+    let mut network = Network::start(4);
+    network.finalize_height(2);
+    prepare_new_host(&network);
+    network.kill_nodes([3]);
+    assert_failure(
+        &run_migrate(&network, OLD_CONFIG, NEW_CONFIG, LOSSY_CHANNEL),
+        "has not confirmed the copy",
+    );
+    network.workspace.expect_success(&format!("decommission --force --config {OLD_CONFIG}"));
+    assert!(run_migrate(&network, NEW_CONFIG, OLD_CONFIG, "receive").status.success());
+    network.start_nodes([0]);
+    network.finalize_height(3);
+}
+
+/// After a connection is lost without a reset, its receiver keeps the lock of an incomplete copy.
+#[test]
+fn hung_receiver_is_not_taken_for_a_complete_copy() {
+    let network = Network::start(4);
+    prepare_new_host(&network);
+    let mut command = network.workspace.build_command(&format!("migrate --receive --config {NEW_CONFIG}"));
+    let mut receiver = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    receiver.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    assert_failure(
+        &run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"),
+        "wait for that process, or end it",
+    );
+    network.workspace.expect_failure(
+        &format!("decommission --config {NEW_CONFIG}"),
+        1,
+        "wait for that process",
+    );
+    assert!(!receiver.wait().unwrap().success());
+    assert!(run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive").status.success());
+}
+
+#[test]
+fn nothing_is_erased_beside_foreign_files_or_for_a_host_with_another_identity() {
+    let mut network = Network::start(4);
+    network.finalize_height(1);
+    prepare_new_host(&network);
+    network.kill_nodes([3]);
+    let foreign_path = network.nodes[0].data_directory.join("chain.db");
+    fs::write(&foreign_path, "blocks").unwrap();
+    let expected = "\"chain.db\" is no part of a validator's data";
+    network.workspace.expect_failure(&format!("decommission --force --config {OLD_CONFIG}"), 1, expected);
+    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), expected);
+    fs::remove_file(foreign_path).unwrap();
+    fs::copy(network.locate_file(1, "identity.json"), network.workspace.join("new-host/identity.json"))
+        .unwrap();
+    assert_failure(&run_migrate(&network, OLD_CONFIG, NEW_CONFIG, "receive"), "another identity_file");
+    network.finalize_height(2);
 }
 
 #[test]
