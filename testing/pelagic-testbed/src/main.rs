@@ -146,7 +146,7 @@ struct Program {
 
 #[derive(Args)]
 struct RunOptions {
-    /// Overrides committee.validators.
+    /// Overrides committee.validators, unless the scenario has committee.sizes.
     #[arg(long)]
     validators: Option<usize>,
     /// Overrides feed.round_interval_ms, which scales every time in the scenario.
@@ -173,7 +173,8 @@ impl Program {
 impl RunOptions {
     fn load_scenario(&self, path: &Path) -> Result<Scenario> {
         let mut scenario = Scenario::load(path)?;
-        scenario.committee.validators = self.validators.unwrap_or(scenario.committee.validators);
+        let validators = self.validators.filter(|_| scenario.committee.sizes.is_empty());
+        scenario.committee.validators = validators.unwrap_or(scenario.committee.validators);
         scenario.feed.round_interval_ms = self.round_interval_ms.unwrap_or(scenario.feed.round_interval_ms);
         scenario.trace_every_heights = self.trace.or(scenario.trace_every_heights);
         scenario.validate().with_context(|| format!("invalid scenario {}", path.display()))?;

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, fs, num::NonZeroU64, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
+use pelagic_devnet::plan::Plan;
 use pelagic_dishonest::Behavior;
 use pelagic_protocol::Phase;
 use serde::{Deserialize, Serialize};
@@ -65,8 +66,11 @@ pub struct Scenario {
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CommitteeSettings {
-    /// The committee size `n`.
+    /// The committee size `n`. With `sizes`, the number of member indices, of which a smaller committee omits some.
     pub validators: usize,
+    /// The size of the genesis committee, and then those to which the first handoffs take it in turn.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sizes: Vec<u16>,
     /// Heights per epoch.
     pub epoch_length: u64,
     /// Overrides the length of a ceremony's windows.
@@ -81,6 +85,7 @@ impl Default for CommitteeSettings {
     fn default() -> Self {
         Self {
             validators: 400,
+            sizes: Vec::new(),
             epoch_length: 43_200,
             phase_window_ms: None,
             handoffs: 0,
@@ -410,6 +415,16 @@ fn get_one() -> usize {
     1
 }
 
+/// Returns `f` for a committee of `size`.
+pub fn compute_fault_bound(size: usize) -> usize {
+    size.saturating_sub(1) / 3
+}
+
+/// Returns `q` for a committee of `size`.
+pub fn compute_quorum(size: usize) -> usize {
+    size - compute_fault_bound(size)
+}
+
 impl Scenario {
     /// Reads a scenario file. Call [`Self::validate`] after any overrides.
     pub fn load(path: &Path) -> Result<Self> {
@@ -429,6 +444,14 @@ impl Scenario {
             "feed.burst_rounds exceeds feed.burst_every_rounds"
         );
         self.resolve_count(&self.committee.churn).context("committee.churn")?;
+        // These identify members by the indices that the protocol reports.
+        let has_reported_indices = !self.dishonest.is_empty()
+            || self.faults.iter().any(|fault| fault.target == TARGET_COLLECTOR || fault.count.is_some())
+            || self.groups.values().any(|group| group.collectors_from_height.is_some());
+        ensure!(
+            self.committee.sizes.is_empty() || !has_reported_indices,
+            "committee.sizes excludes dishonest members, and targets that are selected by rank or traffic"
+        );
         self.network.iter().try_for_each(NetworkSettings::validate).context("network")?;
         for (name, group) in &self.groups {
             let count = self.resolve_count(&group.count).with_context(|| format!("groups.{name}.count"))?;
@@ -492,9 +515,22 @@ impl Scenario {
         Ok(())
     }
 
-    /// Returns `f`.
-    pub fn get_fault_bound(&self) -> usize {
-        (self.committee.validators - 1) / 3
+    /// Returns a plan for one machine with this scenario's succession of committees.
+    pub fn build_plan(&self) -> Plan {
+        let committee = &self.committee;
+        Plan {
+            sizes: committee.sizes.clone(),
+            churn: if committee.handoffs == 0 { 0 } else { self.get_churn().try_into().unwrap_or(u16::MAX) },
+            handoff_count: Some(committee.handoffs.try_into().unwrap_or(u32::MAX)),
+            ..Plan::new_local(committee.validators as u16, 0)
+        }
+    }
+
+    /// Returns the member indices of the committee after `handoff_count` handoffs, in the order of its bitmaps.
+    pub fn list_member_indices(&self, handoff_count: usize) -> Vec<usize> {
+        let plan = self.build_plan();
+        let roster = plan.get_roster(handoff_count as u32);
+        roster.into_iter().map(|validator| plan.get_member_index(validator).into()).collect()
     }
 
     /// Returns the number of members that each roster replaces.
@@ -556,10 +592,11 @@ impl Scenario {
             Count::Absolute(count) => return Ok(*count),
             Count::Relative(text) => text.as_str(),
         };
+        let fault_bound = compute_fault_bound(self.committee.validators);
         Ok(match (text, text.strip_suffix('%').map(str::parse::<usize>)) {
-            ("f", _) => self.get_fault_bound(),
-            ("f+1", _) => self.get_fault_bound() + 1,
-            ("f-1", _) => self.get_fault_bound() - 1,
+            ("f", _) => fault_bound,
+            ("f+1", _) => fault_bound + 1,
+            ("f-1", _) => fault_bound - 1,
             (_, Some(Ok(percent))) => (self.committee.validators * percent).div_ceil(100),
             _ => bail!("{text:?} is not an integer, \"f\", \"f+1\", \"f-1\" or a percentage"),
         })

@@ -134,6 +134,7 @@ test_scenarios! {
     partitions,
     power_loss,
     relay_restarts,
+    resizing,
     rolled_back_disks,
     targeted_pauses,
     turnover,
@@ -152,6 +153,7 @@ fn every_scenario_is_tested_and_valid_at_full_size() {
         let expected = match path.file_stem().unwrap().to_str().unwrap() {
             "slow-return" => (4, 50),
             "short-rounds" => (7, 50),
+            "resizing" => (7, 500),
             "busy-links" | "fork-backlog-burst" => (10, 500),
             "long-round-trip" | "slow-handoff" => (31, 500),
             "blocked-datagrams" => (40, 500),

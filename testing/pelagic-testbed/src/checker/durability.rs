@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::{Verdict, history::History};
-use crate::{disk::census::Census, record::Request, schedule::FIRST_HEIGHT};
+use crate::{disk::census::Census, record::Request, scenario::compute_fault_bound, schedule::FIRST_HEIGHT};
 
 /// P4.
 pub fn check_durability(history: &History) -> Verdict {
@@ -34,13 +34,16 @@ pub fn count_durable_copies(history: &History, label: &str) -> Verdict {
     for (validator, stored) in censuses.iter().flat_map(|(_, census)| census.iterate_copies()) {
         block_holders.entry((stored.height, stored.block_hash)).or_default().insert(validator);
     }
-    let required_count = history.scenario.get_fault_bound() + 1;
     let mut violations = Vec::new();
     let mut counts = Vec::new();
-    for (height, (certificate, received_ms)) in history.collect_first_receipts() {
+    // A height needs the copies of the smallest committee since then.
+    let mut required_count = usize::MAX;
+    for (height, (certificate, received_ms)) in history.collect_first_receipts().into_iter().rev() {
         if received_ms > census_ms {
             continue;
         }
+        required_count =
+            required_count.min(compute_fault_bound(history.list_member_indices(certificate).len()) + 1);
         let count = block_holders.get(&(height, certificate.block_hash)).map_or(0, BTreeSet::len);
         if count < required_count {
             violations
@@ -48,10 +51,11 @@ pub fn count_durable_copies(history: &History, label: &str) -> Verdict {
         }
         counts.push((count, certificate));
     }
+    violations.reverse();
     for (validator, error) in censuses.iter().flat_map(|(_, census)| &census.errors) {
         violations.push(format!("{label}: the disk of validator {validator} is unreadable: {error}"));
     }
-    let Some((last_count, last)) = counts.last() else {
+    let Some((last_count, last)) = counts.first() else {
         violations.push(format!("{label}: no height was reported final before this census"));
         return Verdict { name: "P4", evidence: format!("{label}: no heights"), violations };
     };

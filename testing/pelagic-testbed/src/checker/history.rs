@@ -162,6 +162,11 @@ impl History {
         self.committee_roots.iter().position(|known_root| *known_root == root)
     }
 
+    /// Returns the member indices of the committee of `certificate`, in the order of its bitmap. P3 reports an unknown one.
+    pub fn list_member_indices(&self, certificate: &Certificate) -> Vec<usize> {
+        self.scenario.list_member_indices(self.count_handoffs(certificate).unwrap_or(0))
+    }
+
     /// Returns the member indices whose synced data a fault, or the loss of their host, destroyed.
     pub fn collect_lost_disks(&self) -> BTreeSet<usize> {
         use DiskDamage::{Corrupt, RollBack, Wipe};

@@ -1,16 +1,16 @@
 //! P6 apart from timing: every height arrives, and nothing is certified without a quorum.
 
 use super::{Verdict, history::History};
-use crate::scenario::Action;
+use crate::scenario::{Action, compute_quorum};
 
 /// P6.
 pub fn check_liveness(history: &History) -> Verdict {
     let mut violations = Vec::new();
-    let size = history.scenario.committee.validators;
-    let quorum = size - history.scenario.get_fault_bound();
     let receipts = history.collect_first_receipts();
-    let mut least_signer_count = size;
+    let mut least_signer_count = history.scenario.committee.validators;
     for certificate in &history.certificates {
+        let size = history.list_member_indices(certificate).len();
+        let quorum = compute_quorum(size);
         let signer_count = (0..size).filter(|index| certificate.has_signer(*index)).count();
         least_signer_count = least_signer_count.min(signer_count);
         if signer_count < quorum || usize::from(certificate.committee_size) != size {
@@ -22,6 +22,8 @@ pub fn check_liveness(history: &History) -> Verdict {
     }
     for (&height, (certificate, received_ms)) in &receipts {
         let Some(release_ms) = history.get_release_ms(height) else { continue };
+        let members = history.list_member_indices(certificate);
+        let has_signed = |index| members.binary_search(index).is_ok_and(|bit| certificate.has_signer(bit));
         // These faults were in effect during the block's whole certification.
         let faults = history.faults.iter();
         for fault in
@@ -34,9 +36,7 @@ pub fn check_liveness(history: &History) -> Verdict {
                 ));
             }
             let is_stopped = matches!(fault.action, Action::Kill { .. } | Action::Pause);
-            if let Some(index) =
-                fault.indices.iter().find(|index| is_stopped && certificate.has_signer(**index))
-            {
+            if let Some(index) = fault.indices.iter().find(|index| is_stopped && has_signed(*index)) {
                 violations.push(format!("height {height} lists member {index}, whose process was stopped"));
             }
         }

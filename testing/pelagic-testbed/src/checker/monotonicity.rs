@@ -46,7 +46,7 @@ pub fn check_monotonicity(history: &History) -> Verdict {
     let mut served_variants = HashMap::new();
     // A server that lost its disk may fetch another variant than the one that it had.
     let (size, lost_indices) = (history.scenario.committee.validators, history.collect_lost_disks());
-    let validators = 0..size + history.scenario.committee.handoffs * history.scenario.get_churn();
+    let validators = 0..history.scenario.build_plan().get_committee(u32::MAX).end as usize;
     let lost_servers: HashSet<String> = (validators
         .filter(|validator| lost_indices.contains(&(validator % size))))
     .map(|validator| format_validator_name(validator as u32))

@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Verdict, history::History, latency::Outage};
-use crate::{record::Event, scenario::Scenario, schedule::FIRST_HEIGHT};
+use crate::{
+    record::Event,
+    scenario::{Scenario, compute_fault_bound, compute_quorum},
+    schedule::FIRST_HEIGHT,
+};
 
 /// P7: the key can still sign at the end, and every reachable member that kept its disk has a share.
 /// Unless `ignore_latency`, a returning member has one within an epoch and a half, which contain a whole handoff.
 pub fn check_key_survival(history: &History, ignore_latency: bool) -> Verdict {
     let size = history.scenario.committee.validators;
-    let quorum = size - history.scenario.get_fault_bound();
+    let handoff_count =
+        history.certificates.iter().filter_map(|certificate| history.count_handoffs(certificate)).max();
+    let quorum = compute_quorum(history.scenario.list_member_indices(handoff_count.unwrap_or(0)).len());
     let lost_indices = history.collect_lost_disks();
     let mut violations = Vec::new();
     let limit_ms = history.scenario.committee.epoch_length * history.scenario.feed.round_interval_ms * 3 / 2;
@@ -70,12 +76,17 @@ pub fn check_handoffs(history: &History, outages: &[Outage], ignore_latency: boo
             .filter(|index| scenario.get_behavior(*index).is_some())
             .chain(faults.flat_map(|fault| fault.indices.iter().copied()))
             .collect();
+        let exceeds_fault_bound = [count, count + 1].into_iter().any(|count| {
+            let members = scenario.list_member_indices(count);
+            members.iter().filter(|index| faulty_indices.contains(index)).count()
+                > compute_fault_bound(members.len())
+        });
         let has_outage = outages.iter().any(|outage| {
             outage.host.is_none() && outage.time_ms.start < end_ms && open_ms < outage.time_ms.end
         });
         if next_count > count {
             completed_count += 1;
-        } else if has_outage || faulty_indices.len() > scenario.get_fault_bound() {
+        } else if has_outage || exceeds_fault_bound {
             excused_count += 1;
         } else {
             let faulty_count = faulty_indices.len();
@@ -100,7 +111,8 @@ pub fn check_handoffs(history: &History, outages: &[Outage], ignore_latency: boo
 
 /// Returns the windows of P8 in `docs/protocol/promises.md`, plus 2 s and 100 ms per member for computation and agreement.
 fn compute_handoff_limit_ms(scenario: &Scenario) -> u64 {
-    let (committee, fault_bound) = (&scenario.committee, scenario.get_fault_bound() as u64);
+    let committee = &scenario.committee;
+    let fault_bound = compute_fault_bound(committee.validators) as u64;
     let window_ms = scenario
         .find_phase_window_ms()
         .unwrap_or(committee.epoch_length * scenario.feed.round_interval_ms / 32);

@@ -90,7 +90,7 @@ pub async fn decide_chain_start(
             }
         }
     }
-    let size = context.scenario.committee.validators;
+    let size = usize::from(context.layout.plan.get_founder_count());
     let is_awaited = |index: usize| index < size && !faulty_indices.contains(&index);
     let mut polls = tokio::task::JoinSet::new();
     for server in &context.layout.servers {

@@ -129,10 +129,9 @@ impl Layout {
             round_interval_ms: scenario.feed.round_interval_ms,
             epoch_length: committee.epoch_length,
             phase_window_ms: scenario.find_phase_window_ms(),
-            churn: if committee.handoffs == 0 { 0 } else { scenario.get_churn().try_into()? },
-            handoff_count: Some(committee.handoffs.try_into()?),
+            base_port: base_port.checked_add(RELAY_PORT_COUNT).context("base_port is too high")?,
             hosts: parse_hosts(&validator_lines, Some(committee.validators as u16))?,
-            ..Plan::new_local(0, base_port.checked_add(RELAY_PORT_COUNT).context("base_port is too high")?)
+            ..scenario.build_plan()
         };
         plan.validate()?;
         let find_region = |address: &String| {
@@ -147,8 +146,8 @@ impl Layout {
                     .collect();
             }
         } else if !host_regions.is_empty() {
-            let regions =
-                plan.get_committee(0).map(|validator| find_region(&plan.get_host(validator).address));
+            let regions = (0..committee.validators as u32)
+                .map(|validator| find_region(&plan.get_host(validator).address));
             member_regions = regions.collect::<Result<_>>()?;
             for consumer in relays.iter_mut().chain(&mut clients) {
                 consumer.region = Some(find_region(&consumer.address)?);

@@ -16,6 +16,7 @@ use crate::{
 /// A host without validators gets a copy of the first host's.
 pub fn provision_with_program(layout: &Layout, program: &Path, output_directory: &Path) -> Result<()> {
     let plan = &layout.plan;
+    ensure!(plan.sizes.is_empty(), "committee.sizes needs the testbed's own release");
     let hosts_file = tempfile::NamedTempFile::new()?;
     let lines = plan.hosts.iter().map(|host| format!("{} {}\n", host.address, host.validator_count));
     fs::write(&hosts_file, lines.collect::<String>())?;

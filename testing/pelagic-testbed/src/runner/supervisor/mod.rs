@@ -54,6 +54,8 @@ pub struct Supervisor {
     next_validator: u32,
     /// The sharing that signed the highest certificate, and when it first did.
     sharing: ([u8; 32], u64),
+    /// The number of handoffs before each sharing that has signed.
+    handoff_counts: BTreeMap<[u8; 32], u32>,
     /// At most one poll of the leavers.
     retirement_polls: JoinSet<Vec<(u32, bool)>>,
     next_retirement_poll_ms: u64,
@@ -85,6 +87,7 @@ impl Supervisor {
             program: program.to_owned(),
             next_validator: 0,
             sharing: ([0; 32], 0),
+            handoff_counts: BTreeMap::new(),
             retirement_polls: JoinSet::new(),
             next_retirement_poll_ms: 0,
             next_secret_poll_ms: 0,
@@ -166,7 +169,7 @@ impl Supervisor {
     fn add_members(&mut self) -> Result<()> {
         let mut validators = self.context.get_active_validators();
         if self.anchor.is_none() {
-            validators.end = self.context.scenario.committee.validators as u32;
+            validators.end = self.context.layout.plan.get_founder_count().into();
         }
         for validator in
             (self.next_validator..validators.end).filter(|validator| self.deployment.is_local(*validator))

@@ -18,7 +18,7 @@ use crate::{
     },
     record::{Anchor, Event, get_time_ms},
     runner::observer::watch_erasure,
-    scenario::DiskDamage,
+    scenario::{DiskDamage, compute_quorum},
 };
 
 const SECRET_POLL_INTERVAL_MS: u64 = 2_000;
@@ -26,7 +26,9 @@ const SECRET_POLL_INTERVAL_MS: u64 = 2_000;
 impl Supervisor {
     /// Reads the secrets at intervals and whenever a new sharing signs, to search for them once they are superseded.
     pub(super) fn record_secrets(&mut self) {
-        let (root, now_ms) = (self.context.get_progress().transcript_root, get_time_ms());
+        let progress = self.context.get_progress();
+        let (root, now_ms) = (progress.transcript_root, get_time_ms());
+        self.handoff_counts.insert(root, progress.handoff_count);
         if root != self.sharing.0 {
             (self.sharing, self.next_secret_poll_ms) = ((root, now_ms), now_ms);
         }
@@ -85,17 +87,20 @@ impl Supervisor {
 
     /// Records what the shares of all validators yield. `anchor_path` holds `anchor`.
     pub fn probe_group_secret(&self, anchor_path: &Path, anchor: &Anchor) -> Result<()> {
-        let scenario = &self.context.scenario;
-        let mut sharings = BTreeMap::<_, Shares>::new();
+        let mut sharings = BTreeMap::<_, (usize, Shares)>::new();
         for member in self.members.values() {
             for (_, root, share) in member.secrets.iterate_signing_shares() {
-                sharings.entry(root).or_default().insert(member.index, share);
+                let members = self.context.scenario.list_member_indices(self.handoff_counts[&root] as usize);
+                let (_, shares) =
+                    sharings.entry(root).or_insert((compute_quorum(members.len()), Shares::new()));
+                shares.insert(members.partition_point(|index| *index < member.index), share);
             }
         }
-        let (mut findings, quorum) =
-            (SecretFindings::default(), scenario.committee.validators - scenario.get_fault_bound());
-        let secrets: Vec<_> =
-            sharings.values().filter_map(|shares| findings.check_threshold(shares, quorum, anchor)).collect();
+        let mut findings = SecretFindings::default();
+        let secrets: Vec<_> = sharings
+            .values()
+            .filter_map(|(quorum, shares)| findings.check_threshold(shares, *quorum, anchor))
+            .collect();
         if let Some(secret) = secrets.first() {
             findings.search_files(self.deployment.get_directory(), secret);
             findings.probe_verifier(
