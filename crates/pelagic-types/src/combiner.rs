@@ -202,3 +202,85 @@ fn learn_share_keys(
     let matching = claims.into_iter().enumerate().filter(|(offset, _)| !mismatched.contains(offset));
     share_keys.extend(matching.map(|(_, claim)| claim));
 }
+
+#[cfg(test)]
+mod tests {
+    use pelagic_crypto::bls::sign_message;
+    use pelagic_crypto::g1::G1Affine;
+    use pelagic_crypto::polynomial::SecretPolynomial;
+    use pelagic_crypto::scalar::SecretScalar;
+
+    use super::*;
+    use crate::message::WireCertificate;
+    use crate::pool::Pool;
+    use crate::test_support::{Fixture, SHARING, create_rng};
+
+    const SIZE: u16 = 25;
+    /// A sum is prepared at 16 signatures.
+    const QUORUM: usize = 17;
+
+    /// The collector's steps, with a signature that is invalid, malformed or replaced on each side of the prepared prefix.
+    #[test]
+    fn prepared_sums_change_neither_the_result_nor_who_is_blamed() {
+        let (rng, fixture) = (&mut create_rng(), Fixture::new(4));
+        let polynomial = SecretPolynomial::generate(SecretScalar::generate(rng), QUORUM, rng);
+        let shares = Vec::from_iter((0..SIZE).map(|index| polynomial.evaluate_share(index)));
+        let secret = &polynomial.get_coefficients()[0];
+        let group_key = PublicKey::from_secret(secret);
+        let mut encoding = [&[1, 0, SIZE as u8][..], &group_key.to_bytes()].concat();
+        encoding.extend(G1Affine::GENERATOR.to_compressed().repeat(QUORUM));
+        encoding.extend(
+            shares.iter().flat_map(|share| sign_message(share, &HashedMessage::from_generator()).to_bytes()),
+        );
+        let (sharing, group_key) =
+            (PublicSharing::decode_unchecked(&encoding).unwrap(), PreparedPublicKey::new(&group_key));
+        let subject = Subject::Receipt {
+            certificate: WireCertificate(fixture.create_final(1).into_inner()),
+            sharing: SHARING,
+        };
+
+        let (mut interpolator, mut share_keys) = (Interpolator::default(), BTreeMap::new());
+        let faults = [0, 15, 16].into_iter().flat_map(|index| {
+            [(false, false), (false, true), (true, false), (true, true)].map(|flags| Some((index, flags)))
+        });
+        for (number, fault) in faults.flat_map(|fault| [None, None, fault]).enumerate() {
+            assert!(fault.is_none() || interpolator.is_preparation_due(QUORUM - 1), "{fault:?}");
+            let message = HashedMessage::hash(&number.to_le_bytes());
+            let sign_as = |index: u16| {
+                let share = &shares[usize::from(index)];
+                let share_key = Some(Bytes(PublicKey::from_secret(share).to_bytes()));
+                (
+                    index,
+                    MemberSignature {
+                        point: Bytes(sign_message(share, &message).to_uncompressed()),
+                        share_key,
+                    },
+                )
+            };
+            let mut arrivals = Vec::from_iter((0..QUORUM as u16).map(sign_as));
+            if let Some((index, (is_malformed, is_replaced))) = fault {
+                arrivals[usize::from(index)].1.point =
+                    if is_malformed { Bytes([1; 96]) } else { sign_as(20).1.point };
+                arrivals.push(sign_as(if is_replaced { index } else { 20 }));
+            }
+            let (mut pool, mut blamed, mut signature) = (Pool::default(), Vec::new(), None);
+            for (sender, partial) in arrivals {
+                let group = pool.add_signature(subject.clone(), sender, partial);
+                prepare_combination(&mut interpolator, group);
+                if group.signatures.len() < QUORUM {
+                    continue;
+                }
+                let (group_key, sharing, share_keys) = (&group_key, &sharing, &mut share_keys);
+                let keys = Keys::Shares { group_key, sharing, share_keys, interpolator: &mut interpolator };
+                let (combination, invalid_senders) =
+                    Combiner { keys, message: message.clone(), creates_hint: false, rng }
+                        .combine_signatures(&group.signatures);
+                invalid_senders.iter().for_each(|sender| pool.remove_sender(*sender));
+                blamed.extend(invalid_senders);
+                signature = combination.map(|combination| combination.signature.0);
+            }
+            assert_eq!(signature, Some(sign_message(secret, &message).to_bytes()), "{fault:?}");
+            assert_eq!(blamed, Vec::from_iter(fault.map(|(index, _)| index)));
+        }
+    }
+}

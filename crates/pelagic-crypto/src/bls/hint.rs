@@ -139,6 +139,36 @@ mod tests {
         }
     }
 
+    /// The preimage and y are right for the invalid signature, so only the witness can refuse it.
+    #[test]
+    fn rejects_invalid_signature_with_a_borrowed_or_degenerate_witness() {
+        let secret = SecretScalar::generate(&mut RandomGenerator::from_seed([5; 32]));
+        let key = PublicKey::from_secret(&secret).0;
+        let (prepared_key, messages) =
+            (PreparedG2::new(&key), [b"a", b"b"].map(|text| HashedMessage::hash(text)));
+        let [signature, other_signature] = messages.each_ref().map(|message| sign_message(&secret, message));
+        for verifier in [Verifier::Prepared(&prepared_key), Verifier::Unprepared(&key)] {
+            let mut hint = verifier.verify_and_create_hint(&messages[1], &other_signature).unwrap();
+            let valid_hint = verifier.verify_and_create_hint(&messages[0], &signature).unwrap();
+            let offset = PREIMAGE_SIZE + 48;
+            let mut witnesses = alloc::vec![hint[offset..].to_vec(), valid_hint[offset..].to_vec()];
+            // Each of the six coefficients is 0, 1 or 2.
+            let values = [0, 1, 2].map(|value| Fp::from_u64(value).to_bytes());
+            witnesses.extend(
+                (0..3usize.pow(6))
+                    .step_by(7)
+                    .map(|number| (0..6).flat_map(|digit| values[number / 3usize.pow(digit) % 3]).collect()),
+            );
+            for witness in witnesses {
+                hint[offset..].copy_from_slice(&witness);
+                assert_eq!(
+                    verifier.check_hint(&messages[0], &other_signature.to_bytes(), &hint),
+                    Some(false)
+                );
+            }
+        }
+    }
+
     /// The fallback hides from the public interface whether a hint was accepted.
     #[test]
     fn accepts_created_hints_and_no_modified_hint() {

@@ -164,3 +164,73 @@ fn malformed_or_oversized_delta_is_dropped() {
     ];
     assert_eq!(receive_frames(&mut collector, SIGNER, &frames), [[7; 1166].into()]);
 }
+
+/// Members 0 to 2 are correct, and member 3 edits its frames. Frames are lost, reordered and duplicated, and members restart.
+#[test]
+fn random_schedules_deliver_only_what_a_correct_sender_has_sent() {
+    let steps = Vec::from_iter((1..5).flat_map(create_steps));
+    let peers = [0, 1, 2, 3].map(|index| PeerId([index; 32]));
+    let mut released_count = 0;
+    for seed in 0..20 {
+        let (mut rng, mut now) = (fastrand::Rng::with_seed(seed), Instant::now());
+        let mut members = peers.map(|_| Compressor::default());
+        let (mut in_flight, mut sent) = (Vec::<(usize, usize, Arc<[u8]>)>::new(), Vec::new());
+        for _ in 0..2000 {
+            let (index, recipient) = (rng.usize(..4), rng.usize(..4));
+            match rng.u8(..100) {
+                0 => {
+                    members[index] = Compressor::default();
+                    members[recipient].reset_peer(peers[index]);
+                }
+                1 => {
+                    now += HOLD_TIMEOUT / 2;
+                    members[index].drop_expired(now);
+                }
+                2..25 => {
+                    let (subject, outcome) = rng.choice(&steps).unwrap();
+                    let payload = if rng.bool() {
+                        encode_signature(subject, peers[index])
+                    } else {
+                        Message::from(outcome.clone()).encode().into()
+                    };
+                    let frames = send_message(&mut members[index], peers[recipient], &payload);
+                    in_flight.extend(frames.into_iter().map(|frame| (index, recipient, frame)));
+                    sent.push((peers[index], payload));
+                }
+                _ if in_flight.is_empty() => {}
+                action => {
+                    let (sender, recipient, frame) = in_flight.swap_remove(rng.usize(..in_flight.len()));
+                    in_flight.extend((action < 30).then(|| (sender, recipient, frame.clone())));
+                    let mut frame = frame.to_vec();
+                    if sender == 3 {
+                        let offset = rng.usize(..frame.len());
+                        frame[offset] = rng.u8(..);
+                        frame.truncate(if rng.u8(..4) == 0 { offset + 1 } else { frame.len() });
+                    }
+                    if action < 90 {
+                        members[recipient].handle_message(now, peers[sender], &frame);
+                        let is_fragment = matches!(Frame::decode(&frame), Some(Frame::Fragment(_)));
+                        released_count += if is_fragment { members[recipient].delivered.len() } else { 0 };
+                    }
+                }
+            }
+            for (index, member) in members.iter_mut().enumerate() {
+                in_flight
+                    .extend(member.replies.drain(..).map(|(peer, frame)| (index, peer.0[0].into(), frame)));
+                for (sender, payload) in member.delivered.drain(..).filter(|(sender, _)| *sender != peers[3])
+                {
+                    assert!(sent.contains(&(sender, payload.into())), "seed {seed}");
+                }
+                let held_messages = member.held.values().flat_map(|held| &held.messages);
+                let held_size: usize =
+                    held_messages.map(|(_, message)| HELD_ENTRY_COST + message.len()).sum();
+                assert_eq!(
+                    held_size,
+                    member.peers.values().map(|state| state.held_size).sum::<usize>(),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+    assert!(released_count > 100, "released_count {released_count}");
+}
