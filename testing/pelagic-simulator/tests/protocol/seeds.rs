@@ -55,7 +55,7 @@ fn fixed_seeds_pass_and_exercise_faults() {
 
 #[test]
 fn seeds_with_resizing_pass() {
-    let outcomes = (0..10).map(|seed| {
+    let outcomes = (0..16).map(|seed| {
         let mut parameters = Attack::from_seed(seed).draw_parameters(seed);
         parameters.enable_resizing();
         run_seed(parameters).statistics
