@@ -1,6 +1,6 @@
 # Three ways in which a move or a decommissioning lost data
 
-A model that had not written `pelagic migrate` read it for the failures of a real move. The faults were found by reading. Each test is in `relocation.rs`, and has not been run without its fix.
+A model that had not written `pelagic migrate` read it for the failures of a real move. The faults were found by reading. Each test is in `relocation.rs`, and fails without its fix.
 
 | fault | cause | fix | test |
 | --- | --- | --- | --- |
