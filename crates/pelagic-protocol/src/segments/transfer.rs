@@ -32,6 +32,8 @@ struct AbsentChunk {
     /// The peer to ask first, once it has been chosen.
     holder: Option<Option<PeerId>>,
     is_verifying: bool,
+    /// The downloader's count at the first failure that this transfer saw. It includes the attempts of earlier transfers.
+    first_attempt_count: Option<u32>,
 }
 
 pub(super) struct Transfer {
@@ -153,7 +155,8 @@ impl Transfer {
             };
             if let Progress::Failed { attempt_count } = downloader.require_item(download) {
                 absent.holder = Some(Some(self.source));
-                is_served &= attempt_count < MAX_ATTEMPT_COUNT;
+                let first_count = *absent.first_attempt_count.get_or_insert(attempt_count);
+                is_served &= attempt_count + 1 < first_count + MAX_ATTEMPT_COUNT;
             }
         }
         is_served
@@ -205,7 +208,13 @@ impl Transfer {
                 self.absent.extend(absent.into_iter().map(|(chunk, fingerprints)| {
                     (
                         chunk.first_height,
-                        AbsentChunk { chunk, fingerprints, holder: None, is_verifying: false },
+                        AbsentChunk {
+                            chunk,
+                            fingerprints,
+                            holder: None,
+                            is_verifying: false,
+                            first_attempt_count: None,
+                        },
                     )
                 }));
             }
