@@ -285,6 +285,8 @@ impl Checker {
         if !cluster.is_permanently_faulty(index) {
             self.signatures.check_message(cluster, &self.log, &self.ledger, index, recipients, &message);
             self.check_decisions(cluster);
+        } else {
+            self.signatures.record_quorum(&message);
         }
     }
 

@@ -108,6 +108,15 @@ impl Signatures {
         }
     }
 
+    /// Notes the quorum in the `message` of a faulty node, which a correct one may then pass on.
+    pub fn record_quorum(&mut self, message: &Message) {
+        if let Message::Agreement(message) = message
+            && let AgreementMessage::Outcome { outcome: Outcome::Quorum(quorum), .. } = &**message
+        {
+            self.sent_quorums.insert(quorum.signature);
+        }
+    }
+
     /// Checks S5 to S9 for a `message` of the correct node `index`.
     pub fn check_message(
         &mut self,
