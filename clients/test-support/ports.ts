@@ -5,6 +5,8 @@ import { waitUntil } from "./helpers.ts";
 import { listIntegers } from "./test-chain.ts";
 
 export const PORT_COUNT = 99;
+/** The blocks with the default ports of the product and of Ethereum nodes, which the examples of the docs bind later. */
+const DEFAULT_GUARD_PORTS = [7400, 8000, 8500];
 
 function listenOnPort(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
@@ -20,6 +22,7 @@ function listenOnPort(port: number): Promise<Server | undefined> {
 export function findFreePorts(): Promise<number> {
   return waitUntil("free ports", async () => {
     const guardPort = randomInt(40, 120) * (PORT_COUNT + 1);
+    if (DEFAULT_GUARD_PORTS.includes(guardPort)) return undefined;
     const guard = await listenOnPort(guardPort);
     if (!guard) return undefined;
     const servers = await Promise.all(listIntegers(guardPort + 1, PORT_COUNT).map(listenOnPort));

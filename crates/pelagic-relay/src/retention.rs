@@ -1,6 +1,6 @@
 //! Prunes the epochs that `--retained-epochs` excludes, and fetches their heights again when a client asks for them.
 //!
-//! Only a sealed segment is pruned. Its seal and variants stay, so the relay gets back the same bytes that it has served.
+//! Only a sealed segment is pruned. Its seal and variants stay, so the relay gets back the same bytes that it has served, or none.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -194,7 +194,7 @@ impl Retention {
             match fetch_sealed_chunk(archive, &chunk).await {
                 Ok(()) => {}
                 Err(CopyError::Storage(error)) => return Err(error),
-                Err(_) => fetch_unsealed_chunk(archive, chunk).await?,
+                Err(_) => fetch_chunk_by_range(archive, chunk).await?,
             }
         }
         Ok(())
@@ -211,15 +211,23 @@ async fn fetch_sealed_chunk(archive: &Archive<'_>, heights: &RangeInclusive<u64>
     if !history.get_sealed_segments().contains(&segment) {
         copier.copy_segment(segment, Scope::StoredChunks).await?;
     }
-    let seal = access_disk(move || history.read_seal(segment)).await.expect("the read does not panic")?;
     let create_error =
         || CopyError::Unavailable { subject: format!("segment {segment}"), failures: Vec::new() };
-    let chunk = seal.and_then(|seal| seal.find_chunk(*heights.start())).ok_or_else(create_error)?;
+    let chunk = find_sealed_chunk(history, *heights.start()).await?.ok_or_else(create_error)?;
     copier.copy_chunk(chunk, ChunkTrust::Seal).await
 }
 
-/// Fetches `heights` by their signatures, from an upstream that has no seal, or another one.
-async fn fetch_unsealed_chunk(
+/// Returns the chunk at `first_height`, if `history` has a seal of it.
+async fn find_sealed_chunk(history: Arc<History>, first_height: u64) -> Result<Option<Chunk>, HistoryError> {
+    let segment = history.get_segment_layout().compute_segment(first_height);
+    let seal = access_disk(move || history.read_seal(segment)).await.expect("the read does not panic")?;
+    Ok(seal.and_then(|seal| seal.find_chunk(first_height)))
+}
+
+/// Fetches `heights` from an upstream that has no seal, or another one.
+///
+/// If the relay has a seal, it may have served these heights, so it accepts no other variant. Otherwise it verifies their signatures.
+async fn fetch_chunk_by_range(
     archive: &Archive<'_>,
     heights: RangeInclusive<u64>,
 ) -> Result<(), HistoryError> {
@@ -231,22 +239,23 @@ async fn fetch_unsealed_chunk(
             let Ok(certificates) = page else { break };
             bytes.extend(certificates.iter().flat_map(|certificate| certificate.encode()));
         }
-        let chunk = Chunk::from_bytes(first_height, height_count, &bytes);
-        match archive.segments.copier.insert_chunk(chunk, bytes.into(), ChunkTrust::Signatures).await {
-            Err(CopyError::Storage(error)) => return Err(error),
-            Err(_) | Ok(Err(_)) => continue,
-            Ok(Ok(())) => {}
-        }
-        // These records are not pruned before a seal has recorded their variants.
         let history = archive.history.clone();
-        let check_seal = move || {
-            let segment = history.get_segment_layout().compute_segment(first_height);
-            match history.read_seal(segment)?.and_then(|seal| seal.find_chunk(first_height)) {
-                Some(sealed) if sealed.check_records(&*history)?.is_none() => history.delete_seal(segment),
-                _ => Ok(()),
+        let (chunk, bytes, trust) = match find_sealed_chunk(history.clone(), first_height).await? {
+            Some(chunk) => {
+                let restore_bytes = move || chunk.restore_bytes(&*history, bytes);
+                match access_disk(restore_bytes).await.expect("the read does not panic")? {
+                    Some(bytes) => (chunk, bytes, ChunkTrust::Seal),
+                    None => continue,
+                }
             }
+            None => (Chunk::from_bytes(first_height, height_count, &bytes), bytes, ChunkTrust::Signatures),
         };
-        return access_disk(check_seal).await.expect("the check does not panic");
+        match archive.segments.copier.insert_chunk(chunk, bytes.into(), trust).await {
+            Err(CopyError::Storage(error)) => return Err(error),
+            Err(_) | Ok(Err(_)) => {}
+            Ok(Ok(())) => return Ok(()),
+        }
     }
+    tracing::warn!(?heights, "no source supplies these pruned heights as this relay has served them");
     Ok(())
 }

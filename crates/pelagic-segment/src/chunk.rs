@@ -91,10 +91,14 @@ impl Chunk {
 
     /// Returns its bytes, if the stored records, or those with their sealed variants, have its hash.
     pub fn read_bytes(&self, store: &dyn SegmentStore) -> io::Result<Option<Vec<u8>>> {
-        let bytes = match read_records(store, self.get_heights())? {
-            Some(bytes) if !self.matches_bytes(&bytes) => bytes,
-            result => return Ok(result),
-        };
+        read_records(store, self.get_heights())?.map_or(Ok(None), |bytes| self.restore_bytes(store, bytes))
+    }
+
+    /// Returns its bytes, if `bytes`, or their certificates with the sealed variants of `store`, have its hash.
+    pub fn restore_bytes(&self, store: &dyn SegmentStore, bytes: Vec<u8>) -> io::Result<Option<Vec<u8>>> {
+        if self.matches_bytes(&bytes) {
+            return Ok(Some(bytes));
+        }
         let variants = read_variants(store, self.first_height)?;
         if variants.is_empty() {
             return Ok(None);

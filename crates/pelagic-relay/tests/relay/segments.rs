@@ -76,7 +76,10 @@ fn pruned_relay_serves_its_own_variant_again_and_reaches_an_unsealed_upstream() 
     drop(history);
     let (sealing, unsealed) = (Origin::start_validator(&CHAIN).0, start_origin(310));
     sealing.publish_sealed_certificates(&CHAIN, &CHAIN.sign_range(1..=310));
-    for origin in [&sealing, &unsealed] {
+    let (with_variant, mut certificates) = (Origin::start_validator(&CHAIN).0, CHAIN.sign_range(1..=310));
+    certificates[49] = variant.clone();
+    with_variant.publish_certificates(&certificates);
+    for origin in [&sealing, &unsealed, &with_variant] {
         let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
         wait_until(|| {
             relay.fetch_path("/readyz").status == 200 && fetch_stored_ranges(&relay) == json!([[201, 310]])
@@ -87,21 +90,21 @@ fn pruned_relay_serves_its_own_variant_again_and_reaches_an_unsealed_upstream() 
 }
 
 #[test]
-#[should_panic(expected = "the relay has changed a certificate")]
-fn pruned_relay_serves_the_same_bytes_although_every_source_has_another_variant() {
+fn pruned_relay_refuses_another_variant_until_a_source_has_the_one_that_it_served() {
     let directory = TempDir::new().unwrap();
     let [sealing, other] = [(); 2].map(|()| Origin::start_validator(&CHAIN).0);
     let mut certificates = CHAIN.sign_range(1..=310);
     sealing.publish_sealed_certificates(&CHAIN, &certificates);
     let expected = std::mem::replace(&mut certificates[49], CHAIN.sign_variant(50)).encode();
     other.publish_certificates(&certificates);
-    for origin in [&sealing, &other] {
+    for (origin, status) in [(&sealing, 200), (&other, 503), (&sealing, 200)] {
         let relay = RunningRelay::start_with(&build_pruned_options(directory.path(), &[&origin.url]));
         wait_until(|| {
             relay.fetch_path("/readyz").status == 200 && fetch_stored_ranges(&relay) == json!([[201, 310]])
         });
         let response = relay.fetch_path("/v1/certificates/50.bin");
-        assert_eq!(response.status, 200);
-        assert!(response.body == expected, "the relay has changed a certificate of {}", origin.url);
+        assert_eq!(response.status, status);
+        assert!(status == 503 || response.body == expected);
+        assert_eq!(relay.fetch_path("/v1/certificates/150.bin").status, 200);
     }
 }
