@@ -1,5 +1,5 @@
 //! Best-effort, authenticated message delivery between validators. `docs/transport.md` specifies it, with the rules
-//! T1 to T14 that the comments cite.
+//! T1 to T16 that the comments cite.
 //!
 //! Each [`Lane`] has its own `Router`, TCP connections and thread. The protocol thread polls the Certification lane
 //! and its `Datagrams`, so a vote costs no hop between threads; that lane's handshakes run on the listener thread.
@@ -12,6 +12,7 @@ mod error;
 mod limits;
 mod metrics;
 mod monitor;
+mod network;
 mod own_address;
 mod peer_set;
 mod peers;
@@ -33,29 +34,32 @@ use pelagic_types::delivery::NetworkConditions;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use self::datagram::Datagrams;
-pub use self::datagram::bind_datagram_socket;
 #[cfg(feature = "fuzzing")]
 pub use self::datagram::fixture::check_datagram;
+pub use self::datagram::{FIRST_NONCE, ReplayWindow, bind_datagram_socket};
 use self::duplicates::DuplicateDetector;
 pub use self::duplicates::{DuplicateReport, wait_for_duplicate};
 use self::limits::{RateLimiter, get_limits};
 pub use self::metrics::{TransportMetrics, register_metric};
 pub use self::monitor::{PeerMonitor, PeerReport};
+use self::network::Network;
+pub use self::network::{BoxFuture, Tunnel, create_socket};
 use self::own_address::OwnAddress;
 use self::peer_set::PeerSet;
 pub use self::session::announcement::AnnouncedCertificate;
 pub use self::session::announcement::Announcement;
 pub use self::session::announcement::Version;
 pub use self::session::handshake::{ChainState, Credentials};
-pub use self::session::noise::KeyPair;
+pub use self::session::noise::{KeyPair, create_noise_builder};
 use self::slowdown::Slowdown;
 use self::stream::lane::LaneContext;
 pub use self::stream::listener::accept_connection;
 use self::stream::router::Router;
+pub use self::stream::socket::configure_forwarded_socket;
 use self::stream::socket::prepare_socket;
 use self::stream::{address, listener, seeds};
 
@@ -102,6 +106,8 @@ pub struct TransportConfig {
     pub credentials: Arc<Credentials>,
     /// From [`bind_datagram_socket`].
     pub datagram_socket: socket2::Socket,
+    /// If set, nothing is sent or looked up except through it.
+    pub tunnel: Option<Arc<dyn Tunnel>>,
     /// Bounds the descriptors.
     pub socket_limits: SocketLimits,
     /// Extends the timeouts.
@@ -154,8 +160,9 @@ impl Transport {
     ) -> io::Result<(Self, Inbox)> {
         let _context = runtimes.protocol.enter();
         let (event_sender, stream_events) = mpsc::unbounded_channel();
-        let datagrams = Datagrams::new(config.datagram_socket, stream_events, metrics.clone())?;
-        let spare_sockets = Arc::new(Semaphore::new(config.socket_limits.spare_dial_sockets));
+        let datagrams =
+            Datagrams::new(config.datagram_socket, config.tunnel.clone(), stream_events, metrics.clone())?;
+        let network = Arc::new(Network::new(config.socket_limits.spare_dial_sockets, config.tunnel));
         let own_address = Arc::new(OwnAddress::default());
         let duplicates = Arc::new(DuplicateDetector::new(
             config.credentials.clone(),
@@ -190,7 +197,7 @@ impl Transport {
                 seed_announcements: Mutex::default(),
                 metrics: metrics.get_lane(lane).clone(),
                 duplicates: duplicates.clone(),
-                spare_sockets: spare_sockets.clone(),
+                network: network.clone(),
                 non_member_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
                 warning_rate_limiter: Mutex::new(RateLimiter::new(Instant::now())),
             };
@@ -245,17 +252,33 @@ impl Transport {
         &self.monitor
     }
 
-    /// Serves the nonblocking `listener` and dials `seeds`.
-    pub fn start_listening(&self, listener: std::net::TcpListener, seeds: &[String]) -> io::Result<()> {
+    /// Serves the nonblocking `listener`, or without one the tunnel, and dials `seeds`.
+    pub fn start_listening(
+        &self,
+        listener: Option<std::net::TcpListener>,
+        seeds: &[String],
+    ) -> io::Result<()> {
         let _context = self.certification.context.handshake_runtime.enter();
-        let has_short_timeout = prepare_socket((&listener).into())?;
+        let has_short_timeout = match &listener {
+            Some(listener) => prepare_socket(listener.into())?,
+            None => prepare_socket((&tokio::net::TcpSocket::new_v4()?).into())?,
+        };
         self.metrics.has_short_retransmission_timeout.set(has_short_timeout.into());
         if !has_short_timeout {
             tracing::warn!(
                 "the kernel lacks TCP_RTO_MIN_US, so each lost packet costs up to 150 ms more; use Linux 6.15 or later"
             );
         }
-        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let listener = listener.map(tokio::net::TcpListener::from_std).transpose()?;
+        if let Some(tunnel) = self.certification.context.network.tunnel.clone() {
+            let router = self.certification.clone();
+            tokio::spawn(async move {
+                loop {
+                    tunnel.wait_for_failure().await;
+                    router.renew_sessions();
+                }
+            });
+        }
         tokio::spawn(listener::accept_connections(
             listener,
             self.certification.clone(),

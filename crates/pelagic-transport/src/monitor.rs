@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::duplicates::DuplicateReport;
 use super::error::TransportError;
 use super::limits::extend_timeout;
+use super::network::Network;
 use super::own_address::OwnAddress;
 use super::peer_set::PeerSet;
 use super::peers::Direction;
@@ -177,6 +178,10 @@ impl PeerMonitor {
         &self.router.context.own_address
     }
 
+    pub(crate) fn get_network(&self) -> &Network {
+        &self.router.context.network
+    }
+
     /// Returns where this node dials its own `listed_address`.
     pub(crate) fn create_own_address(&self, listed_address: &str) -> Arc<Address> {
         Arc::new(self.create_address(self.router.context.credentials.get_peer_id(), listed_address))
@@ -186,10 +191,10 @@ impl PeerMonitor {
     pub(crate) async fn connect_redundantly(&self, address: &Arc<Address>) -> Option<TcpStream> {
         let mut attempts = JoinSet::new();
         for index in 0..REDUNDANT_ATTEMPT_COUNT {
-            let (address, spare_sockets) = (address.clone(), self.router.context.spare_sockets.clone());
+            let (address, network) = (address.clone(), self.router.context.network.clone());
             attempts.spawn(async move {
                 sleep(REDUNDANT_ATTEMPT_INTERVAL * index).await;
-                address.connect_socket(&spare_sockets).await.ok()
+                address.connect_socket(&network).await.ok()
             });
         }
         timeout(self.probe_timeout, attempts.join_next()).await.ok()??.ok()?
@@ -207,10 +212,14 @@ impl PeerMonitor {
 
     /// Succeeds if this process answers on `stream` within `probe_timeout`, and fails with
     /// [`TransportError::DuplicateIdentity`] if another one with its transport key does.
-    pub(crate) async fn probe_own_address(&self, stream: TcpStream) -> Result<(), TransportError> {
+    pub(crate) async fn probe_own_address(
+        &self,
+        address: &Address,
+        stream: TcpStream,
+    ) -> Result<(), TransportError> {
         let context = &self.router.context;
         let handshake =
-            run_handshake(context, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
+            run_handshake(context, address, stream, Purpose::Probe, Some(context.credentials.get_peer_id()));
         self.finish_probe(handshake, Instant::now() + self.probe_timeout).await
     }
 

@@ -68,6 +68,7 @@ impl TestNode {
         };
         let (datagram_socket, listener) = (0..100).find_map(|_| bind_sockets()).expect("a port is free");
         let config = TransportConfig {
+            tunnel: None,
             credentials,
             datagram_socket,
             socket_limits: SocketLimits {
@@ -87,7 +88,7 @@ impl TestNode {
                 .unwrap();
         let address = listener.local_addr().unwrap();
         listener.set_nonblocking(true).unwrap();
-        transport.start_listening(listener, &[]).unwrap();
+        transport.start_listening(Some(listener), &[]).unwrap();
         Self { transport, inbox, id, address }
     }
 

@@ -98,6 +98,7 @@ impl<'a> Services<'a> {
         let config = TransportConfig {
             credentials: self.credentials.clone(),
             datagram_socket,
+            tunnel: None,
             socket_limits,
             max_round_trip: self.config.build_protocol_config().max_round_trip,
             address_overrides: self.config.peer_addresses.clone(),

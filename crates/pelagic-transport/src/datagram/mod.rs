@@ -39,12 +39,14 @@ pub(super) use self::endpoint::StreamEvent;
 pub(super) use self::link::StreamState;
 use self::packet::Rejection;
 pub(super) use self::packet::SessionId;
+pub use self::packet::{FIRST_NONCE, ReplayWindow};
 pub use self::socket::bind_datagram_socket;
 use self::socket::{BATCH_SIZE, DatagramSocket};
 use super::limits::{Rate, RateLimiter};
 use super::peer_set::PeerSet;
 use crate::TransportEvent;
 use crate::metrics::TransportMetrics;
+use crate::network::Tunnel;
 
 /// The most datagrams that are read before the thread's other tasks run.
 const MAX_READ_COUNT: usize = 1024;
@@ -59,6 +61,7 @@ const FLOOD_PAUSE: Duration = Duration::from_millis(50);
 /// The protocol thread's handle to the datagrams.
 pub(super) struct Datagrams {
     socket: DatagramSocket,
+    tunnel: Option<Arc<dyn Tunnel>>,
     endpoint: Endpoint,
     stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
     confirmed_peers: Arc<PeerSet>,
@@ -74,12 +77,14 @@ impl Datagrams {
     /// Registers `socket` with the current runtime.
     pub(super) fn new(
         socket: socket2::Socket,
+        tunnel: Option<Arc<dyn Tunnel>>,
         stream_events: mpsc::UnboundedReceiver<(PeerId, StreamEvent)>,
         metrics: Arc<TransportMetrics>,
     ) -> io::Result<Self> {
         let now = Instant::now();
         Ok(Self {
             socket: DatagramSocket::new(socket)?,
+            tunnel,
             endpoint: Endpoint::new(now),
             stream_events,
             confirmed_peers: Arc::new(PeerSet::new(metrics.datagrams.confirmed_peers.clone())),
@@ -186,7 +191,13 @@ impl Datagrams {
 
     /// Sends the datagrams that are due, and returns the messages that the stream must carry, with their recipients.
     pub(super) fn flush_messages(&mut self) -> Vec<(Vec<PeerId>, Arc<[u8]>)> {
-        let datagrams = self.endpoint.poll_datagrams(Instant::now());
+        let mut datagrams = self.endpoint.poll_datagrams(Instant::now());
+        if let Some(tunnel) = &self.tunnel {
+            datagrams.retain_mut(|datagram| {
+                let outer = tunnel.encapsulate_datagram(datagram.address, &datagram.bytes);
+                outer.map(|outer| (datagram.address, datagram.bytes) = outer).is_some()
+            });
+        }
         if !datagrams.is_empty() {
             self.metrics.datagrams.refused.inc_by(self.socket.send_datagrams(&datagrams) as u64);
             self.metrics.datagrams.sent.inc_by(datagrams.len() as u64);

@@ -16,7 +16,8 @@ const HEADER_SIZE: usize = 16;
 pub(super) const MAX_PLAINTEXT_SIZE: usize = MAX_DATAGRAM_SIZE - HEADER_SIZE - TAG_SIZE;
 const MESSAGE_HEADER_SIZE: usize = 2;
 const _: () = assert!(MESSAGE_HEADER_SIZE + MAX_DATAGRAM_MESSAGE_SIZE == MAX_PLAINTEXT_SIZE);
-const FIRST_NONCE: u64 = 1 << 63;
+/// The nonce of a session's first datagram.
+pub const FIRST_NONCE: u64 = 1 << 63;
 
 /// The first bytes of a connection's handshake hash. It selects the keys, and is not secret.
 pub(crate) type SessionId = u64;
@@ -33,7 +34,7 @@ pub(super) enum Rejection {
 }
 
 /// The nonces received, as in RFC 4303.
-struct ReplayWindow {
+pub struct ReplayWindow {
     highest_nonce: u64,
     /// Bit `i` is set if `highest_nonce - i` was received.
     bitmap: u128,
@@ -41,17 +42,18 @@ struct ReplayWindow {
 
 impl ReplayWindow {
     /// Every nonce of the stream counts as received.
-    const INITIAL: Self = Self { highest_nonce: FIRST_NONCE - 1, bitmap: u128::MAX };
+    pub const INITIAL: Self = Self { highest_nonce: FIRST_NONCE - 1, bitmap: u128::MAX };
     const SIZE: u64 = u128::BITS as u64;
 
-    fn is_new(&self, nonce: u64) -> bool {
+    /// Returns whether `nonce` may be accepted.
+    pub fn is_new(&self, nonce: u64) -> bool {
         self.highest_nonce
             .checked_sub(nonce)
             .is_none_or(|age| age < Self::SIZE && self.bitmap >> age & 1 == 0)
     }
 
     /// Requires [`Self::is_new`]. Returns the change in the number of nonces that are missing after the first.
-    fn record_nonce(&mut self, nonce: u64) -> i64 {
+    pub fn record_nonce(&mut self, nonce: u64) -> i64 {
         let mut gap_change = -1;
         if let Some(advance) = nonce.checked_sub(self.highest_nonce) {
             gap_change =

@@ -25,12 +25,15 @@ pub async fn wait_for_duplicate(monitor: &PeerMonitor) -> String {
     // It keeps the result of a lookup from one check to the next.
     let mut address;
     loop {
+        if let Some(tunnel) = &monitor.get_network().tunnel {
+            tunnel.wait_until_ready().await;
+        }
         let listed_address = own_address.get_address().expect("an unchecked address exists");
         let next_check_at = Instant::now() + CHECK_INTERVAL;
         address = monitor.create_own_address(&listed_address);
         // A slow name server says nothing about the address, so only the resolver's own timeout applies.
         let retry_deadline = Instant::now() + LOOKUP_RETRY_DURATION;
-        while address.resolve().await.is_empty()
+        while address.resolve(monitor.get_network()).await.is_empty()
             && own_address.awaits_check()
             && Instant::now() < retry_deadline
         {
@@ -49,7 +52,7 @@ pub async fn wait_for_duplicate(monitor: &PeerMonitor) -> String {
             }
         };
         let result = match stream {
-            Some(stream) => monitor.probe_own_address(stream).await,
+            Some(stream) => monitor.probe_own_address(&address, stream).await,
             None => Err(TransportError::create_timeout()),
         };
         if matches!(result, Err(TransportError::DuplicateIdentity)) {

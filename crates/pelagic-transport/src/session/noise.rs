@@ -37,11 +37,21 @@ pub(crate) fn start_handshake(
     prologue: &[u8],
     is_initiator: bool,
 ) -> Result<HandshakeState, Error> {
-    let resolver = Resolver { static_public_key: key_pair.public_key };
-    let builder = Builder::with_resolver(PROTOCOL_NAME.parse()?, Box::new(resolver))
-        .local_private_key(&*key_pair.secret_key)?
-        .prologue(prologue)?;
+    let builder = create_noise_builder(PROTOCOL_NAME, Some(key_pair))?.prologue(prologue)?;
     if is_initiator { builder.build_initiator() } else { builder.build_responder() }
+}
+
+/// Returns a builder for `protocol_name`, which must end in `25519_ChaChaPoly_SHA256`, with the static key `key_pair`.
+pub fn create_noise_builder<'a>(
+    protocol_name: &str,
+    key_pair: Option<&'a KeyPair>,
+) -> Result<Builder<'a>, Error> {
+    let resolver = Resolver { static_public_key: key_pair.map(|pair| pair.public_key).unwrap_or_default() };
+    let builder = Builder::with_resolver(protocol_name.parse()?, Box::new(resolver));
+    match key_pair {
+        Some(key_pair) => builder.local_private_key(&*key_pair.secret_key),
+        None => Ok(builder),
+    }
 }
 
 /// Resolves the primitives of [`PROTOCOL_NAME`].

@@ -8,12 +8,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use pelagic_connect::{connect_to_any, interleave_families};
-use socket2::SockRef;
-use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::socket::prepare_socket;
+use crate::network::Network;
 
 /// How long the result of a lookup is used without starting another.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
@@ -44,6 +43,8 @@ struct Lookup {
     is_running: bool,
     finished_at: Option<Instant>,
     doubling_count: u32,
+    /// The handshakes in a row that have timed out (T16).
+    timeout_count: u32,
 }
 
 impl Address {
@@ -53,23 +54,50 @@ impl Address {
     }
 
     /// Returns the first connection that succeeds. Each concurrent socket but one takes a permit of `spare_sockets`.
-    pub(crate) async fn connect_socket(&self, spare_sockets: &Semaphore) -> io::Result<TcpStream> {
-        connect_to_any(self.resolve().await, Some(spare_sockets), connect_once).await
+    pub(crate) async fn connect_socket(&self, network: &Network) -> io::Result<TcpStream> {
+        let connect = |address| network.connect_once(address);
+        connect_to_any(self.resolve(network).await, Some(&network.spare_sockets), connect).await
+    }
+
+    /// Returns whether the host name has another address in the family of `ip`, as that of several sentries does.
+    pub(crate) fn has_alternative(&self, ip: IpAddr) -> bool {
+        let is_alternative = |other: &SocketAddr| other.is_ipv4() == ip.is_ipv4() && other.ip() != ip;
+        self.host_name.lookup.borrow().socket_addresses.iter().any(is_alternative)
+    }
+
+    /// Returns the number of handshakes in a row that have timed out.
+    pub(crate) fn get_timeout_count(&self) -> u32 {
+        self.host_name.lookup.borrow().timeout_count
+    }
+
+    /// Makes `ip` the first address that is dialed if a handshake there `has_succeeded`, and otherwise the last (T16).
+    pub(crate) fn record_handshake(&self, ip: IpAddr, has_succeeded: bool) {
+        self.host_name.lookup.send_modify(|lookup| {
+            lookup.timeout_count = if has_succeeded { 0 } else { lookup.timeout_count.saturating_add(1) };
+            lookup.socket_addresses.sort_by_key(|address| (address.ip() == ip) != has_succeeded);
+        });
     }
 
     /// Returns the socket address that has `ip`, or else one of its family, or else any. Repeats the lookup while it
     /// fails, or has nothing nearer than `current`.
-    pub(crate) async fn resolve_nearest(&self, ip: IpAddr, current: Option<SocketAddr>) -> SocketAddr {
+    pub(crate) async fn resolve_nearest(
+        &self,
+        network: &Network,
+        ip: IpAddr,
+        current: Option<SocketAddr>,
+    ) -> SocketAddr {
         let ip = ip.to_canonical();
         let compute_distance = |address: &SocketAddr| {
             (address.ip() != ip, address.is_ipv4() != ip.is_ipv4(), Some(*address) != current)
         };
         loop {
-            match self.resolve().await.into_iter().min_by_key(compute_distance) {
+            match self.resolve(network).await.into_iter().min_by_key(compute_distance) {
                 Some(socket_address) if Some(socket_address) != current => {
                     // A peer that connects from another address may have moved since the last lookup.
                     if socket_address.ip() != ip {
                         self.reset_lookup_interval();
+                    } else if self.has_alternative(ip) {
+                        self.record_handshake(ip, true);
                     }
                     return socket_address;
                 }
@@ -95,11 +123,11 @@ impl Address {
     }
 
     /// Returns no address if the host name has never resolved.
-    pub(crate) async fn resolve(&self) -> Vec<SocketAddr> {
+    pub(crate) async fn resolve(&self, network: &Network) -> Vec<SocketAddr> {
         if let Ok(socket_address) = self.text.parse() {
             return vec![socket_address];
         }
-        let mut socket_addresses = self.host_name.resolve().await;
+        let mut socket_addresses = self.host_name.resolve(network).await;
         if let Some(port) = self.port {
             socket_addresses.iter_mut().for_each(|socket_address| socket_address.set_port(port));
         }
@@ -121,11 +149,11 @@ impl HostName {
     }
 
     /// Waits for a lookup only if none has succeeded yet.
-    async fn resolve(&self) -> Vec<SocketAddr> {
+    async fn resolve(&self, network: &Network) -> Vec<SocketAddr> {
         self.lookup.send_modify(|lookup| {
             let interval = LOOKUP_INTERVAL * (1 << lookup.doubling_count);
             if !lookup.is_running && lookup.finished_at.is_none_or(|time| time.elapsed() >= interval) {
-                lookup.is_running = self.spawn_lookup().is_ok();
+                lookup.is_running = self.spawn_lookup(network).is_ok();
             }
         });
         let mut receiver = self.lookup.subscribe();
@@ -135,10 +163,12 @@ impl HostName {
     }
 
     /// A lookup blocks and cannot be cancelled, so in a shared pool slow names would delay all others.
-    fn spawn_lookup(&self) -> io::Result<()> {
+    fn spawn_lookup(&self, network: &Network) -> io::Result<()> {
         let (name, lookup, resolve_name) = (self.text.clone(), self.lookup.clone(), self.resolve_name);
+        let tunnel = network.tunnel.clone();
         let run_lookup = move || {
-            let result = resolve_name(&name).map(interleave_families);
+            let result = tunnel.map_or_else(|| resolve_name(&name), |tunnel| tunnel.resolve_name(&name));
+            let result = result.map(interleave_families);
             lookup.send_modify(|lookup| {
                 (lookup.is_running, lookup.finished_at) = (false, Some(Instant::now()));
                 match result {
@@ -158,12 +188,6 @@ impl HostName {
     }
 }
 
-async fn connect_once(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    prepare_socket(SockRef::from(&socket))?;
-    socket.connect(address).await
-}
-
 /// While the result exists, every address with the host name `text` uses `resolve_name`.
 #[cfg(test)]
 pub(crate) fn create_with_resolver(
@@ -177,7 +201,7 @@ pub(crate) fn create_with_resolver(
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpSocket};
     use tokio::time::timeout;
 
     use super::*;
@@ -193,9 +217,9 @@ mod tests {
     #[tokio::test]
     async fn addresses_of_one_host_share_a_lookup_and_keep_their_ports() {
         let [first, second] = ["localhost:1", "localhost:2"].map(Address::new);
-        assert_eq!(first.resolve().await[0].port(), 1);
+        assert_eq!(first.resolve(&Network::new(0, None)).await[0].port(), 1);
         assert!(second.host_name.lookup.borrow().finished_at.is_some());
-        assert_eq!(second.resolve().await[0].port(), 2);
+        assert_eq!(second.resolve(&Network::new(0, None)).await[0].port(), 2);
     }
 
     #[tokio::test]
@@ -205,11 +229,11 @@ mod tests {
                 std::thread::park();
             };
             let address = create_with_resolver("slow".into(), resolve_name);
-            assert!(timeout(Duration::ZERO, address.resolve()).await.is_err());
+            assert!(timeout(Duration::ZERO, address.resolve(&Network::new(0, None))).await.is_err());
         }
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = create_address(&[listener.local_addr().unwrap()]);
-        timeout(TIMEOUT, address.connect_socket(&Semaphore::new(0))).await.unwrap().unwrap();
+        timeout(TIMEOUT, address.connect_socket(&Network::new(0, None))).await.unwrap().unwrap();
     }
 
     #[tokio::test]
@@ -223,7 +247,7 @@ mod tests {
         let expected = listener.local_addr().unwrap();
         let address = create_address(&[full_listener.local_addr().unwrap(), expected]);
         for permit_count in [0, 1] {
-            let stream = timeout(TIMEOUT, address.connect_socket(&Semaphore::new(permit_count))).await;
+            let stream = timeout(TIMEOUT, address.connect_socket(&Network::new(permit_count, None))).await;
             assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), expected);
         }
     }

@@ -282,8 +282,8 @@ impl Connection {
         SockRef::from(self.socket.as_ref()).set_linger(Some(Duration::ZERO))
     }
 
-    pub(super) fn get_remote_address(&self) -> Option<SocketAddr> {
-        self.socket.peer_addr().ok()
+    pub(super) fn get_remote_address(&self, context: &LaneContext) -> Option<SocketAddr> {
+        context.network.get_remote_address(self.get_socket())
     }
 
     /// Waits for [`Self::wake_task`].

@@ -90,7 +90,7 @@ impl Dialer {
             self.router.record_round_trip(self.id, state.round_trip);
         }
         let mut handshake =
-            Box::pin(run_handshake(context, stream, Purpose::Lane(context.lane), Some(self.id)));
+            Box::pin(run_handshake(context, address, stream, Purpose::Lane(context.lane), Some(self.id)));
         loop {
             tokio::select! {
                 biased;
@@ -119,13 +119,13 @@ impl Dialer {
             if attempts.len() < attempt_limit && next_attempt <= Instant::now() {
                 let LaneLimits { attempt_interval, connect_timeout, .. } = context.compute_limits();
                 next_attempt = Instant::now() + attempt_interval;
-                let spare_sockets = context.spare_sockets.clone();
+                let network = context.network.clone();
                 if let Ok(permit) =
-                    spare_sockets.clone().try_acquire_many_owned(u32::from(!attempts.is_empty()))
+                    network.spare_sockets.clone().try_acquire_many_owned(u32::from(!attempts.is_empty()))
                 {
                     attempts.spawn(async move {
                         let _permit = permit;
-                        timeout(connect_timeout, address.connect_socket(&spare_sockets)).await?
+                        timeout(connect_timeout, address.connect_socket(&network)).await?
                     });
                 }
             }
@@ -145,9 +145,10 @@ pub(crate) async fn open_session(
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    let attempt = address.connect_socket(&context.spare_sockets);
+    let attempt = address.connect_socket(&context.network);
     run_handshake(
         context,
+        address,
         timeout(context.compute_limits().connect_timeout, attempt).await.map_err(io::Error::from)??,
         purpose,
         expected_peer_id,
@@ -155,13 +156,28 @@ pub(crate) async fn open_session(
     .await
 }
 
+/// Runs the dialer's handshake on `stream`, which leads to `address`. The kernel of a paused sentry still accepts
+/// connections, so the timeout is short if the next attempt can take another route (T16).
 pub(crate) async fn run_handshake(
     context: &LaneContext,
+    address: &Address,
     stream: TcpStream,
     purpose: Purpose,
     expected_peer_id: Option<PeerId>,
 ) -> Result<Session, TransportError> {
-    configure_socket(&stream, &context.compute_limits())?;
+    let (limits, network) = (context.compute_limits(), &context.network);
+    configure_socket(&stream, &limits)?;
+    let replaceable_ip = network
+        .get_remote_address(&stream)
+        .map(|remote| remote.ip().to_canonical())
+        .filter(|ip| network.tunnel.is_some() || address.has_alternative(*ip));
+    let duration = replaceable_ip.map_or(HANDSHAKE_TIMEOUT, |_| {
+        HANDSHAKE_TIMEOUT.min(limits.connect_timeout / 2 * (1 << address.get_timeout_count().min(6)))
+    });
     let handshake = context.credentials.initiate_handshake(stream, purpose, expected_peer_id);
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| TransportError::create_timeout())?
+    let result = timeout(duration, handshake).await;
+    if let (Some(ip), Ok(Ok(_)) | Err(_)) = (replaceable_ip, &result) {
+        address.record_handshake(ip, result.is_ok());
+    }
+    result.map_err(|_| TransportError::create_timeout())?
 }

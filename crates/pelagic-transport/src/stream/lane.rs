@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::message::Lane;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::AnnouncedCertificate;
@@ -20,6 +20,7 @@ use crate::duplicates::DuplicateDetector;
 use crate::error::TransportError;
 use crate::limits::{LaneLimits, Rate, RateLimiter, extend_timeout};
 use crate::metrics::LaneMetrics;
+use crate::network::Network;
 use crate::own_address::OwnAddress;
 use crate::peer_set::PeerSet;
 use crate::session::announcement::Announcement;
@@ -60,8 +61,7 @@ pub(crate) struct LaneContext {
     pub(crate) seed_announcements: Mutex<BTreeMap<String, Announcement>>,
     pub(crate) metrics: LaneMetrics,
     pub(crate) duplicates: Arc<DuplicateDetector>,
-    /// Bounds the sockets of concurrent connection attempts, beyond one per peer.
-    pub(crate) spare_sockets: Arc<Semaphore>,
+    pub(crate) network: Arc<Network>,
     pub(crate) non_member_rate_limiter: Mutex<RateLimiter>,
     pub(crate) warning_rate_limiter: Mutex<RateLimiter>,
 }

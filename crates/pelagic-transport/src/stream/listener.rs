@@ -61,9 +61,9 @@ impl PendingHandshakes {
     }
 }
 
-/// Accepts connections for both lanes, forever. At most `max_pending_count` are unauthenticated at a time.
+/// Accepts connections for both lanes from `listener`, or else from the tunnel, forever. At most `max_pending_count` are unauthenticated at a time.
 pub(crate) async fn accept_connections(
-    listener: TcpListener,
+    listener: Option<TcpListener>,
     certification: Arc<Router>,
     background: Arc<Router>,
     max_pending_count: usize,
@@ -74,7 +74,11 @@ pub(crate) async fn accept_connections(
     let preambles = create_stage();
     let lanes = Arc::new([certification, background].map(|router| (router, create_stage())));
     while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (mut stream, address) = accept_connection(&listener).await;
+        let (mut stream, address) = match (&listener, &lanes[0].0.context.network.tunnel) {
+            (Some(listener), _) => accept_connection(listener).await,
+            (None, Some(tunnel)) => tunnel.accept_connection().await,
+            (None, None) => return,
+        };
         let stage_lanes = lanes.clone();
         preambles.spawn_stage(&Handle::current(), lanes[1].0.clone(), address, async move {
             let purpose = read_preamble(&mut stream).await?;

@@ -145,6 +145,17 @@ impl Router {
         self.send_messages(vec![(vec![peer], control.encode().into())]);
     }
 
+    /// Ends the suspended sessions and starts a fallback with every peer, so that each dials at once if it has to. The peers
+    /// may be sending their datagrams to a sentry that has failed (T15).
+    pub(crate) fn renew_sessions(self: &Arc<Self>) {
+        let peers = self.access_table(|table| {
+            let peers = Vec::from_iter(table.iterate_peers().map(|(id, _)| *id));
+            peers.iter().for_each(|id| table.end_suspended(*id));
+            peers
+        });
+        self.send_messages(vec![(peers, Control::Fallback.encode().into())]);
+    }
+
     /// Records TCP's `round_trip` to `peer` (T13).
     pub(super) fn record_round_trip(self: &Arc<Self>, peer: PeerId, round_trip: Duration) {
         self.record_delay(&self.context.slowdown.round_trip, peer, round_trip);

@@ -54,13 +54,16 @@ pub(super) async fn serve_connection(
         std::future::pending().await
     };
     let is_resumed = predecessor.is_some_and(|process| process.instance_id == connection.process.instance_id);
+    // A sentry acknowledges data that it may never forward.
+    let may_be_silent = context.lane == Lane::Background || context.network.tunnel.is_some();
     let result = tokio::select! {
         biased;
         result = resume_writes(router, peer, connection) => result.map_err(TransportError::from),
         result = share_session => result,
         result = read_messages(router, peer, connection, &mut reader, is_resumed) => result,
         result = watchdogs.abort_on_stall() => result,
-        result = watchdogs.abort_on_silence(), if context.lane == Lane::Background => result,
+        result = watchdogs.abort_on_silence(), if may_be_silent => result,
+        result = watchdogs.abort_with_route() => result,
         result = watchdogs.close_when_idle() => result,
     };
     close_predecessor();
@@ -86,7 +89,7 @@ async fn follow_datagram_address(
     connection: &Connection,
     mut report_address: impl FnMut(Option<SocketAddr>),
 ) {
-    let Some(remote) = connection.get_remote_address() else { return };
+    let Some(remote) = connection.get_remote_address(&router.context) else { return };
     let find_listed_address = || router.access_table(|table| table.find_peer(peer)?.get_address().cloned());
     while let Some(address) = find_listed_address() {
         let mut current = address.text.parse().ok();
@@ -95,7 +98,8 @@ async fn follow_datagram_address(
             // Dropping the set aborts its task, which may otherwise never end.
             let (mut lookups, address) = (JoinSet::new(), address.clone());
             if address.text.parse::<SocketAddr>().is_err() {
-                let lookup = async move { address.resolve_nearest(remote.ip(), current).await };
+                let network = router.context.network.clone();
+                let lookup = async move { address.resolve_nearest(&network, remote.ip(), current).await };
                 lookups.spawn_on(lookup, &router.context.handshake_runtime);
             }
             tokio::select! {

@@ -7,10 +7,11 @@ use std::time::Duration;
 use nix::libc::{self, tcp_info};
 use nix::sys::socket::{getsockopt, setsockopt};
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
+use pelagic_types::message::Lane;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
-use crate::limits::LaneLimits;
+use crate::limits::{LaneLimits, get_limits};
 
 /// How many keepalive probes in a row must be lost before a connection is closed.
 const KEEPALIVE_PROBE_COUNT: u32 = 3;
@@ -62,6 +63,14 @@ pub(crate) fn configure_socket(stream: &TcpStream, limits: &LaneLimits) -> io::R
     set_keepalive(&socket, 2 * limits.keepalive_interval, limits.keepalive_interval)
 }
 
+/// Sets the options of a connection that a sentry forwards, without knowing its lane.
+pub fn configure_forwarded_socket(stream: &TcpStream) -> io::Result<()> {
+    let limits = get_limits(Lane::Certification);
+    configure_socket(stream, limits)?;
+    let idle_time = limits.keepalive_time.mul_f64(1.0 + fastrand::f64());
+    set_keepalive(&SockRef::from(stream), idle_time, limits.keepalive_interval)
+}
+
 /// Bounds TCP's backoff, on Linux 6.15 or later. A connection that was opened through a long queue would otherwise wait
 /// three of those round trips to repeat a segment, also after the queue has drained.
 pub(crate) fn limit_retransmission_timeout(stream: &TcpStream, limits: &LaneLimits) {
@@ -107,7 +116,6 @@ pub(crate) fn read_send_state(stream: &TcpStream) -> io::Result<SendState> {
 
 #[cfg(test)]
 mod tests {
-    use pelagic_types::message::Lane;
     use socket2::SockFilter;
     use tokio::io::AsyncReadExt;
     use tokio::net::TcpListener;

@@ -35,7 +35,8 @@ impl Watchdogs<'_> {
             self.connection.wait_for_write().await;
             if !self.wait_for_delivery().await? {
                 if self.router.context.lane == Lane::Background {
-                    self.router.context.report_stall(self.peer, self.connection.get_remote_address());
+                    let context = &self.router.context;
+                    context.report_stall(self.peer, self.connection.get_remote_address(context));
                 }
                 self.connection.reset_on_close()?;
                 return Err(TransportError::create_timeout());
@@ -85,7 +86,8 @@ impl Watchdogs<'_> {
             sleep(timeout).await;
             let is_overdue = |time: &Instant| time.elapsed() >= context.compute_stall_timeout();
             let Some(time) = connection.get_unanswered_time().filter(is_overdue) else { continue };
-            self.router.send_control(self.peer, Control::Probe { sent_at_us: 0 });
+            // The answer to a time in the future is no sample of the round trip.
+            self.router.send_control(self.peer, Control::Probe { sent_at_us: u64::MAX });
             while connection.has_pending_data()? {
                 sleep(CHECK_INTERVAL).await;
             }
@@ -101,6 +103,14 @@ impl Watchdogs<'_> {
             }
             self.router.record_recovery(self.peer, delivered_at.elapsed().saturating_sub(CHECK_INTERVAL));
         }
+    }
+
+    /// Fails with the sentry that carries the connection, if any.
+    pub(super) async fn abort_with_route(self) -> Result<(), TransportError> {
+        let Some(tunnel) = &self.router.context.network.tunnel else { return std::future::pending().await };
+        tunnel.watch_route(self.connection.get_socket(), self.router.context.lane).await;
+        self.connection.reset_on_close()?;
+        Err(TransportError::create_timeout())
     }
 
     /// Asks the router to close the connection whenever it has carried nothing for a whole interval. It returns only an error.
