@@ -7,6 +7,7 @@ use pelagic_dishonest::{Behavior, DeadlockTarget, MessageClass, list_behaviors};
 use pelagic_protocol::Config;
 
 use crate::disk_faults::DiskLoss;
+use crate::hardware::Steal;
 use crate::overload::Resource;
 use crate::parameters::{Parameters, choose_item, draw_duration};
 use crate::plan::{MessageOrdering, Placement, Plan, Role, Step};
@@ -183,6 +184,8 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
             Resource::Processor,
         ],
     );
+    let has_virtual_hosts = seed.is_multiple_of(5);
+    let resource = if has_virtual_hosts { Resource::Packets } else { resource };
     let outage = Step::Wait(draw_duration(rng, Duration::from_secs(6)));
     let causes = [
         vec![Step::WithholdBlocks(rng.u32(2..=16))],
@@ -196,7 +199,12 @@ fn draw_overload_parameters(rng: &mut Rng, seed: u64) -> Parameters {
     steps.extend((cause_index != 2 && rng.bool()).then_some(Step::CrashVictims));
     let utilization = choose_item(rng, &[0.4, 0.6, 0.75]);
     steps.extend([Step::AwaitHeights(6), Step::LimitCapacity(resource, utilization)]);
+    if has_virtual_hosts {
+        let max_stall = Duration::from_millis(choose_item(rng, &[50, 200, 1000]));
+        steps.extend([Step::SetSteal(Steal { max_portion: 0.6, max_stall }), Step::AwaitHeights(10)]);
+    }
     steps.extend(&causes[cause_index]);
+    steps.extend(has_virtual_hosts.then_some(Step::SetSteal(Steal::default())));
     steps.push(Step::RequireDrain);
     if seed % 4 < 2 {
         steps.extend([Step::AwaitEntries(2), Step::RequireDrain]);

@@ -36,7 +36,7 @@ pub use attacks::{Attack, LATENCY_LIMIT};
 pub use cluster::Statistics;
 pub use disk_faults::DiskLoss;
 pub use geography::Geography;
-pub use hardware::{Hardware, Link};
+pub use hardware::{Hardware, Link, Steal};
 pub use liveness::{Outcome, run_seed};
 pub use node::{Node, Nodes};
 pub use parameters::Parameters;

@@ -14,7 +14,7 @@ use pelagic_simulator::explorer::{CONFIGURATIONS, explore_states};
 use pelagic_simulator::overload::Overload;
 use pelagic_simulator::short_rounds::Condition;
 use pelagic_simulator::{
-    Attack, Geography, Hardware, Link, Outcome, Parameters, Scenario, Statistics, run_seed,
+    Attack, Geography, Hardware, Link, Outcome, Parameters, Scenario, Statistics, Steal, run_seed,
 };
 
 /// Runs seeded simulations of the Pelagic protocol, and prints each failing seed with its cause.
@@ -66,6 +66,38 @@ enum Command {
     Throughput(ThroughputArguments),
 }
 
+/// Changes to a command's own hardware.
+#[derive(Args)]
+struct HostArguments {
+    /// The number of hosts, whose members share its link and cores. With three regions, use a multiple of 3.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    hosts: Option<u16>,
+    /// The cores of each host.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    cores: Option<u16>,
+    /// Limits the packets of each host, in each direction, as a tunnel does. Its queue holds those of a second.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    packets_per_second: Option<u32>,
+    /// The percentage of its time that the slowest host loses to other guests. The median host loses a quarter of that.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=90))]
+    steal_percent: u8,
+    /// The longest time for which a host stalls.
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    max_stall_ms: u64,
+}
+
+impl HostArguments {
+    fn configure_hardware(&self, hardware: &mut Hardware) {
+        hardware.host_count = self.hosts.map_or(hardware.host_count, usize::from);
+        hardware.core_count = self.cores.map_or(hardware.core_count, f64::from);
+        if let Some(packets_per_second) = self.packets_per_second {
+            hardware.link = hardware.link.limit_packets(packets_per_second);
+        }
+        let max_portion = f64::from(self.steal_percent) / 100.0;
+        hardware.steal = Steal { max_portion, max_stall: Duration::from_millis(self.max_stall_ms) };
+    }
+}
+
 #[derive(Args)]
 struct ThroughputArguments {
     /// The conditions, which run one after another.
@@ -83,6 +115,8 @@ struct ThroughputArguments {
     /// Limits each host's link.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
     link_kbit_s: Option<u64>,
+    #[command(flatten)]
+    host: HostArguments,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -102,6 +136,8 @@ struct OverloadArguments {
     /// Sends every message on a stream, as behind a firewall that drops UDP.
     #[arg(long)]
     no_datagrams: bool,
+    #[command(flatten)]
+    host: HostArguments,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -126,9 +162,11 @@ struct LatencyArguments {
     /// The percentage of the packets that is lost on every path.
     #[arg(long, default_value_t = 0.2)]
     loss_percent: f64,
-    /// The rate of each member's link.
+    /// The rate of each host's link.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
     link_mbit_s: u64,
+    #[command(flatten)]
+    host: HostArguments,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -144,11 +182,12 @@ struct LatencyArguments {
 }
 
 fn print_latencies(arguments: &LatencyArguments) {
-    let hardware = Hardware {
+    let mut hardware = Hardware {
         core_count: 2.0,
         loss_probability: arguments.loss_percent / 100.0,
         ..Hardware::new(Link::new(arguments.link_mbit_s * 1_000_000))
     };
+    arguments.host.configure_hardware(&mut hardware);
     let parameters = Parameters {
         committee_size: arguments.validators.into(),
         round_interval_ms: arguments.round_interval_ms,
@@ -162,9 +201,9 @@ fn print_latencies(arguments: &LatencyArguments) {
     let scenarios =
         if arguments.scenarios.is_empty() { Scenario::value_variants() } else { &arguments.scenarios };
     println!(
-        "| scenario | floor | maximum in the first 5 s | then p50 / p99 / maximum, ms | KiB sent | busiest core-ms | variants |"
+        "| scenario | floor | maximum in the first 5 s | then p50 / p99 / maximum, ms | KiB sent | packets | busiest core-ms | variants |"
     );
-    println!("| --- | --- | --- | --- | --- | --- | --- |");
+    println!("| --- | --- | --- | --- | --- | --- | --- | --- |");
     thread::scope(|scope| {
         let threads: Vec<_> = scenarios
             .iter()
@@ -190,6 +229,7 @@ fn print_overloads(arguments: &OverloadArguments) {
             Parameters { is_tracing: arguments.trace, ..input.build_parameters(arguments.seed) };
         parameters.committee_size = arguments.validators.map_or(parameters.committee_size, usize::from);
         parameters.get_hardware().has_datagrams = !arguments.no_datagrams;
+        arguments.host.configure_hardware(parameters.get_hardware());
         let report = input.measure_overload(parameters);
         println!("| `{}` | {report} |", value.get_name());
     }
@@ -202,6 +242,7 @@ fn print_throughputs(arguments: &ThroughputArguments) {
     if let Some(rate) = arguments.link_kbit_s {
         parameters.get_hardware().link = Link::new(rate * 1000);
     }
+    arguments.host.configure_hardware(parameters.get_hardware());
     println!("| condition | p50 / p99 / maximum, ms | heights/s | the backlog is final after |");
     println!("| --- | --- | --- | --- |");
     for (condition, value) in

@@ -22,6 +22,8 @@ pub(crate) const ENDLESS_EPOCH_LENGTH: u64 = 1 << 20;
 const AMPLE_BITS_PER_SECOND: u64 = 10_000_000_000;
 /// The lowest planned rate of one member's ceremony (B2).
 const CEREMONY_BITS_PER_SECOND: u64 = 500_000;
+/// The same rate in packets of 125 bytes.
+const CEREMONY_PACKETS_PER_SECOND: u32 = 500;
 /// In this many rounds, the connections open and the leader settles.
 const WARM_UP_ROUND_COUNT: u32 = 10;
 const CALIBRATION_ROUND_COUNT: u32 = 10;
@@ -33,12 +35,14 @@ const MAX_DRAINED_BACKLOG: u64 = 3;
 const DRAINED_ROUND_COUNT: u32 = 8;
 
 /// What a run is short of.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resource {
     /// The rate of each host's link.
     Link,
     /// The rate of the link of host 0, whose queue the other hosts' signals do not show.
     OneLink,
+    /// The packet rate of each host's link.
+    Packets,
     /// The cores of each host.
     Processor,
 }
@@ -91,7 +95,7 @@ fn get_wide_load_multiple(parameters: &mut Parameters, resource: Resource) -> f6
     let hardware = parameters.get_hardware();
     match resource {
         _ if !is_one_site || hardware.has_datagrams && hardware.loss_probability > 0.0 => 1.0,
-        Resource::Link | Resource::OneLink => 2.0,
+        Resource::Link | Resource::OneLink | Resource::Packets => 2.0,
         Resource::Processor => 1.5,
     }
 }
@@ -106,6 +110,9 @@ pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilizati
     let (usage, seconds) = (simulation.network.take_peak_usage(), duration.as_secs_f64() * utilization);
     let hardware = simulation.parameters.get_hardware();
     match find_link(hardware, resource) {
+        Some(link) if resource == Resource::Packets => {
+            *link = link.limit_packets((usage.packet_count as f64 / seconds).ceil() as u32)
+        }
         Some(link) => link.bits_per_second = (8.0 * usage.link_bytes as f64 / seconds) as u64,
         None => hardware.core_count = usage.core_time.as_secs_f64() / seconds,
     }
@@ -113,6 +120,9 @@ pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilizati
 
 pub(crate) fn scale_capacity(hardware: &mut Hardware, resource: Resource, factor: f64) {
     match find_link(hardware, resource) {
+        Some(link) if resource == Resource::Packets => {
+            link.packets_per_second = (f64::from(link.packets_per_second) * factor).ceil() as u32
+        }
         Some(link) => link.bits_per_second = (link.bits_per_second as f64 * factor) as u64,
         None => hardware.core_count *= factor,
     }
@@ -122,12 +132,13 @@ pub(crate) fn add_ceremony_rate(parameters: &mut Parameters) {
     let hardware = parameters.get_hardware();
     for link in hardware.host_links.values_mut().chain([&mut hardware.link]) {
         link.bits_per_second += CEREMONY_BITS_PER_SECOND;
+        link.packets_per_second += CEREMONY_PACKETS_PER_SECOND;
     }
 }
 
 fn find_link(hardware: &mut Hardware, resource: Resource) -> Option<&mut Link> {
     match resource {
-        Resource::Link => Some(&mut hardware.link),
+        Resource::Link | Resource::Packets => Some(&mut hardware.link),
         Resource::OneLink => Some(hardware.host_links.entry(0).or_insert(hardware.link)),
         Resource::Processor => None,
     }

@@ -9,6 +9,7 @@ use pelagic_protocol::{Config, Genesis, rank_members};
 
 use crate::overload::Resource;
 
+use crate::hardware::Steal;
 use crate::node::Nodes;
 
 /// Which faults a node may have besides crashes. At most `f` nodes are not `Correct`.
@@ -90,6 +91,8 @@ pub enum Step {
     LimitCapacity(Resource, f64),
     /// Multiplies the capacity of the resource.
     ScaleCapacity(Resource, f64),
+    /// Makes the hosts stall at random.
+    SetSteal(Steal),
     /// Submits the blocks of this many rounds at once.
     WithholdBlocks(u32),
     /// Requires every running correct member to keep up with the chain again.

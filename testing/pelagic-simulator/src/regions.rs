@@ -53,6 +53,8 @@ pub struct Measurement {
     pub latencies: Vec<Duration>,
     /// The bytes sent per height and running member, with headers. The packet model counts them.
     pub sent_size: u64,
+    /// The packets sent per height and running member, with the streams' segments and acknowledgements.
+    pub packet_count: u64,
     /// The processor time per height of the busiest host in the packet model.
     pub peak_core_time: Duration,
     /// The portion of the heights that have certificates with different bitmaps.
@@ -128,6 +130,7 @@ impl Scenario {
         latencies.sort_unstable();
         let (nodes, committee) = (&simulation.nodes, &simulation.genesis.committee);
         let correct = nodes.list_indices(|node| node.is_running() && !node.is_faulty());
+        let running_count = nodes.iter().filter(|node| node.is_running()).count() as u64;
         Measurement {
             floor: simulation.parameters.geography.compute_floor(
                 &correct,
@@ -136,9 +139,8 @@ impl Scenario {
             ),
             transition_latency,
             latencies,
-            sent_size: simulation.get_counter("sent_bytes")
-                / height_count
-                / nodes.iter().filter(|node| node.is_running()).count() as u64,
+            sent_size: simulation.get_counter("sent_bytes") / height_count / running_count,
+            packet_count: simulation.get_counter("sent_packets") / height_count / running_count,
             peak_core_time: simulation.network.take_peak_usage().core_time / height_count as u32,
             variant_percent: 100 * simulation.get_counter("heights_with_variants") / height_count,
         }
@@ -166,11 +168,12 @@ impl fmt::Display for Measurement {
         let percentiles = Percentiles::from_latencies(self.latencies.clone());
         write!(
             formatter,
-            "{} / {} | {} | {percentiles} | {:.1} | {:.1} | {}%",
+            "{} / {} | {} | {percentiles} | {:.1} | {} | {:.1} | {}%",
             self.floor.median.as_millis(),
             self.floor.tail.as_millis(),
             self.transition_latency.as_millis(),
             self.sent_size as f64 / 1024.0,
+            self.packet_count,
             self.peak_core_time.as_secs_f64() * 1000.0,
             self.variant_percent
         )

@@ -77,6 +77,7 @@ fn execute_step(simulation: &mut Simulation, step: Step) {
         Step::ScaleCapacity(resource, factor) => {
             scale_capacity(simulation.parameters.get_hardware(), resource, factor)
         }
+        Step::SetSteal(steal) => simulation.parameters.get_hardware().steal = steal,
         Step::WithholdBlocks(round_count) => simulation.withhold_blocks(round_count),
         Step::RequireDrain => check_backlog_drains(simulation),
         Step::RequireLatency => {

@@ -6,8 +6,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use super::get_hardware;
 use super::link::{Link, LinkQueue};
 use super::processor::{PACKET_COST, Processor};
+use super::steal::{Stalls, Steal};
+use crate::cluster::Cluster;
 
 /// The capacity of the hosts and their links. A test may change it during a run, except for `host_count`.
 #[derive(Debug, Clone)]
@@ -16,6 +19,8 @@ pub struct Hardware {
     pub host_count: usize,
     /// The cores of each host. A fraction is a slower core.
     pub core_count: f64,
+    /// The time that the hosts lose to other guests.
+    pub steal: Steal,
     /// The link of each host that `host_links` does not list.
     pub link: Link,
     /// The links that differ, by host.
@@ -38,6 +43,7 @@ impl Hardware {
         Self {
             host_count: usize::MAX,
             core_count: 4.0,
+            steal: Steal::default(),
             link,
             host_links: BTreeMap::new(),
             mtu: 1500,
@@ -81,6 +87,8 @@ pub(super) enum Direction {
 pub(crate) struct Usage {
     /// In the busier direction.
     pub link_bytes: u64,
+    /// In the busier direction.
+    pub packet_count: u64,
     pub core_time: Duration,
 }
 
@@ -95,10 +103,18 @@ struct Host {
 pub(super) struct Hosts(Vec<Host>);
 
 impl Hosts {
-    fn get_host(&mut self, hardware: &Hardware, index: usize) -> &mut Host {
+    fn get_host(&mut self, cluster: Cluster<'_>, index: usize) -> &mut Host {
+        let (hardware, parameters) = (get_hardware(cluster), cluster.parameters);
         let host_index = hardware.find_host(index);
-        self.0.resize_with(self.0.len().max(host_index + 1), Host::default);
-        &mut self.0[host_index]
+        for new_index in self.0.len()..=host_index {
+            let rank = new_index as f64 / hardware.host_count.min(parameters.committee_size) as f64;
+            let mut host = Host::default();
+            host.processor.stalls = Stalls::new(parameters.seed << 16 | new_index as u64, rank);
+            self.0.push(host);
+        }
+        let host = &mut self.0[host_index];
+        host.processor.stalls.advance_time(cluster.now, hardware.steal);
+        host
     }
 
     pub fn take_peak_usage(&mut self) -> Usage {
@@ -108,27 +124,33 @@ impl Hosts {
                 .iter_mut()
                 .map(LinkQueue::take_carried_size)
                 .fold(peak.link_bytes, u64::max),
+            packet_count: host
+                .queues
+                .iter_mut()
+                .map(LinkQueue::take_packet_count)
+                .fold(peak.packet_count, u64::max),
             core_time: host.processor.take_used_time().max(peak.core_time),
         })
     }
 
     /// Returns the processor of node `index`.
-    pub fn get_processor(&mut self, hardware: &Hardware, index: usize) -> &mut Processor {
-        &mut self.get_host(hardware, index).processor
+    pub fn get_processor(&mut self, cluster: Cluster<'_>, index: usize) -> &mut Processor {
+        &mut self.get_host(cluster, index).processor
     }
 
     /// Returns the delay after which a packet has passed the link of node `index`, or `None` if it is dropped.
     pub fn push_packet(
         &mut self,
-        hardware: &Hardware,
-        now: Duration,
+        cluster: Cluster<'_>,
         index: usize,
         direction: Direction,
         size: usize,
     ) -> Option<Duration> {
-        let host = self.get_host(hardware, index);
-        let delay = host.queues[direction as usize].push_packet(hardware.get_link(index), now, size)?;
-        host.processor.charge_cost(hardware.core_count, now, PACKET_COST);
+        let (hardware, now) = (get_hardware(cluster), cluster.now);
+        let Host { queues, processor } = self.get_host(cluster, index);
+        let link = hardware.get_link(index);
+        let delay = queues[direction as usize].push_packet(link, &mut processor.stalls, now, size)?;
+        processor.charge_cost(hardware.core_count, now, PACKET_COST);
         Some(delay)
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::steal::Stalls;
+
 /// The capacity of a host's link, in each direction.
 #[derive(Debug, Clone, Copy)]
 pub struct Link {
@@ -19,6 +21,11 @@ impl Link {
         Self { bits_per_second, packets_per_second: 10_000_000, queue_size: 256 << 10 }
     }
 
+    /// Returns this link with a limit of `packets_per_second`, and a queue for the packets of a second.
+    pub fn limit_packets(self, packets_per_second: u32) -> Self {
+        Self { packets_per_second, queue_size: (self.bits_per_second / 8) as usize, ..self }
+    }
+
     /// Returns the time that `size` bytes occupy the link.
     fn compute_duration(&self, size: usize) -> Duration {
         Duration::from_nanos(size as u64 * 8_000_000_000 / self.bits_per_second)
@@ -30,6 +37,7 @@ pub(super) struct LinkQueue {
     /// When the last queued packet has left.
     busy_until: Duration,
     carried_size: u64,
+    packet_count: u64,
 }
 
 impl LinkQueue {
@@ -38,14 +46,26 @@ impl LinkQueue {
         std::mem::take(&mut self.carried_size)
     }
 
+    /// Returns, and forgets, the number of packets that were not dropped.
+    pub fn take_packet_count(&mut self) -> u64 {
+        std::mem::take(&mut self.packet_count)
+    }
+
     /// Returns the delay after which a packet of `size` bytes has passed `link`, or `None` if it is dropped.
-    pub fn push_packet(&mut self, link: &Link, now: Duration, size: usize) -> Option<Duration> {
-        let queueing_delay = self.busy_until.saturating_sub(now);
-        (queueing_delay <= link.compute_duration(link.queue_size)).then(|| {
+    pub fn push_packet(
+        &mut self,
+        link: &Link,
+        stalls: &mut Stalls,
+        now: Duration,
+        size: usize,
+    ) -> Option<Duration> {
+        let start = self.busy_until.max(now);
+        (start <= stalls.compute_end(now, link.compute_duration(link.queue_size))).then(|| {
             let duration = link.compute_duration(size).max(Duration::from_secs(1) / link.packets_per_second);
             self.carried_size += size as u64;
-            self.busy_until = now + queueing_delay + duration;
-            queueing_delay + duration
+            self.packet_count += 1;
+            self.busy_until = stalls.compute_end(start, duration);
+            self.busy_until - now
         })
     }
 }
@@ -58,7 +78,9 @@ mod tests {
     fn queue_delays_packets_and_drops_those_beyond_its_size() {
         let (link, mut queue) = (Link { queue_size: 2000, ..Link::new(8_000_000) }, LinkQueue::default());
         let mut push_packet = |now_ms| {
-            queue.push_packet(&link, Duration::from_millis(now_ms), 1000).map(|delay| delay.as_millis())
+            queue
+                .push_packet(&link, &mut Stalls::default(), Duration::from_millis(now_ms), 1000)
+                .map(|delay| delay.as_millis())
         };
         assert_eq!(
             [0, 0, 0, 0, 1, 9].map(&mut push_packet),

@@ -4,6 +4,7 @@ mod hosts;
 mod link;
 mod packet;
 mod processor;
+mod steal;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -19,6 +20,7 @@ use self::hosts::{Direction, Hosts};
 pub use self::link::Link;
 use self::packet::{Content, Packet, SEGMENT_HEADER_SIZE, pack_message};
 use self::processor::{HANDSHAKE_COST, JobEnd, MESSAGE_COST};
+pub use self::steal::Steal;
 use self::stream::{Segment, Stalled, Stream};
 use crate::cluster::{Cluster, trace};
 use crate::parameters::draw_duration;
@@ -107,7 +109,7 @@ impl PacketNetwork {
     /// Starts the job on `queue` of node `index` unless it runs. Returns when to poll again, or `None` once it is complete.
     pub fn poll_job(&mut self, cluster: Cluster<'_>, index: usize, queue: JobQueue) -> Option<Duration> {
         let hardware = get_hardware(cluster);
-        let processor = self.hosts.get_processor(hardware, index);
+        let processor = self.hosts.get_processor(cluster, index);
         let end = self.running_jobs.remove(&(index, queue));
         let end = end.unwrap_or_else(|| processor.start_job(hardware.core_count, cluster.now, index));
         let delay = Some(processor.poll_job(hardware.core_count, cluster.now, end))
@@ -118,7 +120,7 @@ impl PacketNetwork {
 
     /// Returns how long node `index` still needs for the inputs that preceded the first call, or `None` once it may poll its effects.
     pub fn poll_thread(&mut self, cluster: Cluster<'_>, index: usize) -> Option<Duration> {
-        let backlog = self.hosts.get_processor(get_hardware(cluster), index).get_backlog(cluster.now, index);
+        let backlog = self.hosts.get_processor(cluster, index).get_backlog(cluster.now, index);
         let end = self.batch_ends.remove(&index).unwrap_or(cluster.now + backlog);
         (cluster.now < end).then(|| {
             self.batch_ends.insert(index, end);
@@ -151,7 +153,7 @@ impl PacketNetwork {
             PacketEvent::EncodeBatch(id) => {
                 let batch = self.batches.remove(&id.index).unwrap_or_default();
                 let hardware = get_hardware(cluster);
-                let processor = self.hosts.get_processor(hardware, id.index);
+                let processor = self.hosts.get_processor(cluster, id.index);
                 let cost = group_by_payload(&batch)
                     .map(|group| processor.compute_signing_cost(id.index, &group[0].payload))
                     .fold(MESSAGE_COST * batch.len() as u32, Duration::saturating_add);
@@ -181,7 +183,7 @@ impl PacketNetwork {
 
     fn run_on_thread(&mut self, cluster: Cluster<'_>, index: usize, cost: Duration) -> Duration {
         let hardware = get_hardware(cluster);
-        self.hosts.get_processor(hardware, index).run_on_thread(hardware.core_count, cluster.now, index, cost)
+        self.hosts.get_processor(cluster, index).run_on_thread(hardware.core_count, cluster.now, index, cost)
     }
 
     /// Returns the endpoint `id`, which dials if there is no connection.
@@ -201,7 +203,7 @@ impl PacketNetwork {
                         poll_at: None,
                     },
                 );
-                self.hosts.get_processor(hardware, end.local).charge_cost(
+                self.hosts.get_processor(cluster, end.local).charge_cost(
                     hardware.core_count,
                     cluster.now,
                     HANDSHAKE_COST,
@@ -315,8 +317,7 @@ impl PacketNetwork {
         direction: Direction,
         packet: &Packet,
     ) -> Option<Duration> {
-        let delay =
-            self.hosts.push_packet(get_hardware(cluster), cluster.now, index, direction, packet.get_size());
+        let delay = self.hosts.push_packet(cluster, index, direction, packet.get_size());
         if delay.is_none() {
             cluster.increment_counter("dropped_packets");
         }
@@ -326,6 +327,7 @@ impl PacketNetwork {
     fn send_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
         let (hardware, ends) = (get_hardware(cluster), [packet.sender, packet.recipient]);
         cluster.add_to_counter("sent_bytes", packet.get_size() as u64);
+        cluster.increment_counter("sent_packets");
         if hardware.find_host(packet.sender) == hardware.find_host(packet.recipient) {
             scheduler.schedule_event(Duration::ZERO, Event::Packet(PacketEvent::Receive(packet)));
         } else if let Some(delay) = self.push_packet(cluster, packet.sender, Direction::Outbound, &packet)
@@ -341,8 +343,7 @@ impl PacketNetwork {
 
     fn receive_packet(&mut self, cluster: Cluster<'_>, scheduler: &mut Scheduler, packet: Packet) {
         let Packet { sender, recipient, content } = packet;
-        let backlog =
-            self.hosts.get_processor(get_hardware(cluster), recipient).get_backlog(cluster.now, recipient);
+        let backlog = self.hosts.get_processor(cluster, recipient).get_backlog(cluster.now, recipient);
         if backlog > MAX_INPUT_BACKLOG && !matches!(content, Content::Segment { .. }) {
             return cluster.increment_counter("dropped_packets");
         }
@@ -402,9 +403,7 @@ impl PacketNetwork {
     ) {
         for payload in messages {
             if id.lane == Lane::Background {
-                self.hosts
-                    .get_processor(get_hardware(cluster), id.local)
-                    .record_download(id.local, payload.len());
+                self.hosts.get_processor(cluster, id.local).record_download(id.local, payload.len());
             }
             self.run_on_thread(cluster, id.local, MESSAGE_COST);
             let envelope = Envelope { sender: id.remote, recipient: id.local, lane: id.lane, payload };

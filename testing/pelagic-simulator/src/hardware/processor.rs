@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use pelagic_protocol::types::message::{AgreementMessage, Message};
 
+use super::steal::Stalls;
+
 /// The kernel's time to send or receive a packet.
 pub(super) const PACKET_COST: Duration = Duration::from_micros(15);
 /// The time to encrypt or decrypt a message, and to handle it.
@@ -23,6 +25,7 @@ const MIN_JOB_SHARE: f64 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Processor {
+    pub stalls: Stalls,
     /// When the cores have done all work of the kernel and of the protocol threads.
     busy_until: Duration,
     /// The same for each node's protocol thread, which uses at most one core.
@@ -45,15 +48,16 @@ impl Processor {
     }
 
     /// Returns how long new work of the protocol thread of node `index` waits.
-    pub fn get_backlog(&self, now: Duration, index: usize) -> Duration {
-        self.busy_until.max(self.threads_busy_until.get(&index).copied().unwrap_or(now)).saturating_sub(now)
+    pub fn get_backlog(&mut self, now: Duration, index: usize) -> Duration {
+        let busy_until = self.busy_until.max(self.threads_busy_until.get(&index).copied().unwrap_or(now));
+        self.stalls.compute_end(busy_until.max(now), Duration::ZERO) - now
     }
 
     /// Occupies the cores with work for which no event waits.
     pub fn charge_cost(&mut self, core_count: f64, now: Duration, cost: Duration) {
         self.advance_job_clock(core_count, now);
         self.used_time += cost;
-        self.busy_until = self.busy_until.max(now) + cost.div_f64(core_count);
+        self.busy_until = self.stalls.compute_end(self.busy_until.max(now), cost.div_f64(core_count));
     }
 
     /// Returns the delay after which the protocol thread of node `index` has done work of `cost`.
@@ -66,7 +70,7 @@ impl Processor {
     ) -> Duration {
         self.charge_cost(core_count, now, cost);
         let busy_until = self.threads_busy_until.entry(index).or_default();
-        *busy_until = self.busy_until.max(now.max(*busy_until) + cost);
+        *busy_until = self.busy_until.max(self.stalls.compute_end(now.max(*busy_until), cost));
         *busy_until - now
     }
 
