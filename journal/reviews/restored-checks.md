@@ -34,3 +34,10 @@ A model that wrote none of those fixes read them. The mutations and seeds used t
 | The `backfill` benchmark did not require `latest` | It requires the last height, after the measurement | It passes. |
 | The mutations of a lost registration and of the initial key disable five guards in two groups | Each guard also has its own mutation, which must fail a directed test | They fail 2 to 4 tests each. |
 | An empty relay was ready within 5 s | Unchanged | `empty_relay_waits_although_its_only_upstream_claims_to_be_current` requires the opposite on the same inputs, and protects `latest`. |
+
+## Checks that 0.4 had weakened
+
+| check | now | result |
+| --- | --- | --- |
+| The mutations "a lost registration" and "the acknowledged sub-shares" no longer had to lose a share, since no seed found that | Each has a directed schedule in which the simulator's checker must report P7 | Both do. A first attempt failed because a test without `disk_losses` keeps a rolled-back node faulty forever, so P7 skipped it. |
+| The forked backlog no longer checked which block is final | One submitted branch must be final up to its leaf, in ten seeds | It passes. Requiring the longer branch looked like a stall in seed 6. In its trace, the timeouts for both siblings had a quorum, as V2 allows, and the shorter branch won and ended. 0.3.0's single seed passed by chance. |

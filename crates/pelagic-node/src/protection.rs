@@ -76,7 +76,7 @@ pub(crate) fn protect_secrets(config: &NodeConfig) -> Result<(), NodeError> {
     Ok(update_origin(&config.data_directory)?)
 }
 
-/// Checks what a start requires of the host of an existing `data_directory`, which another process may be using.
+/// Checks what a start requires of the host of `data_directory`, which another process may be using.
 pub fn check_host(config: &NodeConfig) -> Result<(), NodeError> {
     prevent_swapping(config)?;
     refuse_volatile_storage(config)?;

@@ -9,7 +9,7 @@ mod evidence;
 use std::collections::BTreeMap;
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
-use pelagic_types::committee::Committee;
+use pelagic_types::committee::Thresholds;
 use pelagic_types::identifiers::PeerId;
 
 pub use self::evidence::UpgradeEvidence;
@@ -78,17 +78,11 @@ pub enum OverdueUpgrade {
 }
 
 impl UpgradeSchedule {
-    /// Returns whether a validator with `observations` switches. `committee` gives only the thresholds.
-    pub fn decide_switch(
-        &self,
-        committee: &Committee,
-        observations: &UpgradeObservations<'_>,
-    ) -> Result<bool, OverdueUpgrade> {
+    /// Returns whether a validator with `observations` switches. Each committee has its own thresholds.
+    pub fn decide_switch(&self, observations: &UpgradeObservations<'_>) -> Result<bool, OverdueUpgrade> {
         let UpgradeObservations { has_anchor, final_height, evidence, .. } = *observations;
-        let (height, quorum) = (self.height, committee.get_quorum());
-        if evidence.count_upgraded_members(height.max(final_height.unwrap_or(0)))
-            >= committee.get_weak_quorum()
-        {
+        let (height, thresholds) = (self.height, Thresholds::new(observations.members.len()));
+        if evidence.has_correct_upgraded_member(height.max(final_height.unwrap_or(0))) {
             return Ok(true);
         }
         let claims = observations.list_claims(&observations.members);
@@ -96,24 +90,25 @@ impl UpgradeSchedule {
         if !is_announced && final_height < Some(height) {
             // A new validator of a running chain knows only the genesis members, which may all have left.
             let knows_committee = final_height.is_some() || !has_anchor;
-            return Ok(knows_committee && Self::has_correct_upgraded_member(committee, &claims));
+            return Ok(knows_committee && Self::has_correct_upgraded_member(thresholds, &claims));
         }
-        self.check_switch(committee, &claims, is_announced)?;
+        self.check_switch(thresholds, &claims, is_announced)?;
         // A member that has switched cannot return, so further conditions could only isolate it.
         if claims.contains(&UpgradeClaim::Upgraded) {
             return Ok(true);
         }
         let count_prepared = |peers: &[PeerId]| self.count_prepared(&observations.list_claims(peers));
-        let prepared_count = count_prepared(&observations.share_holders);
+        let (prepared_count, quorum) = (count_prepared(&observations.share_holders), thresholds.quorum);
         if prepared_count < quorum {
             return Err(OverdueUpgrade::UnpreparedShareHolders { height, prepared_count, quorum });
         }
-        match observations.next_committees.iter().map(|peers| count_prepared(peers)).min() {
-            Some(prepared_count) if prepared_count < quorum => {
-                Err(OverdueUpgrade::UnpreparedNextCommittee { height, prepared_count, quorum })
+        for peers in &observations.next_committees {
+            let (prepared_count, quorum) = (count_prepared(peers), Thresholds::new(peers.len()).quorum);
+            if prepared_count < quorum {
+                return Err(OverdueUpgrade::UnpreparedNextCommittee { height, prepared_count, quorum });
             }
-            _ => Ok(true),
         }
+        Ok(true)
     }
 
     fn count_prepared(&self, claims: &[UpgradeClaim]) -> usize {
@@ -131,23 +126,23 @@ impl UpgradeSchedule {
     }
 
     /// Returns whether `claims` prove that a correct member has switched. That suffices even for a validator without
-    /// the trust anchor, which can verify no certificate. `committee` gives only the thresholds.
-    fn has_correct_upgraded_member(committee: &Committee, claims: &[UpgradeClaim]) -> bool {
-        claims.iter().filter(|claim| **claim == UpgradeClaim::Upgraded).count() >= committee.get_weak_quorum()
+    /// the trust anchor, which can verify no certificate.
+    fn has_correct_upgraded_member(thresholds: Thresholds, claims: &[UpgradeClaim]) -> bool {
+        claims.iter().filter(|claim| **claim == UpgradeClaim::Upgraded).count() >= thresholds.weak_quorum
     }
 
     /// Checks that a switch on a certificate, which `is_announced` by an upgraded peer or is from the own history, does
     /// not isolate this validator. `claims` includes its own, if it is a member.
     fn check_switch(
         &self,
-        committee: &Committee,
+        thresholds: Thresholds,
         claims: &[UpgradeClaim],
         is_announced: bool,
     ) -> Result<(), OverdueUpgrade> {
-        if Self::has_correct_upgraded_member(committee, claims) {
+        if Self::has_correct_upgraded_member(thresholds, claims) {
             return Ok(());
         }
-        let (height, quorum) = (self.height, committee.get_quorum());
+        let (height, quorum) = (self.height, thresholds.quorum);
         if let Some(scheduled_at) = self.scheduled_at.filter(|_| !is_announced)
             && scheduled_at >= height
         {
@@ -165,11 +160,9 @@ impl UpgradeSchedule {
 mod tests {
     use super::UpgradeClaim::{Scheduled, Upgraded};
     use super::*;
-    use crate::test_support::Fixture;
 
     #[test]
     fn switch_needs_a_prepared_quorum_or_a_correct_upgraded_member() {
-        let committee = &Fixture::new(4).genesis.committee;
         let late = Err(OverdueUpgrade::Late { height: 5, scheduled_at: 5 });
         let unprepared = Err(OverdueUpgrade::Unprepared { height: 5, prepared_count: 2, quorum: 3 });
         for (scheduled_at, claims, is_announced, expected) in [
@@ -181,7 +174,11 @@ mod tests {
             (5, &[Upgraded; 2], true, Ok(())),
         ] {
             let schedule = UpgradeSchedule { height: 5, scheduled_at: Some(scheduled_at) };
-            assert_eq!(schedule.check_switch(committee, claims, is_announced), expected, "{claims:?}");
+            assert_eq!(
+                schedule.check_switch(Thresholds::new(4), claims, is_announced),
+                expected,
+                "{claims:?}"
+            );
         }
     }
 }

@@ -38,6 +38,23 @@ pub enum CommitteeError {
     InvalidMember { index: u16, cause: IdentityError },
 }
 
+/// The thresholds of a committee of which only the size is known.
+#[derive(Debug, Clone, Copy)]
+pub struct Thresholds {
+    /// `q`.
+    pub quorum: usize,
+    /// `f + 1`.
+    pub weak_quorum: usize,
+}
+
+impl Thresholds {
+    /// Returns those of `member_count` members.
+    pub fn new(member_count: usize) -> Self {
+        let quorum = usize::from(compute_quorum(member_count as u16));
+        Self { quorum, weak_quorum: member_count - quorum + 1 }
+    }
+}
+
 /// The members of one epoch, in index order.
 pub struct Committee {
     members: Vec<PublicIdentity>,
@@ -218,12 +235,12 @@ impl Committee {
 
     /// Returns `q = n - f`.
     pub fn get_quorum(&self) -> usize {
-        usize::from(compute_quorum(self.get_size()))
+        Thresholds::new(self.members.len()).quorum
     }
 
     /// Returns `f + 1`, the smallest set that includes an honest member.
     pub fn get_weak_quorum(&self) -> usize {
-        self.members.len() - self.get_quorum() + 1
+        Thresholds::new(self.members.len()).weak_quorum
     }
 
     /// Returns the index of the member whose transport key is `peer`.

@@ -117,7 +117,7 @@ impl Upgrades {
             claims: claims.clone(),
             evidence,
         };
-        let is_allowed = schedule.decide_switch(committee, &observations) == Ok(true);
+        let is_allowed = schedule.decide_switch(&observations) == Ok(true);
         let is_manual =
             node.anchor.is_none() && peers.iter().any(is_upgraded) && is_dissolved(cluster, committee);
         if !is_allowed && !is_manual {

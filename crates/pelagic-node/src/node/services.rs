@@ -127,7 +127,6 @@ impl<'a> Services<'a> {
             credentials: self.credentials.clone(),
             monitor: monitor.clone(),
             directory: self.local.directory.clone(),
-            genesis_committee: self.local.genesis.committee.clone(),
             scheduled_at: *self.final_height.borrow(),
             problems,
         };

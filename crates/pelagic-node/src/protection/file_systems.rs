@@ -48,7 +48,9 @@ pub(crate) fn refuse_unerasable_storage(config: &NodeConfig) -> Result<(), NodeE
         return Ok(());
     }
     let path = config.data_directory.join("secrets");
-    match describe_unerasable_storage(&path)? {
+    // Before the first start, it will be on the file system of its nearest ancestor.
+    let existing = path.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(Path::new("."));
+    match describe_unerasable_storage(existing)? {
         Some(storage) => Err(NodeError::UnerasableStorage { path, storage }),
         None => Ok(()),
     }

@@ -39,15 +39,43 @@ fn only_the_first_switch_needs_prepared_share_holders_and_successors() {
     let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
     let mut observations = create_observations(&committee, &[Scheduled(5); 3], &evidence);
     observations.next_committees = vec![observations.members.clone(); 2];
-    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(true));
+    assert_eq!(SCHEDULE.decide_switch(&observations), Ok(true));
     observations.next_committees[1][0] = create_committee().get_peer(0);
     let expected = OverdueUpgrade::UnpreparedNextCommittee { height: 5, prepared_count: 2, quorum: 3 };
-    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Err(expected));
+    assert_eq!(SCHEDULE.decide_switch(&observations), Err(expected));
     observations.share_holders.remove(0);
     let expected = OverdueUpgrade::UnpreparedShareHolders { height: 5, prepared_count: 2, quorum: 3 };
-    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Err(expected));
+    assert_eq!(SCHEDULE.decide_switch(&observations), Err(expected));
     observations.claims.insert(committee.get_peer(1), Upgraded);
-    assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(true));
+    assert_eq!(SCHEDULE.decide_switch(&observations), Ok(true));
+}
+
+#[test]
+fn each_committee_has_its_own_quorum() {
+    let (committee, evidence) = (create_committee(), UpgradeEvidence::default());
+    let mut observations = create_observations(&committee, &[Scheduled(5); 4], &evidence);
+    let grown = Vec::from_iter(committee.iterate_peers().chain(create_committee().iterate_peers()));
+    observations.next_committees = vec![grown.clone()];
+    let expected = OverdueUpgrade::UnpreparedNextCommittee { height: 5, prepared_count: 4, quorum: 6 };
+    assert_eq!(SCHEDULE.decide_switch(&observations), Err(expected));
+    observations.members = grown;
+    let expected = OverdueUpgrade::Unprepared { height: 5, prepared_count: 4, quorum: 6 };
+    assert_eq!(SCHEDULE.decide_switch(&observations), Err(expected));
+}
+
+#[test]
+fn evidence_needs_the_weak_quorum_of_its_own_committee() {
+    let members = [Network::create().list_identities(), Network::create().list_identities()].concat();
+    let (known, mut chain) = (create_committee(), TestChain::new(1, 8));
+    chain.committee_root = compute_committee_root(&members).0;
+    let mut evidence = UpgradeEvidence::default();
+    evidence.add_certificate(&chain.sign_height(5).encode(), &chain.anchor);
+    let results = [0, 1, 2].map(|index| {
+        let peer = members[index].transport_key;
+        assert!(evidence.add_member(peer, &MembershipProof::new(&members, peer).unwrap()));
+        SCHEDULE.decide_switch(&create_observations(&known, &[], &evidence)) == Ok(true)
+    });
+    assert_eq!(results, [false, false, true]);
 }
 
 #[test]
@@ -58,7 +86,7 @@ fn new_validator_does_not_follow_genesis_members_before_its_height() {
             final_height,
             ..create_observations(&committee, &[Upgraded; 2], &evidence)
         };
-        assert_eq!(SCHEDULE.decide_switch(&committee, &observations), Ok(expected));
+        assert_eq!(SCHEDULE.decide_switch(&observations), Ok(expected));
     }
 }
 
@@ -77,7 +105,7 @@ fn membership_counts_once_per_owner_within_one_recent_certified_committee() {
     };
     let is_switching = |evidence: &UpgradeEvidence, height, final_height| {
         let observations = UpgradeObservations { final_height, ..create_observations(&known, &[], evidence) };
-        UpgradeSchedule { height, ..SCHEDULE }.decide_switch(&known, &observations) == Ok(true)
+        UpgradeSchedule { height, ..SCHEDULE }.decide_switch(&observations) == Ok(true)
     };
     for (committee, sender, expected) in
         [(&first, 0, true), (&first, 0, false), (&first, 1, false), (&second, 0, true), (&forged, 0, false)]
@@ -125,7 +153,7 @@ fn founder_follows_an_upgraded_later_committee_only_with_an_anchor() {
             final_height: None,
             ..create_observations(&genesis, &[Upgraded], &evidence)
         };
-        SCHEDULE.decide_switch(&genesis, &observations)
+        SCHEDULE.decide_switch(&observations)
     });
     assert_eq!(results, [Ok(true), Ok(false)]);
 }

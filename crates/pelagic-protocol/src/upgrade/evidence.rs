@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pelagic_certificate::{Certificate, FinalCertificate, TrustAnchor};
 use pelagic_types::bytes::{Bytes, Hash};
+use pelagic_types::committee::Thresholds;
 use pelagic_types::identifiers::PeerId;
 use pelagic_types::membership_proof::MembershipProof;
 
@@ -18,6 +19,7 @@ pub struct UpgradeEvidence {
 struct CertifiedCommittee {
     /// The highest height that it is known to have certified.
     final_height: u64,
+    size: u16,
     upgraded_members: BTreeSet<PeerId>,
 }
 
@@ -29,7 +31,8 @@ impl UpgradeEvidence {
         if self.committees.get(&root).is_none_or(|committee| committee.final_height < height)
             && let Ok(certificate) = certificate.verify_final(anchor)
         {
-            self.committees.entry(root).or_default().final_height = height;
+            let committee = self.committees.entry(root).or_default();
+            (committee.final_height, committee.size) = (height, certificate.body.committee_size);
             if self.get_final_height() < Some(height) {
                 self.highest_certificate = Some(certificate);
             }
@@ -52,9 +55,11 @@ impl UpgradeEvidence {
         self.highest_certificate.as_ref().map(|certificate| certificate.body.height)
     }
 
-    /// Returns the most upgraded members in one committee that has certified `min_height` or a higher height.
-    pub(super) fn count_upgraded_members(&self, min_height: u64) -> usize {
-        let committees = self.committees.values().filter(|committee| committee.final_height >= min_height);
-        committees.map(|committee| committee.upgraded_members.len()).max().unwrap_or(0)
+    /// Returns whether `f + 1` members have upgraded in one committee that has certified `min_height` or a higher height.
+    pub(super) fn has_correct_upgraded_member(&self, min_height: u64) -> bool {
+        self.committees.values().any(|committee| {
+            committee.final_height >= min_height
+                && committee.upgraded_members.len() >= Thresholds::new(committee.size.into()).weak_quorum
+        })
     }
 }

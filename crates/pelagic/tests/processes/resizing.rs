@@ -1,5 +1,6 @@
 //! A committee that grows and shrinks under one trust anchor.
 
+use pelagic_node::NodeConfig;
 use rustix::process::Signal;
 
 use crate::support::devnet::{Devnet, format_audit_line};
@@ -66,4 +67,26 @@ fn committee_grows_from_4_to_16_and_back_while_one_member_misses_each_handoff() 
     assert!(devnet.process.stop(Signal::INT).success());
     let audit_lines = devnet.audit_node(&newest_member);
     assert!(certificates.iter().all(|certificate| audit_lines.contains(&format_audit_line(certificate))));
+}
+
+#[test]
+#[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
+fn committee_that_is_smaller_than_the_genesis_quorum_switches_its_wire_version() {
+    let devnet = Devnet::start(
+        "--validators 7 --resize 4 --churn 0 --round-interval-ms 100 --epoch-length 60 --upgrade-height 1000000",
+    );
+    let newest_member = devnet.list_nodes().pop().unwrap();
+    newest_member.wait_for_status("has 4 members", TIMEOUT, |status| status["committee_size"] == 4);
+    // The reloads have 10 s.
+    let upgrade_height = newest_member.wait_for_height(1) + 100;
+    for member in devnet.list_nodes().iter().rev().take(4) {
+        let config = NodeConfig { upgrade_height: Some(upgrade_height), ..member.load_config() };
+        std::fs::write(config.source_file.as_ref().unwrap(), config.encode_toml()).unwrap();
+        send_signal(member.pid, Signal::HUP);
+    }
+    wait_until("the newest member switches", TIMEOUT, || {
+        let log = std::fs::read_to_string(newest_member.data_directory.with_file_name("node.log")).unwrap();
+        log.contains("switching to upgrade_binary").then_some(())
+    });
+    devnet.fetch_chain(&newest_member, 1..=newest_member.wait_for_height(1) + 10);
 }

@@ -115,13 +115,13 @@ fn next_binary_runs_with_the_settings_before_a_refused_reload() {
 
 #[test]
 fn signals_keep_their_effect_during_the_switch() {
-    let mut network = start_network(0..4, 1, r#"[ "$1" = node ] && kill -HUP $$"#);
+    let mut network = start_network(0..4, 1, r#"[ "$2" = --config ] && kill -HUP $$"#);
     network.submit_block(&derive_main_block(1));
     wait_for_switch(&mut network);
     // The first signal precedes the `exec`, and the second precedes the next binary's handlers.
     for prelude in [
         r#"[ "$1" = --version ] && [ -z "$PELAGIC_NEXT_WIRE_VERSION" ] && kill $PPID"#,
-        r#"[ "$1" = node ] && kill $$"#,
+        r#"[ "$2" = --config ] && kill $$"#,
     ] {
         network.kill_nodes(0..4);
         write_next_binary(&network, prelude);
@@ -146,15 +146,17 @@ fn quorum_certifies_if_one_of_exactly_a_quorum_of_prepared_members_stops_at_the_
 }
 
 #[test]
-#[should_panic(expected = "validator 0 has stopped")]
 fn validator_keeps_running_if_the_next_binary_would_refuse_its_host() {
-    let mut network = start_network(0..4, 1, r#"case "$*" in *--config*) exit 1;; esac"#);
-    network.submit_block(&derive_main_block(1));
-    let process = network.processes[0].as_mut().unwrap();
-    wait_until("the upgrade is overdue", TIMEOUT, || {
-        assert_eq!(process.poll_exit(), None, "validator 0 has stopped");
-        process.read_log().contains("upgrade_overdue").then_some(())
+    let mut network = start_network(0..2, 1, r#"case "$*" in *--config*) echo no swap >&2; exit 1;; esac"#);
+    for index in 2..4 {
+        schedule_upgrade(&network, index, 1);
+        reload_config(&network, index);
+    }
+    (0..4).for_each(|index| {
+        wait_for_problem(&network, index, "config_refused", "--check-host failed: no swap")
     });
+    network.finalize_height(2);
+    assert!(network.processes.iter_mut().flatten().all(|process| process.poll_exit().is_none()));
 }
 
 #[test]

@@ -37,8 +37,8 @@ fn backlog_in_which_every_round_forked_drains_faster_than_it_grows() {
     (0..10).for_each(assert_forked_backlog_drains);
 }
 
-/// Half of the validators first see, at every height, a losing block with three descendants. At the last heights, that
-/// branch is the longer one, and may win.
+/// Half of the validators first see, at every height, a losing block with three descendants. Members time out for both
+/// siblings, so either may win at the last heights. The winning branch must become final up to its leaf.
 fn assert_forked_backlog_drains(seed: u64) {
     let mut simulation = Simulation::new(Parameters {
         committee_size: 7,
@@ -53,9 +53,11 @@ fn assert_forked_backlog_drains(seed: u64) {
         block_hash: simulation.get_certified_hash(1).unwrap(),
         ..create_block(1, 100, 0, Hash::ZERO)
     };
+    let mut leaves = Vec::new();
     for _ in 0..20 {
         let mut blocks = vec![create_child(&tip, 1)];
         (2..5).for_each(|tag| blocks.push(create_child(blocks.last().unwrap(), tag)));
+        leaves.extend(blocks.last());
         tip = create_child(&tip, 0);
         blocks.push(tip);
         for index in 0..7 {
@@ -63,11 +65,15 @@ fn assert_forked_backlog_drains(seed: u64) {
             blocks.iter().for_each(|block| _ = simulation.submit_block(index, *block).unwrap());
         }
     }
-    assert!(
-        simulation.run_until(Duration::from_secs(5), |simulation| simulation.get_final_height()
-            >= Some(tip.height)),
-        "seed {seed}"
-    );
+    leaves.push(tip);
+    leaves.retain(|leaf| leaf.height >= tip.height);
+    let is_leaf_final = |simulation: &Simulation| {
+        leaves.iter().any(|leaf| {
+            simulation.get_final_height() == Some(leaf.height)
+                && simulation.get_certified_hash(leaf.height) == Some(leaf.block_hash)
+        })
+    };
+    assert!(simulation.run_until(Duration::from_secs(5), is_leaf_final), "seed {seed}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pelagic_protocol::types::message::{CeremonyMessage, Message, Request};
 use pelagic_protocol::{Committee, UnreadyReason};
-use pelagic_simulator::{Envelope, Parameters, Simulation};
+use pelagic_simulator::{DiskLoss, Envelope, Parameters, Simulation};
 
 use crate::support::{
     Inbox, TIMEOUT, create_parameters, filter_messages, get_first_position, is_ready, list_secrets,
@@ -44,6 +44,8 @@ fn assert_lost_key_is_awaited(mut simulation: Simulation, start_registration: im
     let rollback_height = simulation.get_final_height().unwrap().max(30);
     stop_chain_at(&mut simulation, rollback_height);
 
+    // Member 1 counts as correct again once it is ready.
+    simulation.parameters.disk_losses = vec![DiskLoss::Rollback];
     simulation.restore_disk(1, backup);
     let is_cut = |envelope: &Envelope| envelope.sender + envelope.recipient == 1;
     simulation.set_message_filter(move |envelope| !is_cut(envelope) && is_delivered_before_open(envelope));
@@ -60,6 +62,11 @@ fn assert_lost_key_is_awaited(mut simulation: Simulation, start_registration: im
         list_unready_reasons(simulation, 1).contains(&UnreadyReason::MissingCeremonyKey)
     };
     assert!(simulation.run_until(TIMEOUT, lacks_key), "no Open has named the lost key");
+    // If member 1 counts as correct, the checker reports P7 at this activation.
+    let activation_count = simulation.get_counter("handoffs") + simulation.get_counter("refreshes");
+    assert!(simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_counter("handoffs") + simulation.get_counter("refreshes") > activation_count
+    }));
     assert!(!was_ready, "S15: member 1 was restored although an Open could name its lost key");
 }
 

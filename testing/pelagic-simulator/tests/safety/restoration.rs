@@ -6,7 +6,7 @@ use pelagic_protocol::types::identifiers::{Height, Position};
 use pelagic_protocol::types::message::{CeremonyMessage, Message, PeerStatus, Request};
 use pelagic_protocol::types::record::Record;
 use pelagic_protocol::{CeremonyKind, Config, Phase, State, UnreadyReason};
-use pelagic_simulator::{Envelope, Parameters, Simulation};
+use pelagic_simulator::{DiskLoss, Envelope, Parameters, Simulation};
 
 use crate::support::{
     DISHONEST, TIMEOUT, create_parameters, filter_messages, get_first_position, has_commit,
@@ -129,6 +129,45 @@ fn member_without_the_key_of_the_running_open_is_not_restored() {
 #[test]
 fn member_that_may_have_lost_acknowledged_sub_shares_is_not_restored() {
     roll_back_during_handoff(LEAD_HEIGHT - 1, &[UnreadyReason::OpenInstances, UnreadyReason::OpenCeremony]);
+}
+
+/// The Activate waits until only the ceremony keeps member 1 from being ready. If it is ready, the checker reports P7.
+#[test]
+fn member_without_its_acknowledged_sub_shares_is_faulty_at_the_activation() {
+    let mut simulation =
+        Simulation::new(Parameters { phase_window_ms: 1000, ..create_parameters(2 * EPOCH_LENGTH) });
+    stop_chain_at(&mut simulation, 2);
+    let joiner = start_joiner(&mut simulation);
+    replace_member(&mut simulation, 1, 3, joiner);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH - 1);
+    assert!(
+        simulation
+            .run_until(TIMEOUT, |simulation| list_secrets(simulation, 1).contains(&HANDOFF_KEY_NAME.into()))
+    );
+    let backup = simulation.copy_disk(1);
+    // Without the completions nobody endorses an Activate, which would leave an instance open.
+    let is_withheld = |envelope: &Envelope| match Message::decode(&envelope.payload) {
+        Ok(Message::Ceremony(CeremonyMessage::Contribution(contribution))) => {
+            contribution.completion.is_some() && envelope.sender != 1
+        }
+        _ => false,
+    };
+    simulation.set_message_filter(move |envelope| !is_withheld(envelope));
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 4);
+
+    let is_dealing_traffic = |envelope: &Envelope| {
+        envelope.recipient == 1 && matches!(Message::decode(&envelope.payload), Ok(Message::Ceremony(_)))
+    };
+    // Member 1 counts as correct again once it is ready.
+    simulation.parameters.disk_losses = vec![DiskLoss::Rollback];
+    simulation.restore_disk(1, backup);
+    simulation.set_message_filter(move |envelope| !is_withheld(envelope) && !is_dealing_traffic(envelope));
+    simulation.start_node(1);
+    stop_chain_at(&mut simulation, EPOCH_LENGTH + 30);
+    let reasons = list_unready_reasons(&simulation, 1);
+    simulation.set_message_filter(move |envelope| !is_dealing_traffic(envelope));
+    assert!(simulation.run_until(TIMEOUT, |simulation| simulation.get_counter("handoffs") == 1));
+    assert_eq!(reasons, [UnreadyReason::OpenCeremony]);
 }
 
 #[test]

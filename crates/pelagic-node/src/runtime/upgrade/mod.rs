@@ -10,7 +10,7 @@ mod signals;
 mod upgrader;
 
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use pelagic_storage::UpgradeRecord;
@@ -27,7 +27,7 @@ pub(crate) use self::upgrader::{UpgradeProblems, Upgrader};
 use crate::protection::sync_linked_files;
 use crate::{AcceptedConfig, NodeConfig, NodeError};
 
-const VERSION_TIMEOUT: Duration = Duration::from_secs(30);
+const BINARY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A configured upgrade whose binary has a higher wire version than this one.
 pub(crate) struct Upgrade {
@@ -51,8 +51,7 @@ impl Upgrade {
         let (Some(height), Some(binary)) = (config.upgrade_height, config.upgrade_binary.clone()) else {
             return Ok(None);
         };
-        let create_error =
-            |reason| NodeError::Config(format!("`upgrade_binary` {}: {reason}", binary.display()));
+        let create_error = |reason| create_binary_error(&binary, reason);
         // A path without a directory would be searched in PATH.
         let binary = std::path::absolute(&binary).map_err(|error| create_error(error.to_string()))?;
         let path = binary.clone();
@@ -87,24 +86,41 @@ impl Upgrade {
             return Ok((None, UpgradeProblems::default()));
         }
         let Some(record) = UpgradeRecord::read_from(&config.data_directory)? else {
-            return Ok((Self::load(config).await?, UpgradeProblems::default()));
+            return Ok(Self::accept_at_start(Self::load(config).await?, config).await);
         };
         let has_left = record.get_wire_version() >= config.wire_version;
         match Self::load_after_switch(config, record.binary.as_deref().filter(|_| !has_left)).await {
             Ok(Some(upgrade)) if has_left && upgrade.is_recorded(&record) => {
                 Err(upgrade.create_error(config))
             }
-            Ok(upgrade) => Ok((upgrade, UpgradeProblems::default())),
+            Ok(upgrade) => Ok(Self::accept_at_start(upgrade, config).await),
             // The switch used the last accepted `upgrade_binary`, so an unusable one must not stop either binary.
             Err(error) if has_left => {
                 let recorded =
                     Self::load(&NodeConfig { upgrade_binary: record.binary, ..config.clone() }).await;
                 Err(recorded.ok().flatten().map_or(error, |upgrade| upgrade.create_error(config)))
             }
-            Err(error) => {
-                Ok((None, UpgradeProblems { overdue: None, config_error: Some(error.to_string()) }))
-            }
+            Err(error) => Ok((None, UpgradeProblems::from_refusal(&error))),
         }
+    }
+
+    async fn accept_at_start(upgrade: Option<Self>, config: &NodeConfig) -> (Option<Self>, UpgradeProblems) {
+        match Self::check_host(upgrade.as_ref(), config).await {
+            Ok(()) => (upgrade, UpgradeProblems::default()),
+            Err(error) => (None, UpgradeProblems::from_refusal(&error)),
+        }
+    }
+
+    /// Fails if the binary of `upgrade` would not start with this configuration file and host. A switch is irreversible.
+    pub(super) async fn check_host(upgrade: Option<&Self>, config: &NodeConfig) -> Result<(), NodeError> {
+        let (Some(Self { binary, .. }), Some(path)) = (upgrade, &config.source_file) else { return Ok(()) };
+        let result =
+            run_binary(Command::new(binary).args(["node", "--check-host", "--config"]).arg(path)).await;
+        let result = result.and_then(|output| match output.status.success() {
+            true => Ok(()),
+            false => Err(format!("--check-host failed: {}", String::from_utf8_lossy(&output.stderr).trim())),
+        });
+        result.map_err(|reason| create_binary_error(binary, reason))
     }
 
     /// A node that followed its committee may have switched below `height`.
@@ -121,12 +137,18 @@ impl Upgrade {
     }
 }
 
+fn create_binary_error(binary: &Path, reason: String) -> NodeError {
+    NodeError::Config(format!("`upgrade_binary` {}: {reason}", binary.display()))
+}
+
+async fn run_binary(command: &mut Command) -> Result<Output, String> {
+    let output = timeout(BINARY_TIMEOUT, command.stdin(Stdio::null()).kill_on_drop(true).output()).await;
+    let output = output.map_err(|_| format!("it took over {BINARY_TIMEOUT:?}"))?;
+    output.map_err(|error| format!("cannot run it: {error}"))
+}
+
 async fn query_version(binary: &Path) -> Result<Version, String> {
-    let output = Command::new(binary).arg("--version").stdin(Stdio::null()).kill_on_drop(true).output();
-    let output = timeout(VERSION_TIMEOUT, output)
-        .await
-        .map_err(|_| format!("--version took over {VERSION_TIMEOUT:?}"))?;
-    let output = output.map_err(|error| format!("cannot run it: {error}"))?;
+    let output = run_binary(Command::new(binary).arg("--version")).await?;
     let text = String::from_utf8_lossy(&output.stdout);
     let version = text.trim().strip_prefix("pelagic ").and_then(Version::parse);
     version.ok_or_else(|| format!("--version printed no wire version ({})", output.status))

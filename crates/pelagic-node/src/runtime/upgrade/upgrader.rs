@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pelagic_certificate::Certificate;
 use pelagic_protocol::{
-    Committee, OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
+    OverdueUpgrade, PeerId, UpgradeClaim, UpgradeEvidence, UpgradeObservations, UpgradeSchedule,
 };
 use pelagic_storage::{DataDirectory, UpgradeRecord};
 use pelagic_transport::{AnnouncedCertificate, Credentials, PeerMonitor, PeerReport};
@@ -38,6 +38,12 @@ pub(crate) struct UpgradeProblems {
     pub(crate) config_error: Option<String>,
 }
 
+impl UpgradeProblems {
+    pub(super) fn from_refusal(error: &NodeError) -> Self {
+        Self { overdue: None, config_error: Some(error.to_string()) }
+    }
+}
+
 pub(crate) struct Upgrader {
     pub(crate) config: NodeConfig,
     pub(crate) upgrade: Option<Upgrade>,
@@ -48,7 +54,6 @@ pub(crate) struct Upgrader {
     pub(crate) credentials: Arc<Credentials>,
     pub(crate) monitor: Arc<PeerMonitor>,
     pub(crate) directory: Arc<DataDirectory>,
-    pub(crate) genesis_committee: Arc<Committee>,
     /// The highest final height when `upgrade` got its height.
     pub(crate) scheduled_at: Option<u64>,
     pub(crate) problems: watch::Sender<UpgradeProblems>,
@@ -146,7 +151,7 @@ impl Upgrader {
     ) -> Result<bool, OverdueUpgrade> {
         let Some(upgrade) = &self.upgrade else { return Ok(false) };
         let schedule = UpgradeSchedule { height: upgrade.height, scheduled_at: self.scheduled_at };
-        let list = self.driver.list_members().await.unwrap_or_default();
+        let Ok(list) = self.driver.list_members().await else { return Ok(false) };
         let peers = self.monitor.list_peers().await;
         let share_holders = list.members.iter().filter(|member| member.has_share != Some(false));
         let mut observations = UpgradeObservations {
@@ -158,7 +163,7 @@ impl Upgrader {
             claims: self.list_claims(&peers, upgrade.height),
             evidence: &state.evidence,
         };
-        let result = schedule.decide_switch(&self.genesis_committee, &observations);
+        let result = schedule.decide_switch(&observations);
         if result != Ok(true) {
             (state.round, state.failed_round) = (None, None);
             return result;
@@ -177,7 +182,7 @@ impl Upgrader {
                 || *peer == self.credentials.get_peer_id()
                 || state.round.as_ref().is_some_and(|round| round.has_response(peer))
         });
-        let result = schedule.decide_switch(&self.genesis_committee, &observations);
+        let result = schedule.decide_switch(&observations);
         if state.round.take_if(|round| round.is_finished()).is_some() {
             state.failed_round = Some((Instant::now(), result.and(Ok(false))));
         }
@@ -248,6 +253,7 @@ async fn load_upgrade(path: PathBuf, wire_version: u32) -> Result<(NodeConfig, O
     let result = spawn_blocking(load_config).await.map_err(|error| NodeError::Config(error.to_string()))?;
     let config = NodeConfig { wire_version, ..result? };
     let upgrade = Upgrade::load(&config).await?;
+    Upgrade::check_host(upgrade.as_ref(), &config).await?;
     Ok((config, upgrade))
 }
 
