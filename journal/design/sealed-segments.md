@@ -60,10 +60,11 @@ records' digests would save one of the two, and was not built. A validator reach
 `long/archive-turnover` replaced all 7 members, with 2 lying ones, 408 variants and three power losses, and lost no height. An earlier run failed in the checker:
 a power loss hit a joiner before its first write, and its empty directory counted as unreadable.
 
-## Not bounded
+## What grows per epoch
 
-The list of erased secrets still grows by 64 bytes per epoch, 0.9 MB in ten years. Dropping old digests would let an old backup revive its shares. A
-watermark is smaller, but a corrupt one could erase a needed share, which a corrupt digest cannot. Past logs and committees are kept too, since `/v1/epochs` serves them.
+The list of erased secrets grew by 64 bytes or more per epoch, and each erasure rewrote it twice. Dropping old digests would let an old backup revive its shares. A plain
+watermark was first rejected, since a corrupt one could erase a needed share. Now the watermark is a digest too, of its owner and log, so damage can only remove it. It stays 256 logs
+below every stored secret, and rises only while a floor is stored. Past logs and committees are kept too, since `/v1/epochs` serves them.
 Only their directory is bounded: moving old files would have needed a lock and links, so new ones go to subdirectories instead.
 
 ## Mistakes

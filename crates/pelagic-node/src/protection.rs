@@ -97,7 +97,7 @@ pub(crate) fn open_secrets(
             Some(keys) if config.unwrap_secrets => Wrapping::Unwrapping(keys),
             Some(keys) => Wrapping::Enabled(keys),
         };
-    Ok(directory.open_secrets(list_record_locations(config)?, wrapping)?)
+    Ok(directory.open_secrets(owner, list_record_locations(config)?, wrapping)?)
 }
 
 /// Erases each secret of the fenced data directory, whose `lock` the caller holds, with its wrapping key. The result holds

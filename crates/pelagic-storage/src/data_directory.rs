@@ -94,8 +94,13 @@ impl DataDirectory {
 
     /// Erases the secrets that a restored backup has brought back, and converts the others for `wrapping`. From then on,
     /// each erasure is recorded at the first writable one of `locations`, which must exist.
-    pub fn open_secrets(&self, locations: Vec<RecordLocation>, wrapping: Wrapping) -> Result<(), FileError> {
-        self.secrets.open_secrets(locations, wrapping)
+    pub fn open_secrets(
+        &self,
+        owner: Owner,
+        locations: Vec<RecordLocation>,
+        wrapping: Wrapping,
+    ) -> Result<(), FileError> {
+        self.secrets.open_secrets(owner, locations, wrapping)
     }
 
     /// Takes over a secret file from outside the directory, and erases it unless it is read-only. It follows

@@ -1,21 +1,20 @@
 //! The files outside the data directory that list the erased secrets, so that restoring that directory revives none.
 //!
-//! Each is a sequence of SHA-256 digests, each of one secret's name and content. So their loss or corruption can only leave
+//! Each is a sequence of [`Entries`], which are SHA-256 digests. So their loss or corruption can only leave
 //! a restored secret in place, and never costs one that the node needs. A location has two files with the same content, so
 //! an unreadable one can be replaced. The record is the union of all locations, and is written to the first that works.
 
-use std::collections::BTreeSet;
+mod entries;
+
 use std::path::PathBuf;
 
-use pelagic_crypto::sha256::Sha256;
-
+use self::entries::Entries;
+use crate::Owner;
 use crate::blobs::read_file;
 use crate::files::{Disk, FileError, allow_missing, append_suffix};
 
 const SUFFIXES: [&str; 2] = [".erased-v1.bin", ".erased-v1-copy.bin"];
-const DOMAIN: &[u8] = b"pelagic-erased-secret-v1";
 
-type Digest = [u8; 32];
 type ReadResult = Result<Option<Vec<u8>>, FileError>;
 
 /// Where the list of erased secrets may be.
@@ -36,7 +35,7 @@ impl RecordLocation {
 pub(crate) struct ErasureRecord {
     disk: Disk,
     locations: Vec<RecordLocation>,
-    digests: BTreeSet<Digest>,
+    entries: Entries,
 }
 
 impl ErasureRecord {
@@ -44,34 +43,44 @@ impl ErasureRecord {
     ///
     /// # Panics
     /// If none of `locations` is writable.
-    pub(crate) fn read_from(disk: &Disk, locations: Vec<RecordLocation>) -> Result<Self, FileError> {
+    pub(crate) fn read_from(
+        disk: &Disk,
+        owner: Owner,
+        locations: Vec<RecordLocation>,
+    ) -> Result<Self, FileError> {
         assert!(
             locations.iter().any(|location| location.is_writable),
             "no location is writable: {locations:?}"
         );
-        let mut record = Self { disk: disk.clone(), locations: locations.clone(), digests: BTreeSet::new() };
+        let mut record =
+            Self { disk: disk.clone(), locations: locations.clone(), entries: Entries::new(owner) };
         locations.iter().try_for_each(|location| require_readable_file(record.merge_files(location)))?;
         Ok(record)
     }
 
     pub(crate) fn contains_secret(&self, name: &str, content: &[u8]) -> bool {
-        self.digests.contains(&compute_digest(name, content))
+        self.entries.contains_secret(name, content)
     }
 
-    /// Durably adds a secret.
-    pub(crate) fn add_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        self.digests.insert(compute_digest(name, content));
+    /// Durably adds a secret. `stored_names` are all secrets that the node holds.
+    pub(crate) fn add_secret<'a>(
+        &mut self,
+        name: &str,
+        content: &[u8],
+        stored_names: impl Iterator<Item = &'a str>,
+    ) -> Result<(), FileError> {
+        self.entries.add_secret(name, content, stored_names);
         self.repair_files()
     }
 
     /// Durably removes a secret that the node stores again.
     pub(crate) fn remove_secret(&mut self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        if !self.digests.remove(&compute_digest(name, content)) {
+        if !self.entries.remove_secret(name, content) {
             return Ok(());
         }
         for path in self.locations.iter().flat_map(RecordLocation::list_paths) {
             if self.disk.path_exists(&path)? {
-                self.disk.replace_file(&path, &self.encode_digests())?;
+                self.disk.replace_file(&path, &self.entries.encode())?;
             }
         }
         Ok(())
@@ -89,7 +98,7 @@ impl ErasureRecord {
 
     /// Writes each file that is unreadable or lacks a digest. A failure of one does not prevent the other.
     fn repair_location(&mut self, location: &RecordLocation) -> Result<(), FileError> {
-        let (results, expected) = (self.merge_files(location), self.encode_digests());
+        let (results, expected) = (self.merge_files(location), self.entries.encode());
         let mut write_result = Ok(());
         for (path, result) in location.list_paths().iter().zip(results) {
             if !result.is_ok_and(|stored| stored.unwrap_or_default() == expected) {
@@ -102,12 +111,8 @@ impl ErasureRecord {
     /// Adds the digests of each readable file, and returns the results of the reads.
     fn merge_files(&mut self, location: &RecordLocation) -> [ReadResult; 2] {
         let results = location.list_paths().map(|path| allow_missing(read_file(&self.disk, &path)));
-        self.digests.extend(results.iter().flatten().flatten().flat_map(|content| content.as_chunks().0));
+        results.iter().flatten().flatten().for_each(|content| self.entries.merge_encoding(content));
         results
-    }
-
-    fn encode_digests(&self) -> Vec<u8> {
-        self.digests.iter().flatten().copied().collect()
     }
 }
 
@@ -126,14 +131,12 @@ fn require_readable_file(results: [ReadResult; 2]) -> Result<(), FileError> {
     Ok(())
 }
 
-/// A name has no zero byte.
-fn compute_digest(name: &str, content: &[u8]) -> Digest {
-    Sha256::new().chain(DOMAIN).chain(name.as_bytes()).chain([0]).chain(content).finalize()
-}
-
 #[cfg(test)]
 mod tests {
+    use std::iter::empty;
     use std::path::Path;
+
+    use pelagic_types::bytes::Bytes;
 
     use super::*;
 
@@ -141,7 +144,8 @@ mod tests {
         let locations = prefixes
             .iter()
             .map(|prefix| RecordLocation { prefix: directory.join(prefix), is_writable: true });
-        ErasureRecord::read_from(&Disk::REAL, locations.collect()).unwrap()
+        let owner = Owner { genesis_hash: Bytes([0; 32]), transport_key: Bytes([0; 32]).into() };
+        ErasureRecord::read_from(&Disk::REAL, owner, locations.collect()).unwrap()
     }
 
     #[test]
@@ -149,8 +153,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let read_record = || read_record(directory.path(), &["identity"]);
         let mut incomplete = read_record();
-        read_record().add_secret("earlier", &[1]).unwrap();
-        incomplete.add_secret("later", &[2]).unwrap();
+        read_record().add_secret("earlier", &[1], empty()).unwrap();
+        incomplete.add_secret("later", &[2], empty()).unwrap();
         assert!(
             read_record().contains_secret("earlier", &[1]) && read_record().contains_secret("later", &[2])
         );
@@ -161,7 +165,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let read_record = || read_record(directory.path(), &["identity"]);
         let mut record = read_record();
-        ["erased", "imported"].iter().for_each(|name| record.add_secret(name, &[1]).unwrap());
+        ["erased", "imported"].iter().for_each(|name| record.add_secret(name, &[1], empty()).unwrap());
         record.remove_secret("imported", &[1]).unwrap();
         for path in record.locations[0].list_paths() {
             std::fs::remove_file(path).unwrap();
@@ -174,8 +178,12 @@ mod tests {
     #[test]
     fn failed_write_uses_the_next_location() {
         let directory = tempfile::tempdir().unwrap();
-        read_record(directory.path(), &["absent/identity", "data"]).add_secret("erased", &[1]).unwrap();
+        read_record(directory.path(), &["absent/identity", "data"])
+            .add_secret("erased", &[1], empty())
+            .unwrap();
         assert!(read_record(directory.path(), &["identity", "data"]).contains_secret("erased", &[1]));
-        assert!(read_record(directory.path(), &["absent/identity"]).add_secret("erased", &[1]).is_err());
+        assert!(
+            read_record(directory.path(), &["absent/identity"]).add_secret("erased", &[1], empty()).is_err()
+        );
     }
 }

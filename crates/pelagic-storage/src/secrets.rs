@@ -25,6 +25,7 @@ use self::secret_files::SecretFiles;
 pub(crate) use self::secret_files::WRAPPED_SUFFIX;
 pub use self::secret_files::Wrapping;
 pub use self::wrapping::{KeyVault, WrappingKey, WrappingKeys};
+use crate::Owner;
 use crate::blobs::{BlobDirectory, read_file};
 use crate::erasure_record::{ErasureRecord, RecordLocation};
 use crate::files::{Disk, FileError, get_parent_directory};
@@ -62,10 +63,11 @@ impl SecretDirectory {
     /// is added to that record.
     pub(crate) fn open_secrets(
         &self,
+        owner: Owner,
         locations: Vec<RecordLocation>,
         wrapping: Wrapping,
     ) -> Result<(), FileError> {
-        let erasures = ErasureRecord::read_from(self.files.get_disk(), locations)?;
+        let erasures = ErasureRecord::read_from(self.files.get_disk(), owner, locations)?;
         let mut state = self.state.lock();
         state.files.wrapping = wrapping;
         let secrets = state.files.read_secrets()?;
@@ -104,7 +106,7 @@ impl SecretDirectory {
             [path, get_parent_directory(path)].iter().all(|path| access(*path, Access::WRITE_OK).is_ok());
         if !self.has_erased_secret(IMPORTED_FILE, &content) {
             store_secrets(is_erasable)?;
-            self.record_erasure(IMPORTED_FILE, &content)?;
+            self.record_erasure(&self.state.lock(), IMPORTED_FILE, &content)?;
         }
         if is_erasable {
             return Ok(erase_file(disk, path)?);
@@ -138,7 +140,7 @@ impl SecretDirectory {
     pub(crate) fn erase_secret(&self, name: &str) -> Result<(), FileError> {
         let mut state = self.state.lock();
         if let Some(content) = state.copies.get(name) {
-            self.record_erasure(name, content)?;
+            self.record_erasure(&state, name, content)?;
         }
         // Only now is it certain that this directory is the one in use: a start on an empty mount point erases no share.
         if matches!(SecretName::parse_name(name), Some(SecretName::Share { .. })) {
@@ -170,8 +172,10 @@ impl SecretDirectory {
         self.erasures.lock().iter_mut().try_for_each(ErasureRecord::repair_files)
     }
 
-    fn record_erasure(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
-        self.erasures.lock().iter_mut().try_for_each(|erasures| erasures.add_secret(name, content))
+    fn record_erasure(&self, state: &State, name: &str, content: &[u8]) -> Result<(), FileError> {
+        self.erasures.lock().iter_mut().try_for_each(|erasures| {
+            erasures.add_secret(name, content, state.copies.keys().map(String::as_str))
+        })
     }
 }
 

@@ -38,6 +38,6 @@ pub fn open_directory_of(
         directory.convert_format(owner, identity_path)?;
     }
     let location = RecordLocation { prefix: identity_path.with_extension(""), is_writable: true };
-    directory.open_secrets(vec![location], wrapping)?;
+    directory.open_secrets(owner, vec![location], wrapping)?;
     Ok(directory)
 }

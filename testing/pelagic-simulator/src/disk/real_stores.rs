@@ -201,7 +201,7 @@ impl RealStores {
             directory.bind_anchor(&anchor)?;
         }
         let location = RecordLocation { prefix: "/identity".into(), is_writable: true };
-        directory.open_secrets(vec![location], Wrapping::Disabled)?;
+        directory.open_secrets(owner, vec![location], Wrapping::Disabled)?;
         let (journal, recovered_records) = directory.open_journal()?;
         Ok(Self { disk, directory, journal, recovered_records, rng })
     }

@@ -160,3 +160,22 @@ fn heights_that_are_readable_again_stop_counting_as_missing() {
     assert_eq!(get_status(&simulation, 0).missing_height_count, ARCHIVE_END);
     wait_until(&mut simulation, |simulation| get_status(simulation, 0).missing_height_count == 0);
 }
+
+#[test]
+fn copy_ends_after_its_chunks_have_failed_in_earlier_copies() {
+    let mut simulation = create_simulation(Role::UnreliableDisk);
+    stop_chain_at(&mut simulation, 6 * HANDOFF_HEIGHT + 6);
+    wait_for_seals(&mut simulation, &[0, 1, 2]);
+    let is_chunk_request = |message: &Message| matches!(message, Message::Request(Request::Chunk { .. }));
+    record_traffic(&mut simulation, move |message| match message {
+        Message::Request(Request::History { from_height, .. }) => from_height.0 > ARCHIVE_END,
+        message => !is_chunk_request(message),
+    });
+    replace_disk(&mut simulation, 3);
+    simulation.advance_time(Duration::from_secs(120));
+    record_traffic(
+        &mut simulation,
+        |message| !matches!(message, Message::Request(Request::History { from_height, .. }) if from_height.0 <= ARCHIVE_END),
+    );
+    wait_until(&mut simulation, |simulation| get_status(simulation, 3).missing_height_count == 0);
+}
