@@ -6,8 +6,8 @@ use pelagic_devnet::chain::{Block, derive_block};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::durability::compile_library;
 use crate::support::devnet::{Devnet, format_audit_line};
+use crate::support::faults::compile_fault;
 use crate::support::node::fetch_chain;
 use crate::support::process::{Process, Workspace, send_signal};
 use crate::support::{PortBlock, TIMEOUT, wait_until};
@@ -215,7 +215,7 @@ fn resumed_devnet_waits_for_a_node_that_has_closed_its_ports_but_not_its_data_di
 fn assert_devnet_waits_for_starting_nodes(function_name: &str) {
     let mut devnet = Devnet::start(OPTIONS);
     assert!(devnet.process.stop(Signal::INT).success());
-    let [library, trigger_path] = compile_library(&devnet.workspace, "tests/processes/slow_start.c");
+    let [library, trigger_path] = compile_fault(&devnet.workspace, "SLOW_START");
     let mut command = devnet.workspace.build_command("devnet");
     command.env("LD_PRELOAD", library).env("FAULT_TRIGGER_PATH", &trigger_path);
     command.env("DELAYED_FUNCTION", function_name);

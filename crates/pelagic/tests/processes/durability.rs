@@ -1,7 +1,6 @@
 //! Acknowledged data survives crashes, power losses and damaged sectors.
 
 use std::fs::{self, File};
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,6 +13,7 @@ use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::support::faults::{compile_fault, restart_with_fault};
 use crate::support::network::{
     CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network, derive_main_block,
 };
@@ -24,7 +24,7 @@ use crate::support::{PortBlock, TIMEOUT, wait_until};
 const CERTIFICATE_SIZE: usize = compute_final_size(4);
 const RECORD_SIZE: usize = CERTIFICATE_SIZE + size_of::<u32>();
 const FINAL_HEIGHT: u64 = 5;
-/// That of `slow_sync.c`.
+/// That of `SLOW_SYNC`.
 const SYNC_DURATION: Duration = Duration::from_secs(4);
 const AUDIT: &str = "audit --data-directory validator-0/data";
 
@@ -43,36 +43,13 @@ fn patch_file(path: &Path, bytes: &[u8], offset: usize) {
     File::options().write(true).open(path).unwrap().write_all_at(bytes, offset as u64).unwrap();
 }
 
-/// Compiles the C library `source`. Returns its path, and the path whose existence enables its fault.
-pub fn compile_library(workspace: &Workspace, source: &str) -> [PathBuf; 2] {
-    let [library, trigger_path] = ["faults.so", "trigger"].map(|name| workspace.join(name));
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join(source);
-    let status = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
-    assert!(status.unwrap().success());
-    [library, trigger_path]
-}
-
-/// Restarts the validators `indices` with the C library `source`. Returns the path whose existence enables its fault.
-pub fn restart_with_library(network: &mut Network, indices: Range<usize>, source: &str) -> PathBuf {
-    let [library, trigger_path] = compile_library(&network.workspace, source);
-    network.kill_nodes(indices.clone());
-    for node in &mut network.nodes[indices.clone()] {
-        let variables = [("LD_PRELOAD", &library), ("FAULT_TRIGGER_PATH", &trigger_path)];
-        let assignments = variables.map(|(name, path)| format!("{name}={}", path.display()));
-        node.command.splice(..0, ["env".into()].into_iter().chain(assignments));
-    }
-    network.start_nodes(indices.clone());
-    network.wait_for_shares(indices);
-    trigger_path
-}
-
 #[test]
 fn transient_read_error_on_every_validator_loses_no_height() {
     const HEIGHT: u64 = 2 * EPOCH_LENGTH + 2;
     let mut network = Network::start(4);
     (1..=HEIGHT).for_each(|height| network.finalize_height(height));
     (0..4).for_each(|index| drop(network.fetch_chain(index, HEIGHT)));
-    let trigger_path = restart_with_library(&mut network, 0..4, "tests/processes/read_faults.c");
+    let trigger_path = restart_with_fault(&mut network, 0..4, "READ_FAULTS");
     fs::write(&trigger_path, "").unwrap();
     for node in network.iterate_running_nodes() {
         node.submit_block(&derive_main_block(HEIGHT + 1));
@@ -90,7 +67,7 @@ fn transient_read_error_on_every_validator_loses_no_height() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn height_waits_for_three_syncs_of_a_slow_disk() {
     let mut network = start_network();
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "SLOW_SYNC");
     network.kill_nodes([3]);
     network.finalize_height(FINAL_HEIGHT + 1);
     fs::write(&trigger_path, "").unwrap();
@@ -114,7 +91,7 @@ fn height_waits_for_three_syncs_of_a_slow_disk() {
 #[test]
 fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
     let mut network = start_network();
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/slow_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "SLOW_SYNC");
     // Only a reader syncs the last of these heights.
     let height = FINAL_HEIGHT + 3;
     (FINAL_HEIGHT + 1..=height).for_each(|height| network.finalize_height(height));
@@ -143,7 +120,7 @@ fn block_reply_waits_for_two_syncs_and_history_read_for_one() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn hung_sync_of_the_history_is_a_stalled_disk() {
     let mut network = Network::start(4);
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_SYNC");
     // Only a reader syncs the last of these heights.
     (1..=FINAL_HEIGHT).for_each(|height| network.finalize_height(height));
     fs::write(&trigger_path, "").unwrap();
@@ -158,7 +135,7 @@ fn hung_sync_of_the_history_is_a_stalled_disk() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn hung_sync_of_a_roster_is_a_stalled_disk() {
     let mut network = Network::start(4);
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_SYNC");
     fs::write(&trigger_path, "").unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| network.submit_roster());
@@ -170,7 +147,7 @@ fn hung_sync_of_a_roster_is_a_stalled_disk() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn hung_open_of_the_scrub_is_a_stalled_disk() {
     let mut network = Network::start(4);
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_open.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_OPEN");
     symlink("format.json", &trigger_path).unwrap();
     assert_stalled_until_removal(&network, &trigger_path);
 }
@@ -179,7 +156,7 @@ fn hung_open_of_the_scrub_is_a_stalled_disk() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn relay_is_unready_and_can_stop_while_a_file_access_hangs() {
     let (network, ports) = (start_network(), PortBlock::reserve());
-    let [library, trigger_path] = compile_library(&network.workspace, "tests/processes/hung_open.c");
+    let [library, trigger_path] = compile_fault(&network.workspace, "HUNG_OPEN");
     let address = format!("127.0.0.1:{}", ports.base_port);
     let mut command = network.workspace.build_command(&format!(
         "relay --anchor validator-0/anchor.json --data-directory relay --listen {address} --upstream {}",
@@ -211,7 +188,7 @@ fn relay_is_unready_and_can_stop_while_a_file_access_hangs() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn peers_do_not_count_a_member_whose_file_access_hangs() {
     let mut network = Network::start_with_pauses(4);
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_SYNC");
     // A restarted member is restored only 16 heights later.
     let epoch = 17_u64.div_ceil(EPOCH_LENGTH);
     (1..=epoch * EPOCH_LENGTH + 1).for_each(|height| network.finalize_height(height));
@@ -269,7 +246,7 @@ fn submit_roster_if_absent(network: &Network) -> u16 {
 fn roster_survives_a_transient_read_error_and_only_an_unconditional_put_replaces_it() {
     let mut network = Network::start(4);
     network.submit_roster();
-    restart_with_library(&mut network, 0..1, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..1, "BAD_SECTOR");
     let path = network.locate_file(0, "data/rosters/1");
     let intact = fs::read(&path).unwrap();
     let get_status = |network: &Network| network.nodes[0].call_chain_api("GET", "/v1/rosters/1", &()).0;
@@ -292,7 +269,7 @@ fn roster_survives_a_transient_read_error_and_only_an_unconditional_put_replaces
 fn default_roster_does_not_replace_one_that_is_unreadable_at_a_restart() {
     let mut network = Network::start(4);
     network.submit_roster();
-    restart_with_library(&mut network, 0..4, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..4, "BAD_SECTOR");
     network.kill_nodes(0..4);
     let paths = [0, 1, 2, 3].map(|index| network.locate_file(index, "data/rosters/1"));
     let intact = fs::read(&paths[0]).unwrap();
@@ -327,7 +304,7 @@ fn corrupt_roster_does_not_prevent_the_default_handoff() {
 fn backup_marker_is_durable_before_the_validator_is_active() {
     let mut network = Network::start(4);
     fs::remove_file(network.locate_file(0, "data/CACHEDIR.TAG")).unwrap();
-    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let log_path = restart_with_fault(&mut network, 0..1, "SYNC_LOG");
     let synced_paths = fs::read_to_string(log_path).unwrap();
     let mut later_paths = synced_paths.lines().skip_while(|path| !path.contains("/CACHEDIR.TAG"));
     assert!(later_paths.any(|path| path.ends_with("/data")), "CACHEDIR.TAG is not durable:\n{synced_paths}");
@@ -336,7 +313,7 @@ fn backup_marker_is_durable_before_the_validator_is_active() {
 #[test]
 fn running_validator_restores_its_last_roster_before_a_conditional_put() {
     let mut network = Network::start(4);
-    restart_with_library(&mut network, 0..1, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..1, "BAD_SECTOR");
     network.submit_roster();
     let path = network.locate_file(0, "data/rosters/1");
     let intact = fs::read(&path).unwrap();
@@ -353,7 +330,7 @@ fn running_validator_restores_its_last_roster_before_a_conditional_put() {
 #[test]
 fn unreadable_public_files_count_as_corrupt() {
     let mut network = start_network();
-    restart_with_library(&mut network, 0..1, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..1, "BAD_SECTOR");
 
     patch_file(&locate_records(&network), b"BAD-SECTOR", RECORD_SIZE);
     network.fetch_chain(0, FINAL_HEIGHT);

@@ -5,7 +5,7 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
 
 use crate::diagnostics::count_warnings;
-use crate::durability::restart_with_library;
+use crate::support::faults::restart_with_fault;
 use crate::support::network::{CURRENT_BINARY, DEFAULT_HANDOFF_OFFSET, EPOCH_LENGTH, Network};
 use crate::support::{TIMEOUT, wait_until};
 
@@ -159,7 +159,7 @@ fn restored_data_directory_of_an_absent_receiver_derives_no_erased_share() {
 #[test]
 fn bad_sector_in_the_erasure_record_revives_no_erased_share() {
     let mut network = Network::start(4);
-    restart_with_library(&mut network, 0..1, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..1, "BAD_SECTOR");
     assert_backup_revives_no_share(network, |network| {
         fs::write(network.locate_file(0, ERASURE_RECORDS[0]), "BAD-SECTOR").unwrap()
     });
@@ -168,7 +168,7 @@ fn bad_sector_in_the_erasure_record_revives_no_erased_share() {
 #[test]
 fn validator_does_not_start_without_a_readable_erasure_record() {
     let mut network = Network::start(4);
-    restart_with_library(&mut network, 0..1, "tests/processes/bad_sector.c");
+    restart_with_fault(&mut network, 0..1, "BAD_SECTOR");
     network.kill_nodes([0]);
     let paths = ERASURE_RECORDS.map(|name| network.locate_file(0, name));
     paths.iter().for_each(|path| fs::write(path, "BAD-SECTOR").unwrap());
@@ -227,7 +227,7 @@ fn credentials_and_their_link_targets_are_durable_before_the_validator_is_active
     }
     symlink(targets.join("chain-token"), credentials.join("chain-token")).unwrap();
     network.nodes[0].command.push(format!("--credentials-directory={}", credentials.display()));
-    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let log_path = restart_with_fault(&mut network, 0..1, "SYNC_LOG");
     let synced_paths = fs::read_to_string(log_path).unwrap();
     for suffix in ["/credentials/identity.json\n", "/credentials\n", "/targets/chain-token\n", "/targets\n"] {
         assert!(synced_paths.contains(suffix), "{suffix:?} is not durable:\n{synced_paths}");
@@ -238,7 +238,7 @@ fn credentials_and_their_link_targets_are_durable_before_the_validator_is_active
 #[test]
 fn files_that_a_start_needs_are_durable_before_the_validator_is_active() {
     let mut network = Network::start(4);
-    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let log_path = restart_with_fault(&mut network, 0..1, "SYNC_LOG");
     let synced_paths = fs::read_to_string(log_path).unwrap();
     for name in ["node.toml", "genesis.json", "anchor.json", "identity.json", "chain-token"] {
         assert!(
@@ -262,7 +262,7 @@ fn each_link_on_the_path_of_a_needed_file_is_durable() {
     ] {
         symlink(target, link).unwrap();
     }
-    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let log_path = restart_with_fault(&mut network, 0..1, "SYNC_LOG");
     let synced_paths = fs::read_to_string(log_path).unwrap();
     for directory in directories.map(|directory| directory.canonicalize().unwrap()) {
         assert!(

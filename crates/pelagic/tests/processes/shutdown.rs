@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::Signal;
 
-use crate::durability::restart_with_library;
+use crate::support::faults::restart_with_fault;
 use crate::support::network::{Network, derive_main_block};
 use crate::support::node::fetch_json;
 use crate::support::process::{Process, Workspace, send_signal};
@@ -19,7 +19,7 @@ fn relay_stops_while_the_read_of_a_request_hangs() {
     let (mut network, ports) = (Network::start(4), PortBlock::reserve());
     network.finalize_height(2);
     // With no validator, this only compiles the library.
-    restart_with_library(&mut network, 0..0, "tests/processes/hung_open.c");
+    restart_with_fault(&mut network, 0..0, "HUNG_OPEN");
     let (workspace, address) = (&network.workspace, format!("127.0.0.1:{}", ports.base_port));
     let mut command = workspace.build_command(&format!(
         "relay --threads 1 --anchor validator-0/anchor.json --data-directory relay --listen {address} --upstream {}",
@@ -54,7 +54,7 @@ fn relay_stops_while_the_read_of_a_request_hangs() {
 #[cfg_attr(not(feature = "slow-tests"), ignore = "runs in `cargo test-all`")]
 fn validator_stops_while_a_read_of_its_protocol_thread_hangs() {
     let mut network = Network::start(4);
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_open.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_OPEN");
     network.finalize_height(2);
     std::os::unix::fs::symlink("hang-reads", &trigger_path).unwrap();
     // Storing the certificate reads the other records of its block.

@@ -8,7 +8,7 @@ use pelagic_node::files::replace_file_with_mode;
 use pelagic_test_support::fetch_url;
 use rustix::process::Signal;
 
-use crate::durability::restart_with_library;
+use crate::support::faults::restart_with_fault;
 use crate::support::network::{CURRENT_BINARY, Network, SUPPLIED_HANDOFF_OFFSET, derive_main_block};
 use crate::support::process::send_signal;
 use crate::support::{TIMEOUT, wait_until};
@@ -162,7 +162,7 @@ fn validator_keeps_running_if_the_next_binary_would_refuse_its_host() {
 #[test]
 fn binary_and_configuration_are_durable_before_an_upgrade_is_announced() {
     let mut network = start_network(0..1, 100, "");
-    let log_path = restart_with_library(&mut network, 0..1, "tests/processes/sync_log.c");
+    let log_path = restart_with_fault(&mut network, 0..1, "SYNC_LOG");
     let assert_synced = |occasion: &str| {
         let synced_paths = fs::read_to_string(&log_path).unwrap_or_default();
         for name in [BINARY_NAME, "node.toml"] {
@@ -182,7 +182,7 @@ fn binary_and_configuration_are_durable_before_an_upgrade_is_announced() {
 #[test]
 fn unfinished_reload_does_not_delay_the_announced_switch() {
     let mut network = start_network(0..4, 1, "");
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_SYNC");
     fs::write(&trigger_path, "").unwrap();
     reload_config(&network, 0);
     (1..4).for_each(|index| network.nodes[index].submit_block(&derive_main_block(1)));
@@ -194,7 +194,7 @@ fn unfinished_reload_does_not_delay_the_announced_switch() {
 #[test]
 fn reload_is_refused_if_the_sync_of_the_binary_fails() {
     let mut network = start_network(0..0, 100, "");
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/failed_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "FAILED_SYNC");
     std::os::unix::fs::symlink(network.workspace.join(BINARY_NAME), trigger_path).unwrap();
     schedule_upgrade(&network, 0, 100);
     reload_config(&network, 0);
@@ -204,7 +204,7 @@ fn reload_is_refused_if_the_sync_of_the_binary_fails() {
 #[test]
 fn next_binary_runs_although_the_sync_of_a_refused_binary_fails() {
     let mut network = start_network(0..4, 1, "");
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/failed_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "FAILED_SYNC");
     let refused_path = network.workspace.join("pelagic-refused");
     fs::copy(network.workspace.join(BINARY_NAME), &refused_path).unwrap();
     std::os::unix::fs::symlink(&refused_path, trigger_path).unwrap();
@@ -220,7 +220,7 @@ fn next_binary_runs_although_the_sync_of_a_refused_binary_fails() {
 #[test]
 fn quorum_certifies_while_a_member_syncs_its_binary_after_the_switch() {
     let mut network = start_network(0..4, 1, "");
-    let trigger_path = restart_with_library(&mut network, 0..1, "tests/processes/hung_sync.c");
+    let trigger_path = restart_with_fault(&mut network, 0..1, "HUNG_SYNC");
     std::os::unix::fs::symlink(network.workspace.join(BINARY_NAME), trigger_path).unwrap();
     network.submit_block(&derive_main_block(1));
     wait_for_switch(&mut network);

@@ -1,6 +1,7 @@
 //! Shared by the process tests.
 
 pub mod devnet;
+pub mod faults;
 pub mod firewall;
 pub mod network;
 pub mod node;
