@@ -14,3 +14,5 @@ one again from their locks. The higher one's final certificate was still in flig
 | Exempt only the first certificate of a write | Chosen. It only restricts the rule. A second certificate in one write means a busy journal, whose next write usually follows at once. |
 
 **Test.** `certificate_below_a_final_height_survives_the_loss_of_every_last_write`. The seed took another course after the next landing, so it does not test the fix.
+
+**Model.** The rule was checked only later, by `pelagic-model receipts`, with three heights. It holds in every state, and without it the search finds the schedule above.

@@ -1,5 +1,5 @@
 //! Models of the protocol for the `stateright` checker: of ceremonies and erasure, of agreement and journal
-//! compaction, of commits, of the recovery poll, of retired members that delete their data, and of sealed segments.
+//! compaction, of commits, of receipts, of the recovery poll, of retired members that delete their data, and of sealed segments.
 //!
 //! They follow `pelagic-protocol` and share no code with it. `docs/design-model.md` has the abstractions and results.
 
@@ -10,6 +10,7 @@ mod checker;
 mod commits;
 mod committee;
 mod invariant;
+mod receipts;
 mod recovery;
 mod retirement;
 mod rules;
@@ -21,6 +22,7 @@ pub use ceremony::{CeremonyBounds, CeremonyModel};
 pub use checker::{DesignModel, Report, Search, Violation, check_model};
 pub use commits::{CommitBounds, CommitModel};
 pub use invariant::Invariant;
+pub use receipts::ReceiptModel;
 pub use recovery::{RecoveryBounds, RecoveryModel};
 pub use retirement::{RetirementBounds, RetirementModel};
 pub use rules::{Rule, Rules};

@@ -6,7 +6,8 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use pelagic_model::{
     AgreementBounds, AgreementModel, ArchiveModel, CeremonyBounds, CeremonyModel, CommitBounds, CommitModel,
-    RecoveryBounds, RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search, check_model,
+    ReceiptModel, RecoveryBounds, RecoveryModel, RetirementBounds, RetirementModel, Rule, Rules, Search,
+    check_model,
 };
 
 /// Checks the protocol's rules for a committee of four. Exits with status 1 if an invariant is violated.
@@ -50,6 +51,14 @@ enum ModelCommand {
         #[command(subcommand)]
         search: Search,
     },
+    /// Checks the receipts of heights whose certificates share a commit
+    Receipts {
+        /// How many heights there are
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=8))]
+        height_count: u8,
+        #[command(subcommand)]
+        search: Search,
+    },
     /// Checks the recovery poll around a handoff
     Recovery {
         #[command(flatten)]
@@ -79,6 +88,9 @@ fn main() -> ExitCode {
         ModelCommand::Archive { search } => check_model(ArchiveModel { rules }, search, thread_count, None),
         ModelCommand::Commits { bounds, search } => {
             check_model(CommitModel { rules, bounds }, search, thread_count, None)
+        }
+        ModelCommand::Receipts { height_count, search } => {
+            check_model(ReceiptModel { rules, height_count }, search, thread_count, None)
         }
         ModelCommand::Recovery { bounds, search } => {
             check_model(RecoveryModel { rules, bounds }, search, thread_count, None)

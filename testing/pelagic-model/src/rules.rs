@@ -113,6 +113,8 @@ pub enum Rule {
     AbstentionInSecondView,
     /// P5: a process serves `latest` only once the heights that its recovery found locked are final.
     LocksBeforeLatest,
+    /// S6: only the first certificate of a commit needs no confirmation before its receipt. Without: none needs one.
+    ConfirmedLowerCertificates,
 }
 
 /// The rules in force. The default is all of them.

@@ -132,6 +132,7 @@ fn violates_an_invariant_without_each_rule() {
             _ if recovery::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if retirement::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             _ if commits::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
+            _ if crate::receipts::DEPENDENCIES.iter().any(|(other, _)| *other == rule) => continue,
             Rule::ContiguousReplay => (create_model(&[rule], TWO_RESTARTS), Search::BreadthFirst),
             // A contiguous replay makes these two redundant.
             Rule::ReplayEndsAtCorruptLog | Rule::ErasureEvidence => (

@@ -4,6 +4,7 @@ mod agreement;
 mod archive;
 mod ceremony;
 mod commits;
+mod receipts;
 mod recovery;
 mod retirement;
 
