@@ -75,9 +75,12 @@ struct HostArguments {
     /// The cores of each host.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     cores: Option<u16>,
-    /// Limits the packets of each host, in each direction, as a tunnel does. Its queue holds those of a second.
+    /// Limits the packets of each host, in each direction, as a tunnel does.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     packets_per_second: Option<u32>,
+    /// How long a packet can wait for that limit, besides a stall, before it is dropped.
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    queue_ms: u64,
     /// The percentage of its time that the slowest host loses to other guests. The median host loses a quarter of that.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=90))]
     steal_percent: u8,
@@ -91,7 +94,8 @@ impl HostArguments {
         hardware.host_count = self.hosts.map_or(hardware.host_count, usize::from);
         hardware.core_count = self.cores.map_or(hardware.core_count, f64::from);
         if let Some(packets_per_second) = self.packets_per_second {
-            hardware.link = hardware.link.limit_packets(packets_per_second);
+            hardware.link =
+                hardware.link.limit_packets(packets_per_second, Duration::from_millis(self.queue_ms));
         }
         let max_portion = f64::from(self.steal_percent) / 100.0;
         hardware.steal = Steal { max_portion, max_stall: Duration::from_millis(self.max_stall_ms) };

@@ -24,6 +24,8 @@ const AMPLE_BITS_PER_SECOND: u64 = 10_000_000_000;
 const CEREMONY_BITS_PER_SECOND: u64 = 500_000;
 /// The same rate in packets of 125 bytes.
 const CEREMONY_PACKETS_PER_SECOND: u32 = 500;
+/// The queue of a link that is limited in packets.
+const MAX_PACKET_DELAY: Duration = Duration::from_secs(1);
 /// In this many rounds, the connections open and the leader settles.
 const WARM_UP_ROUND_COUNT: u32 = 10;
 const CALIBRATION_ROUND_COUNT: u32 = 10;
@@ -111,7 +113,7 @@ pub fn limit_capacity(simulation: &mut Simulation, resource: Resource, utilizati
     let hardware = simulation.parameters.get_hardware();
     match find_link(hardware, resource) {
         Some(link) if resource == Resource::Packets => {
-            *link = link.limit_packets((usage.packet_count as f64 / seconds).ceil() as u32)
+            *link = link.limit_packets((usage.packet_count as f64 / seconds).ceil() as u32, MAX_PACKET_DELAY)
         }
         Some(link) => link.bits_per_second = (8.0 * usage.link_bytes as f64 / seconds) as u64,
         None => hardware.core_count = usage.core_time.as_secs_f64() / seconds,

@@ -21,9 +21,13 @@ impl Link {
         Self { bits_per_second, packets_per_second: 10_000_000, queue_size: 256 << 10 }
     }
 
-    /// Returns this link with a limit of `packets_per_second`, and a queue for the packets of a second.
-    pub fn limit_packets(self, packets_per_second: u32) -> Self {
-        Self { packets_per_second, queue_size: (self.bits_per_second / 8) as usize, ..self }
+    /// Returns this link with a limit of `packets_per_second`, and a queue that is as long as `max_delay`.
+    pub fn limit_packets(self, packets_per_second: u32, max_delay: Duration) -> Self {
+        Self {
+            packets_per_second,
+            queue_size: (self.bits_per_second as f64 / 8.0 * max_delay.as_secs_f64()) as usize,
+            ..self
+        }
     }
 
     /// Returns the time that `size` bytes occupy the link.
