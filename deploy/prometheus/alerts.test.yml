@@ -272,6 +272,14 @@ tests:
         exp_samples: *faulty
   - interval: 30s
     input_series:
+      - {series: 'pelagic_problem{instance="healthy",code="sentry_down"}', values: 0x59 1}
+      - {series: 'pelagic_problem{instance="faulty",code="sentry_down"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="PelagicSentryDown",alertstate="firing"})
+        eval_time: 30m
+        exp_samples: *faulty
+  - interval: 30s
+    input_series:
       - {series: 'pelagic_problem{instance="healthy",code="config_refused"}', values: 0x60}
       - {series: 'pelagic_problem{instance="faulty",code="config_refused"}', values: 1x60}
     promql_expr_test:

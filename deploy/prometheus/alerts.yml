@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has refused its configuration file, so its next start may fail"
 
+      - alert: PelagicSentryDown
+        expr: pelagic_problem{code="sentry_down"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost a sentry, or its datagrams do not reach one"
+
       - alert: PelagicNoBlocks
         expr: pelagic_problem{code="no_blocks"} == 1
         for: 30s

@@ -33,6 +33,9 @@ class Procedure:
         ]
         assert len(self._blocks) == block_count, f"{self._name} has {len(self._blocks)} blocks"
 
+    def get_block(self, index: int) -> str:
+        return self._blocks[index]
+
     def run_block(self, index: int, **variables: object) -> str:
         print(f"running {self._name}, block {index}")
         return run_shell(self._blocks[index], **variables)

@@ -36,6 +36,12 @@ pub struct NodeConfig {
     pub data_directory: PathBuf,
     /// The address on which other validators connect.
     pub peer_listen: SocketAddr,
+    /// The `--validator-listen` of each sentry, as `IP:PORT`. With any, the node ignores `peer_listen`, and reaches its peers
+    /// only through them.
+    // They hide this host from an attacker. There are none by default, because they need hosts of their own, and add a hop.
+    // Set them if a flood of the listed address must not stop the validator (journal/design/sentries.md).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sentries: Vec<String>,
     /// The address of the client API.
     pub client_listen: SocketAddr,
     /// The URL at which relays that discover validators reach the client API. By default it is `client_listen`, if that
@@ -115,6 +121,7 @@ impl Default for NodeConfig {
             data_directory: "data".into(),
             peer_listen: (Ipv6Addr::UNSPECIFIED, 7400).into(),
             client_listen: (Ipv4Addr::LOCALHOST, 7401).into(),
+            sentries: Vec::new(),
             client_url: None,
             operator_networks: None,
             chain_listen: (Ipv4Addr::LOCALHOST, 7402).into(),
@@ -157,6 +164,7 @@ impl NodeConfig {
                     let reason = match key.split('.').next() {
                         Some("relays") => "`relays`: expected an array of URLs".into(),
                         Some("history_sources") => "`history_sources`: expected an array of URLs".into(),
+                        Some("sentries") => "`sentries`: expected an array of IP:PORT addresses".into(),
                         Some("seeds") => "`seeds`: expected an array of host:port addresses".into(),
                         Some("wrapping_key_command") => {
                             "`wrapping_key_command`: expected an array of the program and its arguments"
@@ -217,8 +225,9 @@ impl NodeConfig {
 
     /// Returns the value or the default of `client_url`, unless it is empty.
     pub(crate) fn find_client_url(&self) -> Option<String> {
-        let is_beside_peers =
-            self.client_listen.ip() == self.peer_listen.ip() && !self.peer_listen.ip().is_unspecified();
+        let is_beside_peers = self.sentries.is_empty()
+            && self.client_listen.ip() == self.peer_listen.ip()
+            && !self.peer_listen.ip().is_unspecified();
         let url = self.client_url.as_ref().map(|url| url.trim().trim_end_matches('/').to_owned());
         url.or(is_beside_peers.then(|| format!("http://{}", self.client_listen)))
             .filter(|url| !url.is_empty())
@@ -289,6 +298,7 @@ impl NodeConfig {
         }
         self.parse_relays()?;
         self.parse_history_sources()?;
+        self.check_sentries()?;
         for (key, path) in [("identity_file", &self.identity_file), ("anchor_file", &self.anchor_file)] {
             let (path, data_directory) =
                 (std::path::absolute(path), std::path::absolute(&self.data_directory));

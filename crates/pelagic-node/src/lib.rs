@@ -19,6 +19,7 @@ mod error;
 mod node;
 mod protection;
 mod runtime;
+mod sentries;
 pub mod supervision;
 mod telemetry;
 

@@ -67,6 +67,8 @@ enum Command {
     Decommission(decommission::DecommissionArguments),
     /// Run a relay, which verifies certificates and serves them to clients
     Relay(servers::RelayArguments),
+    /// Run a sentry, which forwards the peer traffic of one hidden validator
+    Sentry(pelagic_sentry::SentryOptions),
     /// Verify a certificate offline
     Verify(verify::VerifyArguments),
     /// Verify offline the ceremony that a certificate's transcript_root commits to
@@ -114,7 +116,7 @@ fn main() -> ExitCode {
         pelagic_node::block_node_signals();
     }
     arguments.processor.limit_instruction_set();
-    let is_server = matches!(arguments.command, Command::Node(_) | Command::Relay(_));
+    let is_server = matches!(arguments.command, Command::Node(_) | Command::Relay(_) | Command::Sentry(_));
     let log_guard = arguments.logging.install_logger(is_server);
     let result = run_command(arguments.command);
     if let Some(log_guard) = log_guard {
@@ -158,6 +160,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Migrate(arguments) => migrate::run_migrate(&arguments),
         Command::Decommission(arguments) => decommission::run_decommission(&arguments),
         Command::Relay(arguments) => servers::run_relay(arguments),
+        Command::Sentry(options) => servers::run_sentry(options),
         Command::Verify(arguments) => verify::run_verify(&arguments),
         Command::VerifyTranscript(arguments) => verify::run_verify_transcript(&arguments),
         Command::Get(arguments) => client::run_get(&arguments),

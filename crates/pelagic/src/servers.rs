@@ -1,4 +1,4 @@
-//! `pelagic node` and `pelagic relay`.
+//! `pelagic node`, `pelagic relay` and `pelagic sentry`.
 
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -10,6 +10,7 @@ use pelagic_node::files::read_anchor_file;
 use pelagic_node::supervision::exit_with_supervisor;
 use pelagic_node::{AcceptedConfig, Fence, NodeConfig, NodeError};
 use pelagic_relay::RelayOptions;
+use pelagic_sentry::{Sentry, SentryOptions};
 use rustix::process::{Signal, getpid, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -102,6 +103,20 @@ pub fn run_relay(arguments: RelayArguments) -> Result<()> {
         exit_with_supervisor()?;
         tokio::select! {
             Err(error) = pelagic_relay::run_relay(anchor, arguments.options) => Err(error.into()),
+            () = shutdown => Ok(()),
+        }
+    })
+}
+
+pub fn run_sentry(options: SentryOptions) -> Result<()> {
+    run_future(async {
+        let shutdown = listen_for_shutdown()?;
+        // A sentry has nothing to reload, and must survive the signal.
+        let _hangups = signal(SignalKind::hangup())?;
+        exit_with_supervisor()?;
+        let sentry = Sentry::bind_sockets(options, pelagic_node::raise_file_limit())?;
+        tokio::select! {
+            error = sentry.serve_forever() => Err(error.into()),
             () = shutdown => Ok(()),
         }
     })

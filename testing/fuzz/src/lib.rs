@@ -17,6 +17,7 @@ pub use documents::{check_anchor, check_certificate, check_genesis, check_roster
 pub use evidence::check_evidence;
 pub use files::{check_history, check_journal};
 pub use pelagic_http::check_websocket;
+pub use pelagic_sentry::check_sentry_input;
 pub use pelagic_transport::check_datagram;
 pub use points::check_point;
 pub use protocol::{check_entry, check_message, check_record, check_sharing, check_validator};
@@ -36,6 +37,8 @@ pub fn generate_seeds() -> Vec<Seed> {
         files::generate_seeds(),
         points::generate_seeds(),
         protocol::generate_seeds(),
+        // A request to connect to 127.0.0.1:7400.
+        vec![("sentry", vec![2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 127, 0, 0, 1, 0xe8, 0x1c])],
         serving::generate_seeds(),
     ]
     .concat()

@@ -42,6 +42,7 @@ impl Collector for DiagnosisCollector {
             ("has_share", "1 if this validator holds a current share.", status.has_share.into()),
             ("leader_index", "The member index of the leading collector.", status.collector_index.into()),
             ("connected_peers", "Admitted peers that are connected.", diagnosis.connected_peer_count as u64),
+            ("connected_sentries", "Sentries that have a session.", diagnosis.connected_sentry_count as u64),
             (
                 "carried_over",
                 "1 if the newest sealed epoch carried over.",

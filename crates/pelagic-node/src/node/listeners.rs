@@ -1,6 +1,6 @@
 //! Binds a validator's sockets.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 
 use pelagic_http::bind_listener;
 use pelagic_transport::bind_datagram_socket;
@@ -10,7 +10,8 @@ use crate::{NodeConfig, NodeError};
 
 /// The bound, nonblocking sockets.
 pub(super) struct Listeners {
-    pub(super) peer: TcpListener,
+    /// A hidden validator has none.
+    pub(super) peer: Option<TcpListener>,
     pub(super) datagrams: socket2::Socket,
     pub(super) client: TcpListener,
     pub(super) chain: TcpListener,
@@ -18,10 +19,21 @@ pub(super) struct Listeners {
 
 impl Listeners {
     pub(super) fn bind(config: &NodeConfig) -> Result<Self, NodeError> {
-        let peer = open_listener("peer_listen", config.peer_listen)?;
-        let datagrams = peer.local_addr().and_then(bind_datagram_socket).map_err(|cause| {
-            NodeError::Listen { key: "peer_listen (UDP)", address: config.peer_listen, cause }
-        })?;
+        let sentries = config.parse_sentries().map_err(NodeError::Config)?;
+        let (peer, datagrams) = if sentries.is_empty() {
+            let peer = open_listener("peer_listen", config.peer_listen)?;
+            let datagrams = peer.local_addr().and_then(bind_datagram_socket).map_err(|cause| {
+                NodeError::Listen { key: "peer_listen (UDP)", address: config.peer_listen, cause }
+            })?;
+            (Some(peer), datagrams)
+        } else {
+            let ip: IpAddr = match sentries.iter().all(SocketAddr::is_ipv4) {
+                true => Ipv4Addr::UNSPECIFIED.into(),
+                false => Ipv6Addr::UNSPECIFIED.into(),
+            };
+            let datagrams = bind_datagram_socket((ip, 0).into());
+            (None, datagrams.map_err(NodeError::attribute_to_operation("bind a UDP socket for `sentries`"))?)
+        };
         let client = open_listener("client_listen", config.client_listen)?;
         Ok(Self { peer, datagrams, client, chain: open_listener("chain_listen", config.chain_listen)? })
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use pelagic_http::{Server, ServerConfig};
 use pelagic_progress::SignedClientUrl;
+use pelagic_sentry::Sentries;
 use pelagic_transport::{
     AnnouncedCertificate, Credentials, Inbox, KeyPair, PeerMonitor, Runtimes, SocketLimits, Transport,
     TransportConfig, Version,
@@ -23,6 +24,7 @@ use crate::runtime::commands::DriverHandle;
 use crate::runtime::history_sources::copy_from_sources;
 use crate::runtime::peer_checks::{check_announcements, check_roster_addresses};
 use crate::runtime::relays::poll_relay;
+use crate::runtime::threads::{Priority, RuntimeThread};
 use crate::runtime::upgrade::{MembershipProver, Upgrade, UpgradeProblems, Upgrader};
 use crate::telemetry::heights::HeightLog;
 use crate::telemetry::metrics::Metrics;
@@ -38,6 +40,7 @@ pub(super) struct Services<'a> {
     runtimes: Runtimes,
     driver: DriverHandle,
     credentials: Arc<Credentials>,
+    sentries: Option<Arc<Sentries>>,
     pub(super) metrics: Arc<Metrics>,
     pub(super) heights: Arc<HeightLog>,
     pub(super) chain_clock: Arc<ChainClock>,
@@ -80,12 +83,34 @@ impl<'a> Services<'a> {
             challenges: Arc::new(Challenges::new(driver.clone())),
             driver,
             credentials,
+            sentries: None,
             metrics: Arc::new(Metrics::new(config.wire_version)),
             heights: Arc::default(),
             chain_clock: Arc::new(ChainClock::new(local.genesis.schedule.round_interval)),
             feed: Arc::new(ChainFeed::new()),
             final_height: watch::Sender::new(stored_height),
         }
+    }
+
+    /// Connects to the sentries, if any, and returns the thread that serves them. It must precede the transport.
+    pub(super) fn connect_sentries(
+        &mut self,
+        datagram_socket: &socket2::Socket,
+    ) -> io::Result<Option<RuntimeThread>> {
+        let addresses = self.config.parse_sentries().map_err(io::Error::other)?;
+        if addresses.is_empty() {
+            return Ok(None);
+        }
+        // A burst of handshakes on the listener thread must not delay the heartbeats.
+        let thread = RuntimeThread::spawn("sentries", Priority::Normal)?;
+        self.sentries = Some(Sentries::start_sessions(
+            &addresses,
+            (self.credentials.key_pair.clone(), self.credentials.instance_id),
+            datagram_socket.try_clone()?.into(),
+            &thread.handle,
+            self.metrics.lost_sentries.clone(),
+        ));
+        Ok(Some(thread))
     }
 
     /// Also returns the certificates that peers announce in handshakes.
@@ -98,7 +123,7 @@ impl<'a> Services<'a> {
         let config = TransportConfig {
             credentials: self.credentials.clone(),
             datagram_socket,
-            tunnel: None,
+            tunnel: self.sentries.clone().map(|sentries| sentries as _),
             socket_limits,
             max_round_trip: self.config.build_protocol_config().max_round_trip,
             address_overrides: self.config.peer_addresses.clone(),
@@ -148,6 +173,7 @@ impl<'a> Services<'a> {
             monitor.clone(),
             self.feed.clone(),
             upgrade_problems,
+            self.sentries.clone(),
             &local.genesis,
             config,
         ));

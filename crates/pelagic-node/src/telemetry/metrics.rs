@@ -34,6 +34,7 @@ pub(crate) struct Metrics {
     pub(crate) invalid_messages: Counter,
     pub(crate) erased_secrets: Counter,
     pub(crate) offenses: Counter,
+    pub(crate) lost_sentries: Counter,
     pub(crate) unreachable_roster_members: Gauge,
     pub(crate) peers_with_other_wire_version: Gauge,
     pub(crate) peers_with_other_anchor: Gauge,
@@ -53,6 +54,7 @@ impl Metrics {
         let invalid_messages = counter("invalid_messages", "Malformed or invalid peer messages");
         let erased_secrets = counter("erased_secrets", "Shares and decryption keys erased");
         let offenses = counter("offenses", "Proofs of double votes and invalid dealings stored");
+        let lost_sentries = counter("lost_sentries", "Sessions with a sentry that have ended");
         let labels =
             [("version", env!("CARGO_PKG_VERSION").to_owned()), ("wire_version", wire_version.to_string())];
         registry.register("build", "This node's release and wire version", Info::new(labels));
@@ -98,6 +100,7 @@ impl Metrics {
             invalid_messages,
             erased_secrets,
             offenses,
+            lost_sentries,
         }
     }
 

@@ -28,12 +28,13 @@ const NO_SHARE: &str = "no_share";
 const RESTORING: &str = "restoring";
 const CONFIG_REFUSED: &str = "config_refused";
 const DUPLICATE_IDENTITY: &str = "duplicate_identity";
+const SENTRY_DOWN: &str = "sentry_down";
 const UPGRADE_OVERDUE: &str = "upgrade_overdue";
 
 impl Problem {
     /// Maintenance waits for readiness, and no wait changes the configuration of a node that signs.
     pub(crate) fn affects_readiness(&self) -> bool {
-        ![UPGRADE_OVERDUE, CONFIG_REFUSED, DUPLICATE_IDENTITY].contains(&self.code)
+        ![UPGRADE_OVERDUE, CONFIG_REFUSED, DUPLICATE_IDENTITY, SENTRY_DOWN].contains(&self.code)
     }
 }
 
@@ -59,6 +60,7 @@ pub(super) struct Observations {
     pub(super) other_anchor_count: usize,
     pub(super) seeds: AnnouncementCounts,
     pub(super) duplicate: Option<DuplicateReport>,
+    pub(super) sentry_faults: Vec<String>,
     pub(super) upgrade_problems: UpgradeProblems,
 }
 
@@ -77,6 +79,7 @@ pub(super) const CHECKS: &[(&str, Check)] = &[
         node.check_wire_version().or_else(|| node.check_seeds(node.seeds.other_version_count, difference))
     }),
     (DUPLICATE_IDENTITY, Observations::check_duplicate),
+    (SENTRY_DOWN, |node| (!node.sentry_faults.is_empty()).then(|| node.sentry_faults.join("; "))),
     ("anchor_required", Observations::check_missing_anchor),
     (CATCHING_UP, |node| node.check_unready_reasons(CATCHING_UP)),
     ("no_quorum", Observations::check_quorum),

@@ -33,6 +33,7 @@ fn list_problems(change: impl FnOnce(&mut Observations)) -> Vec<Problem> {
         other_anchor_count: 0,
         seeds: AnnouncementCounts::default(),
         duplicate: None,
+        sentry_faults: Vec::new(),
         upgrade_problems: UpgradeProblems::default(),
     };
     change(&mut node);
