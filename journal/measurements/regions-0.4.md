@@ -10,6 +10,10 @@ Each was written before its cluster started.
    8 cores, as for the figures of 0.3.0, with `--trace`.
 3. **Do the three bold rows meet their targets, alternating with 0.3.0 on the same machines?**
 4. **Is the failed genesis of 1,000 the tunnels' limit or ours?** The same 1,000 members on 72 hosts of 3 cores have a third of the packets per tunnel. Written after run 2.
+5. **What starts and sustains the collapse at 100 ms, and how much of the tail is the hosts'?** 33 hosts of 8 cores, of which the 24 least starved run
+   validators and 3 the clients. First a bare three-step protocol, then traced runs without and with the handoff, then the packets of a start of 1,000.
+6. **Is another shape of hosts a fairer test?** 17 members behind one tunnel have far fewer packets than the 100 Mbit/s that a validator may assume. The same build
+   and bare protocol on 42 of 60 hosts of 4 cores, and on 72 of 99 hosts of 2 cores; and syncs on the root disk against the loop device.
 
 ## Method
 

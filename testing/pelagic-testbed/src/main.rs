@@ -18,7 +18,7 @@ use pelagic_testbed::{
     disk::damage::remove_directory,
     faulty_node::run_faulty_node,
     network::enter_namespace,
-    record::read_records,
+    record::{Event, read_records},
     runner::{
         PartOptions,
         layout::Layout,
@@ -26,6 +26,7 @@ use pelagic_testbed::{
         record_census, run_part,
     },
     scenario::Scenario,
+    trace::activity,
 };
 
 /// The allocator of `pelagic`, since validators with injected faults run in this program.
@@ -325,6 +326,12 @@ fn check_records(directory: &Path, outages: &[Outage], ignore_latency: bool) -> 
     fs::write(directory.join("report.txt"), text)?;
     if history.scenario.trace_every_heights.is_some() {
         fs::write(directory.join("breakdown.csv"), breakdown.format_csv())?;
+        let activities = history.other_events.iter().flat_map(|event| match event {
+            Event::Activity(activities) => activities.as_slice(),
+            _ => &[],
+        });
+        let table = activity::format_csv(activities.cloned(), history.chain_start_ms);
+        fs::write(directory.join("activity.csv"), table)?;
     }
     plot_latency(&history, &report.latency, &directory.join("latency.svg"))?;
     Ok(report.list_failures().into_iter().filter(|name| !(ignore_latency && *name == "latency")).collect())

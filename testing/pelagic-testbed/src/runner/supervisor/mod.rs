@@ -26,7 +26,7 @@ use crate::{
     network::shaper::Shaper,
     record::{Event, get_time_ms},
     scenario::{Action, Direction, DiskDamage, TARGET_ALL},
-    trace::{abbreviate_peer, read_spans},
+    trace::{Span, abbreviate_peer, activity::Activity, read_trace},
 };
 
 /// How long a leaver may run after its handoff without reporting that it is retired.
@@ -143,11 +143,11 @@ impl Supervisor {
         }
         self.search_secrets(group_public_key)?;
         self.record_census("final".to_owned());
-        self.record_spans()
+        self.record_traces()
     }
 
     /// Copies the validators' traces to the record, with validator numbers as the senders.
-    fn record_spans(&self) -> Result<()> {
+    fn record_traces(&self) -> Result<()> {
         if self.context.scenario.trace_every_heights.is_none() {
             return Ok(());
         }
@@ -157,12 +157,15 @@ impl Supervisor {
         let validators: BTreeMap<u32, u32> =
             (0..self.next_validator).map(abbreviate).collect::<Result<_>>()?;
         for &validator in self.members.keys() {
-            let mut spans = read_spans(&self.deployment.get_validator_directory(validator));
+            let mut spans = read_trace::<Span>(&self.deployment.get_validator_directory(validator));
             for span in &mut spans {
                 span.sender = span.sender.and_then(|peer| validators.get(&peer).copied());
             }
             self.context.recorder.record_event(Event::Spans { validator: validator as usize, spans });
         }
+        let directories = self.members.keys().map(|&validator| self.deployment.get_validator_directory(validator));
+        let activities = Activity::sum_seconds(directories.flat_map(|directory| read_trace(&directory)));
+        self.context.recorder.record_event(Event::Activity(activities));
         Ok(())
     }
 

@@ -1,10 +1,13 @@
 //! Records what each validator waited for before each of its messages, so that the checker can follow a height's
-//! critical path. It wraps the state machine, and changes no input or effect.
+//! critical path, and its [`activity`]. It wraps the state machine, and changes no input or effect.
+
+pub mod activity;
 
 use std::{
     collections::{BTreeMap, HashSet},
     fs::{self, File},
     io::{BufWriter, Write},
+    mem,
     path::Path,
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -21,9 +24,11 @@ use pelagic_protocol::{
     },
 };
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-const TRACE_FILE: &str = "spans.json";
+use self::activity::{Activity, name_input};
+
+const TRACE_FILE: &str = "trace.json";
 /// A killed validator loses the spans of up to this long.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// How far below the published height the causes are kept.
@@ -71,8 +76,8 @@ pub fn abbreviate_peer(peer: &PeerId) -> u32 {
     u32::from_le_bytes(peer.0.as_chunks().0[0])
 }
 
-/// Returns the spans that the validator in `directory` has written, without a torn line.
-pub fn read_spans(directory: &Path) -> Vec<Span> {
+/// Returns the spans or the activity that the validator in `directory` has written, without a torn line.
+pub fn read_trace<Line: DeserializeOwned>(directory: &Path) -> Vec<Line> {
     let text = fs::read_to_string(directory.join(TRACE_FILE)).unwrap_or_default();
     text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
 }
@@ -159,7 +164,7 @@ fn classify_payload(payload: &[u8]) -> Option<(u64, Stage, Vec<Stage>)> {
     }
 }
 
-/// A state machine whose spans go to a file.
+/// A state machine whose spans and activity go to a file.
 pub struct Tracer {
     machine: Box<dyn StateMachine>,
     /// Only the multiples of this are traced.
@@ -172,6 +177,9 @@ pub struct Tracer {
     clocks: Clocks,
     /// The sequence number of the last journal write, until it is durable.
     pending_sequence: Option<u64>,
+    activity: Activity,
+    /// The kind of the input whose effects are being polled.
+    input_name: String,
 }
 
 impl Tracer {
@@ -191,6 +199,8 @@ impl Tracer {
             published_height: None,
             clocks: Clocks::default(),
             pending_sequence: None,
+            activity: Activity::default(),
+            input_name: String::new(),
         }
     }
 
@@ -205,9 +215,35 @@ impl Tracer {
         }
         let (start, thread_start) = (Clocks { unix, ..self.clocks }, read_thread_clock());
         let result = call(&mut *self.machine);
-        self.clocks.arithmetic += read_thread_clock() - thread_start;
+        let processor_time = read_thread_clock() - thread_start;
+        self.clocks.arithmetic += processor_time;
         self.clocks.unix = read_wall_clock();
+        self.advance_activity();
+        self.activity.get_totals(&self.input_name).processor_us += processor_time.as_micros() as u64;
         (start, result)
+    }
+
+    /// Writes the activity of a second that has ended, and begins that of the present one.
+    fn advance_activity(&mut self) {
+        let second = self.clocks.unix.as_secs();
+        if second == self.activity.second {
+            return;
+        }
+        let mut activity = mem::replace(&mut self.activity, Activity { second, ..Activity::default() });
+        activity.record_conditions(self.machine.get_network_conditions());
+        if activity.second > 0 {
+            self.write_line(&activity);
+        }
+    }
+
+    fn begin_input(&mut self, name: String) {
+        self.activity.get_totals(&name).input_count += 1;
+        self.input_name = name;
+    }
+
+    fn write_line(&mut self, line: &impl Serialize) {
+        let line = serde_json::to_string(line).expect("a trace line serializes");
+        writeln!(self.file, "{line}").expect("the trace file is writable");
     }
 
     fn open_height(&mut self, height: u64) -> Option<&mut HeightTrace> {
@@ -221,14 +257,14 @@ impl Tracer {
         if let Some(span) =
             self.open_height(height).and_then(|trace| trace.record_send(height, stage, clocks))
         {
-            let line = serde_json::to_string(&span).expect("a span serializes");
-            writeln!(self.file, "{line}").expect("the trace file is writable");
+            self.write_line(&span);
         }
     }
 }
 
 impl StateMachine for Tracer {
     fn handle_input(&mut self, now: Duration, input: Input) {
+        self.begin_input(name_input(&input));
         let (mut message, mut pending_sequence) = (None, self.pending_sequence);
         match &input {
             Input::Message { peer, lane: Lane::Certification, payload } => {
@@ -250,6 +286,11 @@ impl StateMachine for Tracer {
 
     fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
         let (_, effect) = self.time_call(|machine| machine.poll_effect(now));
+        match &effect {
+            Some(Effect::Send { recipients, payload, .. }) => self.activity.record_send(payload, recipients.len()),
+            None => "Timers".clone_into(&mut self.input_name),
+            _ => {}
+        }
         match &effect {
             Some(Effect::Send { lane: Lane::Certification, payload, .. }) => {
                 if let Some((height, stage, _)) = classify_payload(payload) {
@@ -278,6 +319,7 @@ impl StateMachine for Tracer {
 
     fn submit_block(&mut self, now: Duration, block: Block) -> Result<Submission, BlockError> {
         let height = block.height;
+        self.begin_input("Block".to_owned());
         let (clocks, result) = self.time_call(|machine| machine.submit_block(now, block));
         if let Some(trace) = self.open_height(height) {
             trace.record_cause(Stage::Block, Cause { carrier: Stage::Block, sender: None, clocks });
