@@ -151,6 +151,7 @@ The history of the project's decisions, with the options that failed. The [docum
 
 - [A first aarch64 build](measurements/aarch64.md)
 - [Full-size runs on the way to 0.3](measurements/cluster-runs-0.3.md)
+- [The figures that 0.3.0 published](measurements/figures-0.3.md)
 - [What the fixes cost against af20bb4](measurements/cost-of-0.3-fixes.md)
 - [Cryptography benchmark and timing-leak test](measurements/cryptography-benchmark.md)
 - [Full-scale runs](measurements/full-scale-runs.md)

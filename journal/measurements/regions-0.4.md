@@ -129,3 +129,57 @@ guests in most sampled intervals. The handoff's lead of 70 s is short too: 0.3.0
 
 `overload/long-round-trip` with 7 members had a window of 5,041 ms against its limit of 5,000, in one run on a loaded machine. Its clients are now 500 ms from the validators, which
 the former `links` did not delay. The limit is unchanged.
+
+## 7. The collapse at 100 ms, traced
+
+93829122 with `activity.csv`, on the 24 least starved of 33 hosts. A host's rank is how late its processors woke during 12 s of the bare protocol below. That predicts
+little: the hosts that later lost 20 to 30% of their time had ranked well, and which ones do changes by the minute.
+
+**The floor of these hosts.** A C program sends 180-byte datagrams through three steps, with 264 members, one collector per step and region, and two copies of everything.
+It has no cryptography. 100 rounds at 100 ms:
+
+| Bare protocol | p50 / p99 / maximum |
+| --- | --- |
+| The network alone, computed | 330 / 330 / 330 |
+| No syncs | 343 / 366 / 376 |
+| Two syncs | 364 / 398 / 410 |
+| The same on all 33 hosts | 376 / 428 / 435 |
+| The same on the 24, with a spinning thread on every processor | 359 / 388 / 399 |
+
+`short-rounds` took 431 / 647 / 762: network 316, syncs 58, transit 45, feed 10 and 15 for the rest. From a vote quorum to its partial, the 99th percentile was 4 ms on the
+best hosts and 93 to 155 ms on the four worst. With spinning threads it took 479 / 866, and hosts stalled for up to 94 ms, so keeping processors awake is no remedy.
+The tunnel's priority was not tried: its process belongs to the cluster.
+
+**The resource is packets per host.** A starved host's tunnel drops packets above about 20,000 per second each way, and a good one's above 45,000. Processors stayed 30 to 50% idle.
+The queueing delay stayed at 20 to 50 ms, so only 3 to 20 of 293 members counted as congested, and neither the overload rule nor the brake engaged.
+
+| Messages per member and second | All | Votes | Their retries | Timeouts and their retries | Backups | Outcomes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Steady | 190 | 50 | 0 | 0 | 0 | 60 |
+| A member on the host that dropped packets, at second 6 | 2,350 | 180 | 750 | 580 | 235 | 170 |
+| Every member, in the second after the pause | 1,617 | 241 | 366 | 417 | 150 | 178 |
+
+1. At round 0 every member polled all its peers, which is 800 messages per second. One host dropped packets.
+2. Its 17 members timed out, and retried every open height to `f + 1` reserves. That offered 30,000 to 55,000 packets per second, so it lasted, although the chain was on time.
+   They also made every position wide for everyone: 395 of 400 members sent receipts.
+3. At the pause these members became necessary, and all did the same. The latency reached 5 s.
+4. The handoff ran every tunnel at 80 to 95%, with 1.5 MB/s per member. The latency rose from 440 to 600 ms. Then one host dropped packets, and the same retries followed, for
+   8.6 s of latency. Stalled members still sent 1.0 to 1.3 MB/s of completions. The handoff was endorsed 45 s after its Open, but undecided 20 s later, and carried over.
+
+The testbed's own threads took 5 to 7% of one core per host, and its requests under 100 packets per second.
+
+**A start of 1,000** sent 20,000 to 49,000 TCP packets per host and second for 35 s. Each member sent 630 polls, statuses and inventories per second, and then 100 registrations,
+each on a new stream: a host had 80,000 sockets. Probes came in bursts of 300 to 400 per member and second. From second 40, 22 hosts were calm, but two starved ones stayed at
+30,000 packets per second, up to 40% of them retransmissions. No Open was decided in 65 s.
+
+## 8. Other shapes of hosts
+
+The same build, with the data on the root disk. The earlier runs kept it on a loop device, through which a sync takes more wake-ups.
+
+| Hosts | Bare, root disk | Bare, loop device | `short-rounds` |
+| --- | --- | --- | --- |
+| 42 of 60, with 4 cores | 351 / 397 / 421 | 356 / 413 / 475 | 454 / 706 / 933 |
+| 72 of 99, with 2 cores | 356 / 400 / 428 | 363 / 482 / 538 | 9,845 / 17,072 / 17,360; 89 heights missing |
+
+Wrong guess: fewer members per tunnel would be fairer. A machine that nears its share of processor time is stopped for about 22 ms at a time, and more machines include more starved
+ones. On 2 cores the pause alone started a collapse that never ended, with 1,300 to 1,650 messages per member and second. Later runs use 24 hosts of 8 cores and the root disk.

@@ -350,8 +350,9 @@ fn emulated_regions_delay_streams_on_limited_links() {
     let (passed, report) = run_command(&directory, &format!("{} --trace 2", format_run_arguments(1)));
     assert!(passed && report.contains("limited links: ") && !report.contains(" 0 KB received"), "{report}");
     assert_floor_holds(&directory);
-    let files = list_files(directory.path()).unwrap();
-    let table = fs::read_to_string(files.iter().find(|path| path.ends_with("activity.csv")).unwrap()).unwrap();
+    let files = list_files(directory.path());
+    let table =
+        fs::read_to_string(files.iter().find(|path| path.ends_with("activity.csv")).unwrap()).unwrap();
     for kind in ["running", "Block", "Vote", "Quorum", "Partial", "Acknowledgement", "Receipt", "log/Vote"] {
         assert!(table.contains(&format!(",{kind},")), "{kind} is not in {table}");
     }

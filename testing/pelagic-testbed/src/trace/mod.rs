@@ -287,7 +287,9 @@ impl StateMachine for Tracer {
     fn poll_effect(&mut self, now: Duration) -> Option<Effect> {
         let (_, effect) = self.time_call(|machine| machine.poll_effect(now));
         match &effect {
-            Some(Effect::Send { recipients, payload, .. }) => self.activity.record_send(payload, recipients.len()),
+            Some(Effect::Send { recipients, payload, .. }) => {
+                self.activity.record_send(payload, recipients.len())
+            }
             None => "Timers".clone_into(&mut self.input_name),
             _ => {}
         }

@@ -163,7 +163,8 @@ impl Supervisor {
             }
             self.context.recorder.record_event(Event::Spans { validator: validator as usize, spans });
         }
-        let directories = self.members.keys().map(|&validator| self.deployment.get_validator_directory(validator));
+        let directories =
+            self.members.keys().map(|&validator| self.deployment.get_validator_directory(validator));
         let activities = Activity::sum_seconds(directories.flat_map(|directory| read_trace(&directory)));
         self.context.recorder.record_event(Event::Activity(activities));
         Ok(())

@@ -1,0 +1,78 @@
+# The figures that 0.3.0 published
+
+They are of 0.3.0-pre, which synced a third as often as 0.3.0, unless they name another release.
+
+Latency runs from a round's due time until a client of a relay has the final certificate, and is given as p50 / p99 /
+maximum in ms. Unless stated, 400 validators with 500 ms rounds share 24 virtual machines of 4 cores with AVX-512 IFMA.
+They run Linux 7.3. Their traffic crosses a user-space tunnel that uses their cores, with an **MTU of 60,000 bytes** unless a row
+names another. The slowest machine of a run lost up to 21% of its processor time to other guests, so identical runs differ.
+**Bold** figures miss their target in at least one run. [The journal](cluster-runs-0.3.md) has each run and its build.
+
+## Three regions on 0.3.0-pre
+
+These faults have not been measured since. Regions A, B and C have 136, 136 and 128 validators, a relay and its clients each, and round trips of 80 (A–B), 160 (A–C)
+and 220 ms (B–C). Each row is a [testbed](../../docs/testbed.md) file in `testing/scenarios/regions/`, measured while its fault lasts. Runs of 0.2.0
+alternated with them on the same machines.
+
+| Scenario | Runs | Latency | 0.2.0 | Target |
+| --- | --- | --- | --- | --- |
+| `ordinary-network`: MTU 1,500, 0.2% loss, 133 paused, a handoff | 3 | **425–434 / 575–605 / 644–818** | 576–611 / 15,693–34,988, in two runs | 430 / 560 / 700 |
+| The same at MTU 60,000 and 200 Mbit/s per host | 1 | 439 / 596 / 689 | | 460 / 620 / 900 |
+| The same at MTU 1,500 and 100 Mbit/s per host; it carries over | 1 | 521 / **3,623 / 4,161; violates P6** | | every window under 2 s |
+| `steady-loss`, with 133 paused and no handoff, at 2% loss | 1 | 473 / 681 / 761 | | p99 900 |
+| The same with 0.2% loss, and no datagrams between hosts | 1 | 515 / 740 / 788 | | no worse than 0.2.0 |
+| That at MTU 1,500; and without `TCP_RTO_MIN_US`, as before Linux 6.15 | 1 each | 523 / 748; 521 / 733 | | |
+| `paused-with-loss` | 3 | 423–432 / 537–566 / 593–636 | 551–567 / 794–855 | 440 / 600 |
+| The same at MTU 1,500; it carries over | 1 | 445 / **2,353 / 2,691; violates P6** | | p99 1,000 |
+| `jitter-400` | 1 | 482 / 560 / 577 | | |
+| `dishonest` | 1 | 582 / 828 / 911 | | 620 / 900 |
+| `dishonest-collectors` | 1 | 572 / 819 / 854 | | maximum 1,418 |
+| `collectors-paused`; each relay has ten upstreams instead of four | 1 | 415 / 598 / 1,094 | | maximum 1,200 |
+| `forks`, each time with its handoff | 3 | 531–534 / 786–872 / 833–1,003 | | p99 950 |
+| `private-siblings` | 1 | 486 / 1,078 / 1,189 | | |
+| `slow-proposers` | 1 | 443 / 1,027 / 1,103 | | |
+| `late-locks`, over 1,220 rounds; its warm-up had a window of 2,149 | 1 | 432 / 818 / 883 | | p99 2,000 |
+| `backlog` | 1 | maximum 1,522 | | 2,000 |
+| `one-core` | 1 | **no genesis within 300 s** | | a genesis |
+
+## Cost
+
+Processor time is that of the whole process, per running validator, and includes the testbed's status requests. A round takes
+**7.5–8.1** core-ms in `steady-loss`, against 7.0–7.3 for 0.2.0 and a target of 5. In the rounds of `no-faults` before its
+handoff, in which joiners connect and all register, it takes **9.7–10.0** against 7.8–7.9.
+
+### Ceremonies
+
+| A handoff of 40 | `no-faults` | Target | `paused-with-loss` | Target |
+| --- | --- | --- | --- | --- |
+| Duration | 11.7–12.5 s | | 28 s | |
+| Processor time above that of those earlier rounds | **0.79–0.88** core-s | 0.6 | **3.4–3.6** core-s | 2.8 |
+| Download | 8.5 MB | 9 | 47 MB | 50 |
+| Memory: median; peak | 27; 54 MiB | 32; 96 | **37**; 96 MiB | 32; 96 |
+
+The [strongest known coalition](../reviews/handoff-review.md) forces **2.9 to 3.4** times the bytes of `f` absent members, against a
+target of 3. That was simulated with 49 and 100 members.
+
+## One site and faults
+
+Most of these handoffs have 38 s in all, where a 6-hour epoch allows 28 minutes. The other scenarios,
+1,000 validators and the full deployment were last measured [on 0.2.0](release-runs-0.2.md#figures).
+
+| Scenario | Runs | Result | Target |
+| --- | --- | --- | --- |
+| `one-site` | 1 | 57 / **141** | p99 120 |
+| `one-site-burst` | 1 | maximum 700 | 1,000 |
+| `outages`: the first certificate after the quorum returns; after all restart | 1 | 0.4 s; 1.5 s | 5 s after a restart |
+| `false-accusers` | 2 | 53–57 / 203–259; handoff in 13 s | a handoff |
+| `handoff-crash-points` | 3 | 64–72 / 212–237; handoff in 25–26 s | a handoff |
+| `absence-and-disk-loss` | 3 | 100–123 / 367–447; three handoffs of 34–36 s; peak memory **97–99** MiB. The returning members certify after 11 s | three handoffs |
+| `oversized-chunks` | 1 | 90 / **2,174 / 2,633; violates P6.** It hands off, and the cheated receivers certify after 9 s | every window under 2 s |
+
+| On one machine of 32 cores | Runs | Result | Target |
+| --- | --- | --- | --- |
+| `pelagic devnet --validators 400 --churn 0 --epoch-length 9999 --upgrade-height 30` | 3 | finality pauses for 3.5–3.9 s | 5 s |
+| `complaint-storm`, `bad-partials`, `power-loss`, `targeted-pauses`, `handoff-kills` and `rolled-back-disks`, with the data on a tmpfs, on 0.3.0 | 1 each | worst window's p99 430, 240, 114, 629, 445 and 688; `handoff-kills` ends 2 of its 3 handoffs | every window under 2 s |
+| The last two with all data on one disk | 1 each | **5,436 and 7,937; violates P6.** The first carries over | every window under 2 s |
+| `pelagic devnet --validators 400`, without IFMA | 1 | p50 123, maximum 758, through a handoff | maximum 1,000 |
+| The same with `--epoch-length 100` | 3 | **it carries over;** maximum **472–1,766** | a handoff |
+| `pelagic bench --devnet --validators 400 --heights 60 --epoch-length 43200 --churn 0 --phase-window-ms 4000`, without IFMA | 3 | p50 110–116, maximum 127–131, genesis in **60–67 s** | 127–151, 152–167, 51–56 s |
