@@ -14,6 +14,7 @@ Each was written before its cluster started.
    validators and 3 the clients. First a bare three-step protocol, then traced runs without and with the handoff, then the packets of a start of 1,000.
 6. **Is another shape of hosts a fairer test?** 17 members behind one tunnel have far fewer packets than the 100 Mbit/s that a validator may assume. The same build
    and bare protocol on 42 of 60 hosts of 4 cores, and on 72 of 99 hosts of 2 cores; and syncs on the root disk against the loop device.
+7. **Does a genesis of 1,000 end once small messages travel in datagrams, and what limits it next?** 30 hosts of 8 cores, traced, with packets and metrics.
 
 ## Method
 
@@ -146,7 +147,7 @@ It has no cryptography. 100 rounds at 100 ms:
 | The same on all 33 hosts | 376 / 428 / 435 |
 | The same on the 24, with a spinning thread on every processor | 359 / 388 / 399 |
 
-`short-rounds` took 431 / 647 / 762: network 316, syncs 58, transit 45, feed 10 and 15 for the rest. From a vote quorum to its partial, the 99th percentile was 4 ms on the
+`short-rounds-steady` took 431 / 647 / 762: network 316, syncs 58, transit 45, feed 10 and 15 for the rest. From a vote quorum to its partial, the 99th percentile was 4 ms on the
 best hosts and 93 to 155 ms on the four worst. With spinning threads it took 479 / 866, and hosts stalled for up to 94 ms, so keeping processors awake is no remedy.
 The tunnel's priority was not tried: its process belongs to the cluster.
 
@@ -176,7 +177,7 @@ each on a new stream: a host had 80,000 sockets. Probes came in bursts of 300 to
 
 The same build, with the data on the root disk. The earlier runs kept it on a loop device, through which a sync takes more wake-ups.
 
-| Hosts | Bare, root disk | Bare, loop device | `short-rounds` |
+| Hosts | Bare, root disk | Bare, loop device | `short-rounds-steady` |
 | --- | --- | --- | --- |
 | 42 of 60, with 4 cores | 351 / 397 / 421 | 356 / 413 / 475 | 454 / 706 / 933 |
 | 72 of 99, with 2 cores | 356 / 400 / 428 | 363 / 482 / 538 | 9,845 / 17,072 / 17,360; 89 heights missing |

@@ -158,7 +158,7 @@ fn every_scenario_is_tested_and_valid_at_full_size() {
             "long-round-trip" | "slow-handoff" => (31, 500),
             "blocked-datagrams" => (40, 500),
             "small-committee" | "leader-power-loss" | "long-outage" => (49, 100),
-            "short-rounds-handoff" => (400, 100),
+            "short-rounds-handoff" | "short-rounds-long-lead" | "short-rounds-steady" => (400, 100),
             "thousand-validators" => (1000, 200),
             _ => (400, 500),
         };
