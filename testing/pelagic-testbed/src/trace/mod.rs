@@ -29,6 +29,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use self::activity::{Activity, name_input};
 
 const TRACE_FILE: &str = "trace.json";
+/// The kind of the work that no input has caused.
+const TIMERS: &str = "Timers";
 /// A killed validator loses the spans of up to this long.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// How far below the published height the causes are kept.
@@ -200,7 +202,7 @@ impl Tracer {
             clocks: Clocks::default(),
             pending_sequence: None,
             activity: Activity::default(),
-            input_name: String::new(),
+            input_name: TIMERS.to_owned(),
         }
     }
 
@@ -290,7 +292,7 @@ impl StateMachine for Tracer {
             Some(Effect::Send { recipients, payload, .. }) => {
                 self.activity.record_send(payload, recipients.len())
             }
-            None => "Timers".clone_into(&mut self.input_name),
+            None => TIMERS.clone_into(&mut self.input_name),
             _ => {}
         }
         match &effect {
