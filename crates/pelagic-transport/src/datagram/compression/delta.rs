@@ -5,7 +5,6 @@
 //! | 0 | 7 bits `n`, and `n + 1` bytes | those bytes |
 //! | 1 | 11 bits `size`, and 12 bits `offset` | `dictionary[offset..offset + size]` |
 
-use memchr::memmem;
 use pelagic_types::delivery::MAX_DATAGRAM_MESSAGE_SIZE;
 
 const MAX_LITERAL_SIZE: usize = 128;
@@ -14,15 +13,43 @@ const MIN_COPY_SIZE: usize = 6;
 const COPY_FLAG: usize = 1 << 23;
 const OFFSET_BITS: u32 = 12;
 
+/// The offsets of a dictionary, in one linked list per hash of the [`MIN_COPY_SIZE`] bytes there.
+struct PrefixIndex {
+    heads: [Option<u16>; 256],
+    links: Vec<Option<u16>>,
+}
+
+fn hash_prefix(prefix: &[u8]) -> usize {
+    prefix.iter().fold(0u8, |hash, byte| hash.rotate_left(1) ^ byte).into()
+}
+
+impl PrefixIndex {
+    fn new(dictionary: &[u8]) -> Self {
+        let mut heads = [None; _];
+        let prefixes = dictionary.windows(MIN_COPY_SIZE).enumerate();
+        let links =
+            prefixes.map(|(offset, prefix)| heads[hash_prefix(prefix)].replace(offset as u16)).collect();
+        Self { heads, links }
+    }
+
+    /// Returns every offset of `prefix`, among others.
+    fn iterate_candidates(&self, prefix: &[u8]) -> impl Iterator<Item = usize> {
+        let find_next = |offset: &u16| self.links[usize::from(*offset)];
+        std::iter::successors(self.heads[hash_prefix(prefix)], find_next).map(usize::from)
+    }
+}
+
 /// Requires a `dictionary` of less than 2 KiB.
 pub(super) fn encode_delta(message: &[u8], dictionary: &[u8]) -> Vec<u8> {
     let (mut delta, mut literal_start, mut index) = (Vec::with_capacity(message.len()), 0, 0);
+    let offsets = PrefixIndex::new(dictionary);
     while let Some(prefix) = message.get(index..index + MIN_COPY_SIZE) {
         let measure_match = |offset: usize| {
             let pairs = dictionary[offset..].iter().zip(&message[index..]);
             (pairs.take_while(|(left, right)| left == right).count(), offset)
         };
-        let Some((size, offset)) = memmem::find_iter(dictionary, prefix).map(measure_match).max() else {
+        let longest = offsets.iterate_candidates(prefix).map(measure_match).max();
+        let Some((size, offset)) = longest.filter(|(size, _)| *size >= MIN_COPY_SIZE) else {
             index += 1;
             continue;
         };
