@@ -213,7 +213,7 @@ impl PublicKey {
 pub struct PreparedPublicKey(pub(crate) Arc<PreparedG2>);
 
 impl PreparedPublicKey {
-    /// Prepares `key`. The first verification computes the table.
+    /// Prepares `key`. The second verification computes the table, since the key of a quorum is often used once.
     pub fn new(key: &PublicKey) -> Self {
         Self(Arc::new(PreparedG2::new(&key.0)))
     }
@@ -225,7 +225,7 @@ impl PreparedPublicKey {
 
     /// Verifies `signature` on `message`.
     pub fn verify_signature(&self, message: &HashedMessage, signature: &Signature) -> bool {
-        Verifier::Prepared(&self.0).verify_signature(message, signature)
+        self.select_verifier().verify_signature(message, signature)
     }
 
     /// See [`PublicKey::verify_and_create_hint`].
@@ -234,7 +234,7 @@ impl PreparedPublicKey {
         message: &HashedMessage,
         signature: &Signature,
     ) -> Option<[u8; HINT_SIZE]> {
-        Verifier::Prepared(&self.0).verify_and_create_hint(message, signature)
+        self.select_verifier().verify_and_create_hint(message, signature)
     }
 
     /// See [`PublicKey::verify_encoded`].
@@ -244,7 +244,15 @@ impl PreparedPublicKey {
         signature: &[u8; 48],
         hint: Option<&[u8; HINT_SIZE]>,
     ) -> bool {
-        Verifier::Prepared(&self.0).verify_encoded(message, signature, hint)
+        self.select_verifier().verify_encoded(message, signature, hint)
+    }
+
+    fn select_verifier(&self) -> Verifier<'_> {
+        if self.0.record_use() {
+            Verifier::Prepared(&self.0)
+        } else {
+            Verifier::Unprepared(self.0.get_point())
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::any::{Any, TypeId};
 use core::fmt;
+use core::sync::atomic::{AtomicBool, Ordering};
 
 use fp12::{Fp12, downcast_to_limbs};
 use once_cell::race::OnceBox;
@@ -26,12 +27,13 @@ pub struct PreparedG2 {
     point: G2Affine,
     /// A `Vec<PreparedLine<F>>` for each backend `F`, computed on first use.
     lines: [OnceBox<Box<dyn Any + Send + Sync>>; 2],
+    was_used: AtomicBool,
 }
 
 impl PreparedG2 {
     /// Prepares `point`, which must be in G2. The first pairing computes the lines.
     pub const fn new(point: &G2Affine) -> Self {
-        Self { point: *point, lines: [OnceBox::new(), OnceBox::new()] }
+        Self { point: *point, lines: [OnceBox::new(), OnceBox::new()], was_used: AtomicBool::new(false) }
     }
 
     /// Returns the prepared generator of G2.
@@ -43,6 +45,11 @@ impl PreparedG2 {
     /// Returns the point.
     pub fn get_point(&self) -> &G2Affine {
         &self.point
+    }
+
+    /// Returns whether it was called before. One pairing is faster without the lines.
+    pub(crate) fn record_use(&self) -> bool {
+        self.was_used.load(Ordering::Relaxed) || self.was_used.swap(true, Ordering::Relaxed)
     }
 
     fn get_lines<F: Backend>(&self) -> &[PreparedLine<F>] {
