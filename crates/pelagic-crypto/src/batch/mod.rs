@@ -4,6 +4,7 @@
 //! scalars use the curve endomorphism, so for inputs outside G1 they are correct only up to a point whose
 //! order divides the cofactor. [`project_to_subgroup`] and [`compare_projections`] remove that difference.
 
+mod concurrent;
 mod decoding;
 mod evaluation;
 mod fixed_base;
@@ -16,6 +17,8 @@ mod summation;
 use alloc::vec;
 use alloc::vec::Vec;
 
+pub(crate) use concurrent::sum_products_concurrently;
+pub use concurrent::{JoinFunction, PartialSumTask, set_join_function};
 pub(crate) use decoding::{check_g2_membership, decompress_g2_points_unchecked};
 pub use decoding::{check_subgroup_membership, decompress_points_unchecked};
 pub use evaluation::{evaluate_polynomials_vartime, evaluate_public_shares_vartime};

@@ -24,7 +24,7 @@ use crate::scalar::{GROUP_ORDER, Scalar};
 /// The most points per schedule. It bounds the memory of a multiplication to about 3 MB in G1.
 pub(super) const MAX_SCHEDULED_POINTS: usize = 1024;
 /// The same for a schedule in passes.
-const MAX_PASS_POINTS: usize = 4096;
+pub(super) const MAX_PASS_POINTS: usize = 4096;
 /// The number of vectors by which a prefetch precedes its use.
 const PREFETCH_DISTANCE: usize = 2;
 /// Slots per input point: the point and its image under the endomorphism.
@@ -81,7 +81,7 @@ pub(crate) fn sum_products<F: GroupField>(points: &[Affine<F>], scalars: &[Scala
     })
 }
 
-fn run_passes<F: GroupField>(points: &[Affine<F>], halves: &[(u128, bool)]) -> Projective<F> {
+pub(super) fn run_passes<F: GroupField>(points: &[Affine<F>], halves: &[(u128, bool)]) -> Projective<F> {
     dispatch_lanes!(L, [F: GroupField], [F], |points: &[Affine<F>], halves: &[(u128, bool)]| -> Projective<F> {
         let (mut bit_sums, mut workspace) = (Vec::new(), Workspace::<F::Vector<L>>::new());
         for schedule in Schedule::iterate_passes(halves) {
@@ -97,7 +97,7 @@ pub(super) fn build_schedule(scalars: &[Scalar], shares_pairs: bool) -> Schedule
 }
 
 /// Splits each of `scalars` into halves for a point and its endomorphism image.
-fn split_scalars(scalars: &[Scalar]) -> Vec<(u128, bool)> {
+pub(super) fn split_scalars(scalars: &[Scalar]) -> Vec<(u128, bool)> {
     let mut halves = Vec::with_capacity(SLOTS_PER_POINT * scalars.len());
     for scalar in scalars {
         let limbs = scalar.to_canonical_limbs();

@@ -11,7 +11,7 @@ use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
 use super::CombineError;
-use crate::batch::sum_products;
+use crate::batch::sum_products_concurrently;
 use crate::bls::{Signature, UncheckedSignature};
 use crate::g1::{G1Affine, G1Projective};
 use crate::polynomial::compute_lagrange_coefficients;
@@ -87,7 +87,7 @@ impl Interpolator {
         };
         let (points, coefficients): (Vec<G1Affine>, Vec<Scalar>) =
             partials.iter().map(find_term).collect::<Option<_>>()?;
-        Some(sum_products(&points, &coefficients))
+        Some(sum_products_concurrently(&points, &coefficients))
     }
 }
 

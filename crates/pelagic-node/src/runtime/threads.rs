@@ -1,7 +1,7 @@
 //! The node's threads and their priorities.
 
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::JoinHandle;
 
 use pelagic_http::lower_thread_priority;
@@ -41,6 +41,23 @@ pub(crate) fn create_runtime(priority: Priority) -> io::Result<Runtime> {
         .thread_name("blocking")
         .on_thread_start(move || priority.apply_to_thread())
         .build()
+}
+
+/// Lets a collector combine partial signatures on two cores, if this process has them.
+pub(crate) fn enable_concurrent_combination() {
+    if std::thread::available_parallelism().is_ok_and(|count| count.get() > 1) {
+        pelagic_crypto::batch::set_join_function(join_tasks);
+    }
+}
+
+/// Runs the second task on a new thread, unless the first ends before that thread starts.
+fn join_tasks<T: Copy + Send + Sync + 'static>(
+    [first, second]: [Box<dyn FnOnce() -> T + Send>; 2],
+) -> [T; 2] {
+    let second_result = Arc::new(LazyLock::new(second));
+    let shared_result = second_result.clone();
+    let _ = std::thread::Builder::new().name("combination".into()).spawn(move || **shared_result);
+    [first(), **second_result]
 }
 
 /// A single-threaded runtime on its own thread. Dropping it cancels its tasks and joins the thread.
@@ -118,6 +135,13 @@ mod tests {
     use rustix::process::getpriority_process;
 
     use super::*;
+
+    #[test]
+    fn joined_tasks_run_concurrently_and_keep_their_order() {
+        let (sender, receiver) = mpsc::channel();
+        let first = Box::new(move || receiver.recv().unwrap());
+        assert_eq!(join_tasks([first, Box::new(move || sender.send(1).map_or(0, |()| 2))]), [1, 2]);
+    }
 
     #[tokio::test]
     async fn blocking_task_of_a_low_priority_thread_has_the_same_nice_value() {
