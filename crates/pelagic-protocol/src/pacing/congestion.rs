@@ -158,7 +158,8 @@ impl CongestionSignal {
 
     /// Returns the recent sample above the lowest `1 / divisor` of them.
     fn compute_quantile(&self, now: Duration, divisor: usize) -> Duration {
-        let mut delays = Vec::from_iter(self.iterate_recent_samples(now).map(|sample| sample.queueing_delay));
+        let mut delays = Vec::with_capacity(MEDIAN_PEER_COUNT);
+        delays.extend(self.iterate_recent_samples(now).map(|sample| sample.queueing_delay));
         delays.sort_unstable();
         delays.get(delays.len() / divisor).copied().unwrap_or_default()
     }

@@ -4,7 +4,7 @@
 //! except one that exists only while the node handles them.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::JoinHandle;
 
@@ -13,6 +13,8 @@ use nix::sys::signal::{SigSet, Signal};
 const STOP_SIGNALS: [Signal; 2] = [Signal::SIGTERM, Signal::SIGINT];
 
 static IS_STOP_REQUESTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+/// While a [`SignalThread`] runs, no signal stays pending.
+static SIGNAL_THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 fn create_signal_set() -> SigSet {
     STOP_SIGNALS.into_iter().chain([Signal::SIGHUP]).collect()
@@ -30,6 +32,9 @@ pub fn is_stop_requested() -> bool {
 
 /// Returns whether SIGTERM or SIGINT is blocked and pending, as it is before a node has installed its handlers.
 pub fn is_stop_pending() -> bool {
+    if SIGNAL_THREAD_COUNT.load(Ordering::SeqCst) > 0 {
+        return false;
+    }
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask =
         status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
@@ -50,6 +55,7 @@ impl SignalThread {
             create_signal_set().thread_unblock().expect("the signal set is valid");
             let _ = receiver.recv();
         })?;
+        SIGNAL_THREAD_COUNT.fetch_add(1, Ordering::SeqCst);
         Ok(Self(Some((sender, thread))))
     }
 }
@@ -57,6 +63,7 @@ impl SignalThread {
 impl Drop for SignalThread {
     fn drop(&mut self) {
         if let Some((sender, thread)) = self.0.take() {
+            SIGNAL_THREAD_COUNT.fetch_sub(1, Ordering::SeqCst);
             drop(sender);
             let _ = thread.join();
         }

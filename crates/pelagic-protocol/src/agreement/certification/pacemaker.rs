@@ -34,13 +34,14 @@ impl Pacemaker {
             0 => context.config.retry_delay * (7 + 3 * u32::from(step_count)) / 10,
             count => context.config.min_retry_interval * (1 << (count - 1).min(MAX_DOUBLING_COUNT)),
         };
+        if !poll_scaled_delay(context, Timer::Agreement, started_at, delay) {
+            return false;
+        }
         // The votes do not wait for the parent, unless both wait in one queue.
         let has_waited_for_parent = step_count > 0 || is_overloaded(context);
         let parent_delay =
             if has_waited_for_parent { context.config.min_retry_interval } else { Duration::ZERO };
-        if !poll_scaled_delay(context, Timer::Agreement, started_at, delay)
-            || !poll_scaled_delay(context, Timer::Agreement, finalized_at, parent_delay)
-        {
+        if !poll_scaled_delay(context, Timer::Agreement, finalized_at, parent_delay) {
             return false;
         }
         context.set_timer(Timer::Agreement, context.now + context.config.min_retry_interval);
