@@ -4,6 +4,7 @@
 //! after its own is durable, and an empty write follows if no other does.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use pelagic_types::bytes::encode_value;
 use pelagic_types::identifiers::PeerId;
@@ -175,7 +176,7 @@ impl WriteAheadLog {
             records: std::mem::take(&mut self.records),
             sync_history: std::mem::take(&mut self.sync_history),
             replace,
-            is_concurrent: false,
+            max_blocking_time: Duration::MAX,
         }
     }
 }

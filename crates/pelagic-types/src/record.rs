@@ -1,6 +1,7 @@
 //! The records of the journal, which is the write-ahead log of everything signed.
 
 use std::io;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pelagic_certificate::Certificate;
@@ -149,9 +150,8 @@ pub struct JournalWrite {
     pub sync_history: bool,
     /// Whether `records` atomically replace the whole journal. Requested after about 64 KiB of appends.
     pub replace: bool,
-    /// Whether the driver should keep delivering inputs during this write. A collector asks for that, because its
-    /// collections do not need its own signature.
-    pub is_concurrent: bool,
+    /// If writes take longer than this, the driver should keep delivering inputs during this one.
+    pub max_blocking_time: Duration,
 }
 
 /// Returns the certificates in `records`: those acknowledged, and perhaps not yet in the history.

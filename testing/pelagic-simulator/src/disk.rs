@@ -238,7 +238,7 @@ impl Contents {
                 records,
                 sync_history: false,
                 replace: true,
-                is_concurrent: false,
+                max_blocking_time: std::time::Duration::MAX,
             };
             self.mirror_write(Write::Journal(&write));
         }

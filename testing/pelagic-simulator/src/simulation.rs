@@ -298,7 +298,7 @@ impl Simulation {
             records: vec![record],
             sync_history: false,
             replace: false,
-            is_concurrent: false,
+            max_blocking_time: Duration::MAX,
         };
         self.apply_journal_write(index, &write);
         self.settle_last_write(index, false);

@@ -276,7 +276,7 @@ fn corrupt_record_is_reported_before_the_end_of_an_inline_commit() {
         records: Vec::new(),
         sync_history: false,
         replace: false,
-        is_concurrent: false,
+        max_blocking_time: std::time::Duration::MAX,
     };
     script.effects.push_back(Effect::WriteJournal(write));
     drop(script);

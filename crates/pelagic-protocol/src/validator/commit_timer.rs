@@ -1,4 +1,5 @@
 //! Times the journal writes that no signature awaits: those of deferred records, and the release of unused reservations.
+//! It also limits how long any write may block the state machine.
 
 use std::time::Duration;
 
@@ -11,6 +12,12 @@ const MAX_FLUSH_DELAY: Duration = Duration::from_millis(200);
 const FLUSH_DIVISOR: u32 = 4;
 /// A reservation is released after this many block intervals, so that a restart during a pause or stall need not abstain.
 const RELEASE_INTERVAL_COUNT: u32 = 3;
+/// How long a write may delay the answers to probes.
+const MAX_BLOCKING_TIME: Duration = Duration::from_millis(25);
+/// How long it may delay other positions, which is about the cost of two wake-ups on a busy host.
+const MAX_PIPELINE_BLOCKING_TIME: Duration = Duration::from_millis(3);
+/// A height's three writes may block for half of the time between two blocks.
+const BLOCKING_DIVISOR: u32 = 6;
 
 pub(super) struct CommitTimer {
     round_interval: Duration,
@@ -56,6 +63,16 @@ impl CommitTimer {
         self.reservation.take_if(|(_, deadline)| *deadline <= now).is_some()
     }
 
+    /// Returns how long a write may block the state machine. A collection does not need the own signature, and a single
+    /// position needs nothing but the write.
+    pub fn compute_max_blocking_time(&self, is_collecting: bool, open_position_count: usize) -> Duration {
+        (self.block_interval / BLOCKING_DIVISOR).min(match (is_collecting, open_position_count) {
+            (true, _) => Duration::ZERO,
+            (false, 0 | 1) => MAX_BLOCKING_TIME,
+            (false, _) => MAX_PIPELINE_BLOCKING_TIME,
+        })
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.flush_deadline.into_iter().chain(self.reservation.map(|(_, deadline)| deadline)).min()
     }
@@ -68,6 +85,17 @@ impl CommitTimer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn writes_block_only_while_nothing_else_is_due() {
+        for (interval_ms, is_collecting, open_position_count, expected_ms) in
+            [(500, false, 1, 25), (60, false, 1, 10), (500, false, 2, 3), (6, false, 2, 1), (500, true, 1, 0)]
+        {
+            let timer = CommitTimer::new(Duration::from_millis(interval_ms));
+            let blocking_time = timer.compute_max_blocking_time(is_collecting, open_position_count);
+            assert_eq!(blocking_time, Duration::from_millis(expected_ms), "interval_ms {interval_ms}");
+        }
+    }
 
     #[test]
     fn deadlines_follow_the_block_interval_and_end_with_their_cause() {

@@ -269,8 +269,13 @@ mod tests {
         let (chain, mut lost_count) = (TestChain::new(1, 4), 0);
         let certificates = chain.sign_range(1..=1);
         let records = vec![borsh::to_vec(&Record::Membership).unwrap()];
-        let write =
-            JournalWrite { sequence: 1, records, sync_history: true, replace: true, is_concurrent: false };
+        let write = JournalWrite {
+            sequence: 1,
+            records,
+            sync_history: true,
+            replace: true,
+            max_blocking_time: std::time::Duration::MAX,
+        };
         for seed in 0..100 {
             let mut contents = Contents::default();
             contents.attach_real_stores(Some(&chain.anchor), seed);

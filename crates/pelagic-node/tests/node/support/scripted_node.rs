@@ -155,7 +155,7 @@ pub fn run_scripted_node(
 
 /// Dropping it crashes the node, which gets no chance to write anything.
 pub struct ScriptedNode {
-    /// The `is_concurrent` of each journal write.
+    /// Whether each journal write has a `max_blocking_time` of zero.
     pub commits_concurrently: bool,
     script: Arc<Mutex<Script>>,
     config: NodeConfig,
@@ -249,7 +249,7 @@ impl ScriptedNode {
             records,
             sync_history: true,
             replace,
-            is_concurrent: self.commits_concurrently,
+            max_blocking_time: if self.commits_concurrently { Duration::ZERO } else { Duration::MAX },
         }));
         self.wait_for_input(|input| matches!(input, Input::Persisted(persisted) if *persisted == sequence));
     }

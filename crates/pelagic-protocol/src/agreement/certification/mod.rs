@@ -73,6 +73,10 @@ impl Certifier {
         self.positions.is_empty()
     }
 
+    pub fn count_open_positions(&self) -> usize {
+        self.positions.len()
+    }
+
     pub fn take_unaudited(&mut self) -> Vec<(PeerId, Certificate)> {
         std::mem::take(&mut self.unaudited)
     }
